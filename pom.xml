@@ -36,10 +36,7 @@
     <bouncycastle.version>1.87</bouncycastle.version>
     <!-- Empty means the jar with every platform's library; the linux-x86_64 profile narrows it. -->
     <rocksdb.classifier/>
-    <test.jvm.flags>
-      --add-modules jdk.incubator.vector --enable-native-access=ALL-UNNAMED
-      --sun-misc-unsafe-memory-access=allow -Xmx3g
-    </test.jvm.flags>
+    <test.jvm.flags>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</test.jvm.flags>
     <!-- So that -Dtest=Name works together with -am, whose other modules have no such test. -->
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
@@ -180,8 +177,6 @@
           <proc>none</proc>
           <parameters>true</parameters>
           <compilerArgs>
-            <arg>--add-modules=jdk.incubator.vector</arg>
-            <arg>-Xlint:-incubating</arg>
             <!-- Without a class for every package-info.java, Maven finds the module stale on each run. -->
             <arg>-Xpkginfo:always</arg>
           </compilerArgs>
