@@ -1,0 +1,38 @@
+package granary.protocol.chain;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Domain;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Genesis;
+
+/** Views may be skipped, heights never. Time rises strictly with height, and is the ledger's only clock. */
+public record BlockHeader(long view, long height, long parentView, Hash parent, long timeMillis, Hash payload)
+        implements Encodable {
+    /** Block 0, which is final by definition. Its parent is the network's hash, so no two networks share a block. */
+    public static BlockHeader first(Genesis genesis) {
+        return new BlockHeader(0, 0, 0, genesis.network(), genesis.createdMillis(), Hash.ZERO);
+    }
+
+    public static BlockHeader read(Reader in) {
+        return new BlockHeader(in.i64(), in.i64(), in.i64(), Hash.read(in), in.i64(), Hash.read(in));
+    }
+
+    public Hash digest() {
+        return Domain.BLOCK_HEADER.hash(this);
+    }
+
+    public boolean follows(BlockHeader previous) {
+        return height == previous.height + 1
+                && parentView == previous.view
+                && view > previous.view
+                && timeMillis > previous.timeMillis
+                && parent.equals(previous.digest());
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.i64(view).i64(height).i64(parentView).put(parent).i64(timeMillis).put(payload);
+    }
+}

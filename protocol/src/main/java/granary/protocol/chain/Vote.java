@@ -1,0 +1,80 @@
+package granary.protocol.chain;
+
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Signed;
+import granary.protocol.genesis.Statement;
+
+/** What an orderer says of a view. A vote to nullify names no block. */
+public record Vote(Choice choice, long view, Hash block) implements Statement {
+    /** Views stop far short of overflow, so that arithmetic on a peer's view needs no care. */
+    private static final long MAX_VIEW = 1L << 60;
+
+    public enum Choice {
+        NOTARIZE(1),
+        NULLIFY(2),
+        FINALIZE(3);
+
+        private final int tag;
+
+        Choice(int tag) {
+            this.tag = tag;
+        }
+
+        static Choice tagged(int tag) {
+            return switch (tag) {
+                case 1 -> NOTARIZE;
+                case 2 -> NULLIFY;
+                case 3 -> FINALIZE;
+                default -> throw new MalformedException("unknown kind of vote");
+            };
+        }
+    }
+
+    public Vote {
+        MalformedException.require(view > 0 && view < MAX_VIEW, "no such view");
+        MalformedException.require(choice != Choice.NULLIFY || block.equals(Hash.ZERO), "a nullify vote names a block");
+    }
+
+    public static Vote toNotarize(long view, Hash block) {
+        return new Vote(Choice.NOTARIZE, view, block);
+    }
+
+    public static Vote toNullify(long view) {
+        return new Vote(Choice.NULLIFY, view, Hash.ZERO);
+    }
+
+    public static Vote toFinalize(long view, Hash block) {
+        return new Vote(Choice.FINALIZE, view, block);
+    }
+
+    public static Vote read(Reader in) {
+        return new Vote(Choice.tagged(in.u8()), in.i64(), Hash.read(in));
+    }
+
+    public static Signed<Vote> readSigned(Reader in) {
+        return Signed.read(in, Vote::read);
+    }
+
+    /** Whether no honest orderer casts both: two blocks in one kind of vote, or both nullify and finalize. */
+    public boolean conflictsWith(Vote other) {
+        if (view != other.view) {
+            return false;
+        }
+        return choice == other.choice
+                ? !block.equals(other.block)
+                : choice != Choice.NOTARIZE && other.choice != Choice.NOTARIZE;
+    }
+
+    @Override
+    public Kind statementKind() {
+        return Kind.VOTE;
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.u8(choice.tag).i64(view).put(block);
+    }
+}

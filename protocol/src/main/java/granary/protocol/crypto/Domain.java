@@ -1,0 +1,50 @@
+package granary.protocol.crypto;
+
+import granary.protocol.codec.Encodable;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/** What a hash is of. The tag is hashed first, so that no value of one kind can pass for a value of another. */
+public enum Domain {
+    LEAF(0),
+    INNER_NODE(1),
+    GENESIS(2),
+    OPENING_ACCOUNTS(3),
+    BATCH_HEADER(4),
+    BLOCK_HEADER(5),
+    BLOCK_PAYLOAD(6),
+    STATE(7),
+    ENTRY(8),
+    SHUFFLE(9);
+
+    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Domain::newSha256);
+
+    private final byte tag;
+
+    Domain(int tag) {
+        this.tag = (byte) tag;
+    }
+
+    public Hash hash(Encodable value) {
+        return hash(value.encode());
+    }
+
+    public Hash hash(byte[] bytes) {
+        return hash(bytes, 0, bytes.length);
+    }
+
+    public Hash hash(byte[] bytes, int offset, int length) {
+        MessageDigest sha256 = SHA_256.get();
+        sha256.update(tag);
+        sha256.update(bytes, offset, length);
+        return Hash.at(sha256.digest(), 0);
+    }
+
+    private static MessageDigest newSha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256", "SUN");
+        } catch (NoSuchAlgorithmException | java.security.NoSuchProviderException e) {
+            throw new IllegalStateException("this Java has no SHA-256", e);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package granary.protocol.crypto;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The siblings on the way from a leaf to the root of a {@link MerkleTree}, lowest first. */
+public record MerklePath(List<Hash> siblings) implements Encodable {
+    public static final MerklePath EMPTY = new MerklePath(List.of());
+
+    public MerklePath {
+        siblings = List.copyOf(siblings);
+    }
+
+    public static MerklePath read(Reader in) {
+        return new MerklePath(in.each(in.u8(), Hash::read));
+    }
+
+    /** A path pins the leaf's index only if the number of leaves comes from something that is signed. */
+    public boolean proves(Hash leaf, long index, long leaves, Hash root) {
+        return root.equals(rootFrom(leaf, index, leaves));
+    }
+
+    /** Null if no path of this length starts at that index in a tree of that size. */
+    public @Nullable Hash rootFrom(Hash leaf, long index, long leaves) {
+        if (index < 0 || index >= leaves) {
+            return null;
+        }
+        Hash node = leaf;
+        int used = 0;
+        for (long at = index, last = leaves - 1; last > 0; at /= 2, last /= 2) {
+            if ((at ^ 1) <= last) {
+                if (used == siblings.size()) {
+                    return null;
+                }
+                Hash sibling = siblings.get(used++);
+                node = at % 2 == 0 ? MerkleTree.join(node, sibling) : MerkleTree.join(sibling, node);
+            }
+        }
+        return used == siblings.size() ? node : null;
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.u8(siblings.size()).each(siblings);
+    }
+}

@@ -1,0 +1,39 @@
+package granary.protocol.crypto;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import java.util.HexFormat;
+
+/** The 32 bytes of an Ed25519 public key. Whether they name a usable point is for the signature rule to say. */
+public record PublicKey(Bytes encoding) implements Encodable {
+    public static final int BYTES = 32;
+
+    public PublicKey {
+        MalformedException.require(encoding.length() == BYTES, "a public key has 32 bytes");
+    }
+
+    public static PublicKey of(byte[] bytes) {
+        return new PublicKey(Bytes.wrap(bytes));
+    }
+
+    public static PublicKey read(Reader in) {
+        return of(in.raw(BYTES));
+    }
+
+    public byte[] bytes() {
+        return encoding.array();
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.raw(bytes());
+    }
+
+    @Override
+    public String toString() {
+        return HexFormat.of().formatHex(bytes());
+    }
+}

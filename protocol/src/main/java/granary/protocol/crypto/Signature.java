@@ -1,0 +1,39 @@
+package granary.protocol.crypto;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import java.util.HexFormat;
+
+/** The 64 bytes of an Ed25519 signature. */
+public record Signature(Bytes encoding) implements Encodable {
+    public static final int BYTES = 64;
+
+    public Signature {
+        MalformedException.require(encoding.length() == BYTES, "a signature has 64 bytes");
+    }
+
+    public static Signature of(byte[] bytes) {
+        return new Signature(Bytes.wrap(bytes));
+    }
+
+    public static Signature read(Reader in) {
+        return of(in.raw(BYTES));
+    }
+
+    public byte[] bytes() {
+        return encoding.array();
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.raw(bytes());
+    }
+
+    @Override
+    public String toString() {
+        return HexFormat.of().formatHex(bytes());
+    }
+}

@@ -1,0 +1,83 @@
+package granary.protocol.evidence;
+
+import granary.protocol.batch.Piece;
+import granary.protocol.certificate.SignedHeader;
+import granary.protocol.chain.Vote;
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Signatures;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Signed;
+import granary.protocol.state.Attestation;
+import java.util.List;
+
+/** Signatures that no honest node gives. Like all else, it is only a claim until a verifier has checked it. */
+public sealed interface Evidence extends Encodable {
+    NodeId accused();
+
+    static Evidence read(Reader in) {
+        return switch (in.u8()) {
+            case 1 -> new ConflictingVotes(Vote.readSigned(in), Vote.readSigned(in));
+            case 2 -> new ConflictingRoots(Attestation.readSigned(in), Attestation.readSigned(in));
+            case 3 -> new FalseRoot(Attestation.readSigned(in), Attestation.read(in), Signatures.read(in));
+            case 4 -> new VoidBatch(SignedHeader.read(in), in.each(in.u8(), Piece::read));
+            default -> throw new MalformedException("unknown kind of evidence");
+        };
+    }
+
+    record ConflictingVotes(Signed<Vote> first, Signed<Vote> second) implements Evidence {
+        @Override
+        public NodeId accused() {
+            return NodeId.ordering(first.signer());
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u8(1).put(first).put(second);
+        }
+    }
+
+    record ConflictingRoots(Signed<Attestation> first, Signed<Attestation> second) implements Evidence {
+        @Override
+        public NodeId accused() {
+            return NodeId.execution(first.signer());
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u8(2).put(first).put(second);
+        }
+    }
+
+    /** An attestation that differs from the one a quorum of executors signed for that height. */
+    record FalseRoot(Signed<Attestation> lie, Attestation truth, Signatures witnesses) implements Evidence {
+        @Override
+        public NodeId accused() {
+            return NodeId.execution(lie.signer());
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u8(3).put(lie).put(truth).put(witnesses);
+        }
+    }
+
+    /** Just enough pieces to show that a batch is wrongly coded, or holds a malformed or wrongly signed transaction. */
+    record VoidBatch(SignedHeader signedHeader, List<Piece> pieces) implements Evidence {
+        public VoidBatch {
+            pieces = List.copyOf(pieces);
+        }
+
+        @Override
+        public NodeId accused() {
+            return NodeId.storage(signedHeader.header().disperser());
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u8(4).put(signedHeader).u8(pieces.size()).each(pieces);
+        }
+    }
+}

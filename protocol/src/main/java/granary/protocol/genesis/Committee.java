@@ -1,0 +1,74 @@
+package granary.protocol.genesis;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Domain;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.PublicKey;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** The nodes of one layer in one epoch, and the thresholds that follow from their number. */
+public record Committee(Layer layer, List<Seat> seats) implements Encodable {
+    public static final int MIN_SIZE = 4;
+
+    /** A code over bytes has no more distinct pieces than this. */
+    public static final int MAX_SIZE = 255;
+
+    public Committee {
+        seats = List.copyOf(seats);
+        MalformedException.require(
+                seats.size() >= MIN_SIZE && seats.size() <= MAX_SIZE,
+                "the " + layer + " layer needs between " + MIN_SIZE + " and " + MAX_SIZE + " nodes");
+    }
+
+    public int size() {
+        return seats.size();
+    }
+
+    /** How many may be faulty. Storage survives a full third (20 of 60); the others under a third (10 of 31, 4 of 13). */
+    public int faults() {
+        return layer == Layer.STORAGE ? size() / 3 : (size() - 1) / 3;
+    }
+
+    /** How many signatures make a certificate (40 of 60, 21 of 31) or a seal (5 of 13). */
+    public int quorum() {
+        return layer == Layer.EXECUTION ? size() / 3 + 1 : size() - faults();
+    }
+
+    public boolean has(int index) {
+        return index >= 0 && index < size();
+    }
+
+    public PublicKey key(int index) {
+        return seats.get(index).key();
+    }
+
+    public NodeId node(int index) {
+        return new NodeId(layer, index);
+    }
+
+    public List<NodeId> nodes() {
+        return IntStream.range(0, size()).mapToObj(this::node).toList();
+    }
+
+    public List<NodeId> nodesExcept(NodeId self) {
+        return nodes().stream().filter(node -> !node.equals(self)).toList();
+    }
+
+    /** The committee in an order that anybody can compute from the seed. */
+    public List<NodeId> shuffled(Hash seed, long round) {
+        var byTicket = new TreeMap<Hash, NodeId>();
+        for (NodeId node : nodes()) {
+            byTicket.put(Domain.SHUFFLE.hash(out -> out.put(seed).i64(round).u16(node.index())), node);
+        }
+        return List.copyOf(byTicket.values());
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.u16(size()).each(seats);
+    }
+}

@@ -1,0 +1,23 @@
+package granary.protocol.message;
+
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Segment;
+import granary.protocol.chain.VoteCertificate;
+import org.jspecify.annotations.Nullable;
+
+/** Following the finalized chain. Anybody may ask an orderer. */
+public sealed interface ChainMessage extends Message {
+    /**
+     * Asks for the blocks from this height on. An orderer that has none yet keeps each peer's latest request, and answers
+     * it when it has.
+     */
+    record BlocksRequest(long fromHeight) implements ChainMessage {}
+
+    /** At most about a megabyte, and as many blocks as fit. */
+    record Blocks(Segment segment) implements ChainMessage {}
+
+    record TipRequest(long nonce) implements ChainMessage {}
+
+    /** The highest finalized block that the orderer knows. The finalization is absent only for block 0. */
+    record Tip(long nonce, BlockHeader header, @Nullable VoteCertificate finalization) implements ChainMessage {}
+}

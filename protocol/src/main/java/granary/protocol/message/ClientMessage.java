@@ -1,0 +1,53 @@
+package granary.protocol.message;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.genesis.Signed;
+import granary.protocol.state.Absence;
+import granary.protocol.state.AccountRange;
+import granary.protocol.state.ProvenAccounts;
+import granary.protocol.state.ProvenBlock;
+import granary.protocol.state.ProvenResult;
+import granary.protocol.state.Seal;
+import granary.protocol.transaction.TransactionKey;
+import granary.protocol.verify.Fault;
+import java.util.List;
+
+/** Between a client and the dispersers and executors. What comes without a proof is only a hint of whom to ask next. */
+public sealed interface ClientMessage extends Message {
+    /** The most transactions in a {@link Submit}, and keys in a {@link Watch}. */
+    int MAX_ITEMS = 1024;
+
+    /** To a disperser. The transactions are bare bytes, so that a malformed one is answered and spoils no other. */
+    record Submit(long request, List<Bytes> transactions) implements ClientMessage {}
+
+    /** The disperser will not take the transaction at that index of the request. */
+    record Invalid(long request, int index, Fault fault) implements ClientMessage {}
+
+    /** The request's other transactions are in a certified batch, on its way to the orderers. */
+    record Dispersed(long request) implements ClientMessage {}
+
+    /** None of the request was taken, or its batch could not be certified. Send it again after the wait. */
+    record Busy(long request, int waitMillis) implements ClientMessage {}
+
+    /**
+     * To an executor: tell me what becomes, or became, of these. A watch ends with its answer, its connection, or its
+     * id's window. An executor drops watches beyond a member's quota.
+     */
+    record Watch(List<TransactionKey> keys) implements ClientMessage {}
+
+    /**
+     * Answers to watches: the body's own result or, if it has none and its window has closed, the result that used its
+     * id. A client with open watches gets every new seal, even with no results, to show that the ledger advances.
+     */
+    record Outcomes(Seal seal, List<BlockResults> blocks) implements ClientMessage {}
+
+    record BlockResults(ProvenBlock block, List<ProvenResult> results) {}
+
+    /** The answer to a watch whose window closed with nothing run. */
+    record Absent(Signed<Absence> absence) implements ClientMessage {}
+
+    /** To an executor, which answers once it has a seal at or above the floor. */
+    record Read(long request, AccountRange range, long floorHeight) implements ClientMessage {}
+
+    record Accounts(long request, Seal seal, ProvenAccounts accounts) implements ClientMessage {}
+}

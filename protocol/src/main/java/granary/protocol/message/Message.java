@@ -1,0 +1,4 @@
+package granary.protocol.message;
+
+public sealed interface Message
+        permits StorageMessage, OrderingMessage, ChainMessage, ExecutionMessage, ClientMessage, OperatorMessage {}

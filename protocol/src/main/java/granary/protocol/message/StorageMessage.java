@@ -1,0 +1,29 @@
+package granary.protocol.message;
+
+import granary.protocol.batch.Piece;
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.SignedHeader;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signature;
+import java.util.List;
+
+/** Dispersing a batch, and getting it back. */
+public sealed interface StorageMessage extends Message {
+    /** Disperser to storage node: keep this piece. */
+    record Store(SignedHeader signedHeader, Piece piece) implements StorageMessage {}
+
+    /** The piece is on disk. The signature is on {@link AvailabilityCertificate#held}. */
+    record Stored(Hash batch, Signature signature) implements StorageMessage {}
+
+    /** The piece was not taken: the disperser is over its quota, or execution is too far behind. */
+    record Deferred(Hash batch, int waitMillis) implements StorageMessage {}
+
+    /** Disperser to orderers, who order it, and executors, who fetch it meanwhile. Also orderer to leader. */
+    record Available(AvailabilityCertificate certificate) implements StorageMessage {}
+
+    /** Anybody but an orderer, to a storage node. */
+    record PieceRequest(Hash batch) implements StorageMessage {}
+
+    /** The node's own piece; or none, if it lacks it or is too busy; or those that prove the batch wrongly coded. */
+    record Pieces(Hash batch, List<Piece> pieces) implements StorageMessage {}
+}

@@ -1,0 +1,34 @@
+package granary.protocol.port;
+
+import granary.protocol.codec.Bytes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An ordered map of bytes. Each {@link Writes} is applied whole or not at all, in the order given, and a crash loses only
+ * a tail of those since the last sync.
+ *
+ * <p>A machine never handles a failing disk. If a write fails, its callback never comes: the host ends the machine as a
+ * crash would, and starts a new one when the disk works again. If a read meets damage, the host sets the data aside and
+ * starts a new machine on an empty disk.
+ *
+ * <p>Reads block, and may be made from tasks. They see a write once its callback has come, and perhaps before.
+ */
+public interface Disk {
+    record Entry(Bytes key, Bytes value) {}
+
+    byte @Nullable [] get(byte[] key);
+
+    /** The first entries with {@code from <= key < until}, comparing bytes as unsigned. */
+    List<Entry> scan(byte[] from, byte[] until, int limit);
+
+    /** The last entry with {@code from <= key < until}. */
+    @Nullable
+    Entry last(byte[] from, byte[] until);
+
+    /** For what can be had again. */
+    void write(Writes writes, Runnable written);
+
+    /** Calls back once these writes, and all before them, will survive a loss of power. */
+    void sync(Writes writes, Runnable durable);
+}

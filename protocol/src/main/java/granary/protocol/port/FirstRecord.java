@@ -1,0 +1,33 @@
+package granary.protocol.port;
+
+import granary.protocol.codec.Writer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import java.util.Arrays;
+
+/**
+ * Written when a node is created, so that a disk without it always means a loss. A node that finds it missing writes it
+ * again only together with its own record of that loss.
+ */
+public final class FirstRecord {
+    private static final byte[] KEY = {0, 0};
+
+    private FirstRecord() {}
+
+    public static Writes of(Genesis genesis, NodeId node) {
+        return new Writes().put(KEY, owner(genesis, node));
+    }
+
+    /** Throws if the disk is another node's, which is an operator's mistake and not a loss. */
+    public static boolean isOn(Disk disk, Genesis genesis, NodeId node) {
+        byte[] stored = disk.get(KEY);
+        if (stored != null && !Arrays.equals(stored, owner(genesis, node))) {
+            throw new IllegalStateException("this data folder belongs to another node or network, not to " + node);
+        }
+        return stored != null;
+    }
+
+    private static byte[] owner(Genesis genesis, NodeId node) {
+        return new Writer().put(genesis.network()).text(node.toString()).toArray();
+    }
+}

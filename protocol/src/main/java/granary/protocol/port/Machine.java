@@ -1,0 +1,17 @@
+package granary.protocol.port;
+
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
+
+/** The logic of one node or client. */
+public interface Machine {
+    /** The first event. Links may already be up, and each is then announced by {@link #connected}. */
+    void start();
+
+    void receive(Peer sender, Message message);
+
+    /** A link came up. Whatever was sent to that peer before may have been lost. */
+    default void connected(Peer peer) {}
+
+    default void disconnected(Peer peer) {}
+}

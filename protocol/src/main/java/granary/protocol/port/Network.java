@@ -1,0 +1,26 @@
+package granary.protocol.port;
+
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
+import java.util.Collection;
+
+/**
+ * Authenticated links. Sending never blocks and promises nothing: a message to a peer that is down, or whose queue is
+ * full, is dropped. A node may send to itself. Machines must stay right if messages are reordered or repeated.
+ */
+public interface Network {
+    int MAX_MESSAGE_BYTES = 4 << 20;
+
+    void send(Peer to, Message message);
+
+    /** Encodes the message only once. */
+    default void sendToAll(Collection<? extends Peer> peers, Message message) {
+        peers.forEach(peer -> send(peer, message));
+    }
+
+    /** Whether the link is up. A peer that is paused or cut off may still seem connected. */
+    boolean isConnected(Peer peer);
+
+    /** Whether the link is up and the peer is keeping up with it. Ask before preparing anything large. */
+    boolean hasRoom(Peer peer);
+}

@@ -1,0 +1,8 @@
+package granary.protocol.port;
+
+import granary.protocol.message.NodeStatus;
+
+/** The logic of a storage, ordering or execution node. */
+public interface NodeMachine extends Machine {
+    NodeStatus status();
+}

@@ -1,0 +1,38 @@
+package granary.protocol.port;
+
+import granary.protocol.codec.Bytes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Changes to a {@link Disk} that go together. Keys that begin with byte 0 are kept for code that all layers share. */
+public final class Writes {
+    private final List<Change> changes = new ArrayList<>();
+
+    public sealed interface Change {}
+
+    public record Put(Bytes key, Bytes value) implements Change {}
+
+    public record Delete(Bytes key) implements Change {}
+
+    public record DeleteRange(Bytes from, Bytes until) implements Change {}
+
+    public Writes put(byte[] key, byte[] value) {
+        changes.add(new Put(Bytes.wrap(key), Bytes.wrap(value)));
+        return this;
+    }
+
+    public Writes delete(byte[] key) {
+        changes.add(new Delete(Bytes.wrap(key)));
+        return this;
+    }
+
+    public Writes deleteRange(byte[] from, byte[] until) {
+        changes.add(new DeleteRange(Bytes.wrap(from), Bytes.wrap(until)));
+        return this;
+    }
+
+    public List<Change> changes() {
+        return Collections.unmodifiableList(changes);
+    }
+}

@@ -1,0 +1,30 @@
+package granary.protocol.state;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Domain;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.PublicKey;
+
+/**
+ * One leaf of the accounts tree.
+ *
+ * @param entries the head of a hash chain over everything that changed the balance; zero before the first entry
+ */
+public record Account(long number, int member, PublicKey key, long balance, Hash entries) implements Encodable {
+    public static final int BYTES = 8 + 2 + PublicKey.BYTES + 8 + Hash.BYTES;
+
+    public static Account read(Reader in) {
+        return new Account(in.i64(), in.u16(), PublicKey.read(in), in.i64(), Hash.read(in));
+    }
+
+    public Hash leaf() {
+        return Domain.LEAF.hash(this);
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.i64(number).u16(member).put(key).i64(balance).put(entries);
+    }
+}

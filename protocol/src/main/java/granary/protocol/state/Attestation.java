@@ -1,0 +1,33 @@
+package granary.protocol.state;
+
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Signed;
+import granary.protocol.genesis.Statement;
+
+/** An executor's word on the state after one block. An honest executor has one word for each height. */
+public record Attestation(long height, Hash block, long timeMillis, Hash stateRoot, Hash resultsRoot)
+        implements Statement {
+    public static Attestation read(Reader in) {
+        return new Attestation(in.i64(), Hash.read(in), in.i64(), Hash.read(in), Hash.read(in));
+    }
+
+    public static Signed<Attestation> readSigned(Reader in) {
+        return Signed.read(in, Attestation::read);
+    }
+
+    public boolean conflictsWith(Attestation other) {
+        return height == other.height && !equals(other);
+    }
+
+    @Override
+    public Kind statementKind() {
+        return Kind.ATTESTATION;
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.i64(height).put(block).i64(timeMillis).put(stateRoot).put(resultsRoot);
+    }
+}

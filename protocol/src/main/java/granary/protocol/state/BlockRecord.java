@@ -1,0 +1,24 @@
+package granary.protocol.state;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Domain;
+import granary.protocol.crypto.Hash;
+
+/** What running one block left in history. The record of height h is leaf h - 1 of the history tree. */
+public record BlockRecord(long height, Hash block, long timeMillis, int results, Hash resultsRoot)
+        implements Encodable {
+    public static BlockRecord read(Reader in) {
+        return new BlockRecord(in.i64(), Hash.read(in), in.i64(), in.i32(), Hash.read(in));
+    }
+
+    public Hash leaf() {
+        return Domain.LEAF.hash(this);
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.i64(height).put(block).i64(timeMillis).i32(results).put(resultsRoot);
+    }
+}

@@ -1,0 +1,34 @@
+package granary.protocol.state;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.transaction.TransactionKey;
+
+/** Proof of one result that needs only the genesis file. The seal is of the result's block, or of any later one. */
+public record Receipt(ProvenResult proven, ProvenBlock block, Seal seal) implements Encodable {
+    public static Receipt read(Reader in) {
+        return new Receipt(ProvenResult.read(in), ProvenBlock.read(in), Seal.read(in));
+    }
+
+    public TransactionKey key() {
+        return proven.result().key();
+    }
+
+    public Outcome outcome() {
+        return proven.result().outcome();
+    }
+
+    public long height() {
+        return block.record().height();
+    }
+
+    public int position() {
+        return proven.position();
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.put(proven).put(block).put(seal);
+    }
+}

@@ -1,0 +1,63 @@
+package granary.protocol.transaction;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerklePath;
+import granary.protocol.crypto.MerkleTree;
+import granary.protocol.crypto.Signature;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Statement;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A signature on the root of a tree of bodies, and one body's way to that root. Signed alone, the path is empty. */
+public record Authorisation(Signature signature, int index, int bodies, MerklePath path) implements Encodable {
+    public static final int MAX_BODIES = 128;
+
+    public Authorisation {
+        MalformedException.require(
+                index >= 0 && index < bodies && bodies <= MAX_BODIES, "one signature covers 1 to 128 transactions");
+    }
+
+    /** Signs once, and returns an authorisation for each body, in order. */
+    public static List<Authorisation> sign(Genesis genesis, Signer signer, List<Hash> bodyHashes) {
+        var tree = new MerkleTree(bodyHashes);
+        Signature signature = signer.sign(genesis.bytesToSign(statement(tree.root())));
+        return IntStream.range(0, bodyHashes.size())
+                .mapToObj(index -> new Authorisation(signature, index, bodyHashes.size(), tree.path(index)))
+                .toList();
+    }
+
+    /** The encoded size of the authorisation at that index, for a signer that pads transactions to a size. */
+    public static int encodedBytes(int index, int bodies) {
+        int siblings = 0;
+        for (int at = index, last = bodies - 1; last > 0; at /= 2, last /= 2) {
+            siblings += (at ^ 1) <= last ? 1 : 0;
+        }
+        return Signature.BYTES + 3 + siblings * Hash.BYTES;
+    }
+
+    public static Authorisation read(Reader in) {
+        return new Authorisation(Signature.read(in), in.u8(), in.u8(), MerklePath.read(in));
+    }
+
+    /** What must have been signed for this to authorise the body, or null if the path has the wrong length. */
+    public @Nullable Statement statementFor(Hash bodyHash) {
+        Hash root = path.rootFrom(bodyHash, index, bodies);
+        return root == null ? null : statement(root);
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.put(signature).u8(index).u8(bodies).put(path);
+    }
+
+    private static Statement statement(Hash root) {
+        return new Statement.About(Statement.Kind.TRANSACTIONS, root);
+    }
+}

@@ -1,0 +1,70 @@
+package granary.protocol.transaction;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Domain;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.Genesis;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What a transaction says. Its hash names the transaction, however it comes to be signed.
+ *
+ * @param networkTag the first four bytes of the network's hash. The signature binds the whole hash; the tag only lets a
+ *     node tell a transaction for another network from a forged one
+ * @param origin the account whose ids this transaction draws on, and whose key must be among the signers
+ */
+public record Body(
+        int networkTag, TransactionId id, long origin, List<PublicKey> signers, List<Operation> operations, Bytes memo)
+        implements Encodable {
+    public static final int MAX_SIGNERS = 16;
+    public static final int MAX_OPERATIONS = 32;
+
+    public Body {
+        signers = List.copyOf(signers);
+        operations = List.copyOf(operations);
+        MalformedException.require(
+                !signers.isEmpty() && signers.size() <= MAX_SIGNERS, "a transaction has 1 to 16 signers");
+        MalformedException.require(
+                signers.size() == 1 || Set.copyOf(signers).size() == signers.size(), "a signer is named twice");
+        MalformedException.require(
+                !operations.isEmpty() && operations.size() <= MAX_OPERATIONS, "a transaction has 1 to 32 operations");
+    }
+
+    public static Body transfer(
+            Genesis genesis, TransactionId id, PublicKey payer, Operation.Transfer transfer, Bytes memo) {
+        return new Body(networkTag(genesis), id, transfer.from(), List.of(payer), List.of(transfer), memo);
+    }
+
+    public static int networkTag(Genesis genesis) {
+        return (int) (genesis.network().word0() >>> 32);
+    }
+
+    public static Body read(Reader in) {
+        return new Body(
+                in.i32(),
+                TransactionId.read(in),
+                in.i64(),
+                in.each(in.u8(), PublicKey::read),
+                in.each(in.u8(), Operation::read),
+                Bytes.wrap(in.raw(in.u16())));
+    }
+
+    /** Also this body's leaf in the tree that a signer signs. */
+    public Hash hash() {
+        return Domain.LEAF.hash(this);
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.i32(networkTag).put(id).i64(origin);
+        out.u8(signers.size()).each(signers);
+        out.u8(operations.size()).each(operations);
+        out.u16(memo.length()).raw(memo.array());
+    }
+}

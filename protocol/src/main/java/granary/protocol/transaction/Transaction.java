@@ -1,0 +1,79 @@
+package granary.protocol.transaction;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Domain;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A body followed by one authorisation for each of its signers. Well formed, but not yet known to be truly signed. */
+public final class Transaction {
+    public static final int MAX_BYTES = 8192;
+
+    private final Bytes bytes;
+    private final Body body;
+    private final TransactionKey key;
+    private final List<Authorisation> authorisations;
+
+    private Transaction(Bytes bytes, Body body, Hash bodyHash, List<Authorisation> authorisations) {
+        this.bytes = bytes;
+        this.body = body;
+        this.key = new TransactionKey(body.origin(), body.id(), bodyHash);
+        this.authorisations = authorisations;
+    }
+
+    public static Transaction of(Body body, List<Authorisation> authorisations) {
+        return parse(Bytes.wrap(new Writer(512).put(body).each(authorisations).toArray()));
+    }
+
+    /** Signs a body that has this one signer, with a signature of its own. */
+    public static Transaction signAlone(Genesis genesis, Body body, Signer signer) {
+        return of(body, Authorisation.sign(genesis, signer, List.of(body.hash())));
+    }
+
+    /** Whether a transaction is malformed is decided here, by its bytes alone. */
+    public static Transaction parse(Bytes bytes) {
+        MalformedException.require(bytes.length() <= MAX_BYTES, "a transaction has at most 8192 bytes");
+        return Reader.decode(bytes.array(), in -> {
+            Body body = Body.read(in);
+            Hash bodyHash = Domain.LEAF.hash(bytes.array(), 0, in.position());
+            return new Transaction(bytes, body, bodyHash, in.each(body.signers().size(), Authorisation::read));
+        });
+    }
+
+    public Bytes bytes() {
+        return bytes;
+    }
+
+    public Body body() {
+        return body;
+    }
+
+    public TransactionKey key() {
+        return key;
+    }
+
+    public List<Authorisation> authorisations() {
+        return authorisations;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Transaction that && bytes.equals(that.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return key.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return "transaction " + key.id() + " of account " + key.origin();
+    }
+}

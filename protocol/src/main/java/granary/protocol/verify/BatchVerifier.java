@@ -1,0 +1,119 @@
+package granary.protocol.verify;
+
+import granary.protocol.batch.BatchBytes;
+import granary.protocol.batch.BatchCode;
+import granary.protocol.batch.Piece;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Claim;
+import granary.protocol.crypto.SignatureScheme;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Statement;
+import granary.protocol.transaction.Authorisation;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Transaction;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Checks transactions, pieces and whole batches. Every verdict depends on the bytes and on genesis alone. */
+public final class BatchVerifier {
+    private final Genesis genesis;
+    private final SignatureScheme scheme;
+    private final BatchCode code;
+
+    BatchVerifier(Genesis genesis, SignatureScheme scheme) {
+        this.genesis = genesis;
+        this.scheme = scheme;
+        this.code = new BatchCode(genesis);
+    }
+
+    public BatchCode code() {
+        return code;
+    }
+
+    /** A verdict on the form and the signatures of each transaction, in order. Its time is for the caller to judge. */
+    public List<Verdict<Transaction>> transactions(List<Bytes> submitted) {
+        List<Verdict<Transaction>> parsed =
+                submitted.stream().map(BatchVerifier::parse).toList();
+        var wellFormed = new ArrayList<Transaction>();
+        for (Verdict<Transaction> verdict : parsed) {
+            if (verdict instanceof Verified<Transaction> transaction) {
+                wellFormed.add(transaction.value());
+            }
+        }
+        if (faultIn(wellFormed) == null) {
+            return parsed;
+        }
+        return parsed.stream()
+                .map(verdict -> verdict instanceof Verified<Transaction> transaction
+                        ? Verified.unless(faultIn(List.of(transaction.value())), transaction.value())
+                        : verdict)
+                .toList();
+    }
+
+    /** Checks a piece against the root. Whether its index is the expected one is for the caller to say. */
+    public Verdict<Piece> piece(BatchHeader header, Piece piece) {
+        return Verified.unless(code.belongs(header, piece) ? null : Fault.BAD_PIECE, piece);
+    }
+
+    /**
+     * The batch's transactions, or why it is void. The verdict is the same whichever pieces it is made from.
+     *
+     * @param pieces just enough distinct pieces of this batch
+     */
+    public Verdict<List<Transaction>> batch(BatchHeader header, List<Verified<Piece>> pieces) {
+        Optional<BatchCode.Coded> coded =
+                code.rebuild(header, pieces.stream().map(Verified::value).toList());
+        if (coded.isEmpty()) {
+            return new Rejected<>(Fault.BAD_CODING);
+        }
+        try {
+            List<Transaction> transactions =
+                    BatchBytes.split(coded.get().batch().array());
+            return Verified.unless(faultIn(transactions), transactions);
+        } catch (MalformedException e) {
+            return new Rejected<>(Fault.MALFORMED);
+        }
+    }
+
+    private static Verdict<Transaction> parse(Bytes bytes) {
+        if (bytes.length() > Transaction.MAX_BYTES) {
+            return new Rejected<>(Fault.OVERSIZED);
+        }
+        try {
+            return new Verified<>(Transaction.parse(bytes));
+        } catch (MalformedException e) {
+            return new Rejected<>(Fault.MALFORMED);
+        }
+    }
+
+    /**
+     * A shared signature is checked once. Claims are the same only if key, root and signature bytes all are: otherwise a
+     * forged signature would pass wherever a true one for the same root had gone before.
+     */
+    private @Nullable Fault faultIn(List<Transaction> transactions) {
+        int networkTag = Body.networkTag(genesis);
+        var claims = new LinkedHashSet<Claim>();
+        for (Transaction transaction : transactions) {
+            Body body = transaction.body();
+            if (body.networkTag() != networkTag) {
+                return Fault.WRONG_NETWORK;
+            }
+            for (int i = 0; i < body.signers().size(); i++) {
+                Authorisation authorisation = transaction.authorisations().get(i);
+                Statement statement =
+                        authorisation.statementFor(transaction.key().bodyHash());
+                if (statement == null) {
+                    return Fault.BAD_SIGNATURE;
+                }
+                var message = Bytes.wrap(genesis.bytesToSign(statement));
+                claims.add(new Claim(body.signers().get(i), message, authorisation.signature()));
+            }
+        }
+        return scheme.verifyAll(List.copyOf(claims)) ? null : Fault.BAD_SIGNATURE;
+    }
+}

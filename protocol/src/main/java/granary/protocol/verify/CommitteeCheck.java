@@ -1,0 +1,60 @@
+package granary.protocol.verify;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Claim;
+import granary.protocol.crypto.Signature;
+import granary.protocol.crypto.SignatureScheme;
+import granary.protocol.crypto.Signatures;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Signed;
+import granary.protocol.genesis.Statement;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Checks signatures against one committee. Each method returns the fault that it found, or null. */
+record CommitteeCheck(Genesis genesis, Committee committee, SignatureScheme scheme) {
+    @Nullable
+    Fault one(Statement statement, int signer, Signature signature) {
+        if (!committee.has(signer)) {
+            return Fault.UNKNOWN_SIGNER;
+        }
+        boolean valid = scheme.verify(committee.key(signer), genesis.bytesToSign(statement), signature);
+        return valid ? null : Fault.BAD_SIGNATURE;
+    }
+
+    <S extends Statement> Verdict<Signed<S>> signed(Signed<S> signed) {
+        return Verified.unless(one(signed.statement(), signed.signer(), signed.signature()), signed);
+    }
+
+    /** Every signature must be valid, also those beyond the quorum, so that a certificate never wrongs a signer. */
+    @Nullable
+    Fault quorum(Statement statement, Signatures signatures) {
+        if (signatures.count() < committee.quorum()) {
+            return Fault.TOO_FEW_SIGNATURES;
+        }
+        if (!committee.has(signatures.entries().getLast().signer())) {
+            return Fault.UNKNOWN_SIGNER;
+        }
+        var message = Bytes.wrap(genesis.bytesToSign(statement));
+        List<Claim> claims = signatures.entries().stream()
+                .map(entry -> new Claim(committee.key(entry.signer()), message, entry.signature()))
+                .toList();
+        return scheme.verifyAll(claims) ? null : Fault.BAD_SIGNATURE;
+    }
+
+    /** A quorum out of signatures that were checked one by one, or nothing while they are too few. */
+    <S extends Statement> Optional<Signatures> gather(S statement, Collection<Verified<Signed<S>>> candidates) {
+        var bySigner = new TreeMap<Integer, Signature>();
+        for (Verified<Signed<S>> candidate : candidates) {
+            Signed<S> signed = candidate.value();
+            if (bySigner.size() < committee.quorum() && signed.statement().equals(statement)) {
+                bySigner.put(signed.signer(), signed.signature());
+            }
+        }
+        return bySigner.size() == committee.quorum() ? Optional.of(Signatures.of(bySigner)) : Optional.empty();
+    }
+}

@@ -1,0 +1,130 @@
+package granary.protocol.verify;
+
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerkleTree;
+import granary.protocol.crypto.SignatureScheme;
+import granary.protocol.crypto.Signatures;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Signed;
+import granary.protocol.state.Absence;
+import granary.protocol.state.Account;
+import granary.protocol.state.AccountRange;
+import granary.protocol.state.Attestation;
+import granary.protocol.state.BlockRecord;
+import granary.protocol.state.ProvenAccounts;
+import granary.protocol.state.ProvenBlock;
+import granary.protocol.state.ProvenResult;
+import granary.protocol.state.Receipt;
+import granary.protocol.state.Seal;
+import granary.protocol.state.StateSummary;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/** Checks what executors sign, and the proofs that hang from it. */
+public final class ExecutionVerifier {
+    private final CommitteeCheck execution;
+    private final OrderingVerifier ordering;
+
+    ExecutionVerifier(Genesis genesis, SignatureScheme scheme, OrderingVerifier ordering) {
+        this.execution = new CommitteeCheck(genesis, genesis.execution(), scheme);
+        this.ordering = ordering;
+    }
+
+    public Verdict<Signed<Attestation>> attestation(Signed<Attestation> attestation) {
+        return execution.signed(attestation);
+    }
+
+    /** Checks that enough executors signed this for one of them to be honest. */
+    public Verdict<Attestation> agreed(Attestation attestation, Signatures executors) {
+        return Verified.unless(execution.quorum(attestation, executors), attestation);
+    }
+
+    /** Makes a quorum once enough of the candidates are this attestation. */
+    public Optional<Signatures> gather(Attestation attestation, Collection<Verified<Signed<Attestation>>> candidates) {
+        return execution.gather(attestation, candidates);
+    }
+
+    public Verdict<Signed<Absence>> absence(Signed<Absence> absence) {
+        return execution.signed(absence);
+    }
+
+    /** Makes the proof that a transaction expired, once enough executors have signed its absence. */
+    public Optional<Signatures> expiry(Absence absence, Collection<Verified<Signed<Absence>>> candidates) {
+        return execution.gather(absence, candidates);
+    }
+
+    public Verdict<Seal> seal(Seal seal) {
+        if (!seal.state().root().equals(seal.attestation().stateRoot())) {
+            return new Rejected<>(Fault.BAD_PROOF);
+        }
+        Fault fault = execution.quorum(seal.attestation(), seal.executors());
+        if (fault == null) {
+            fault = ordering.faultInFinality(seal.attestation().block(), seal.finalization());
+        }
+        return Verified.unless(fault, seal);
+    }
+
+    public Verdict<ProvenBlock> block(Verified<Seal> verified, ProvenBlock block) {
+        Seal seal = verified.value();
+        BlockRecord record = block.record();
+        boolean proven = block.path()
+                .proves(
+                        record.leaf(),
+                        record.height() - 1,
+                        seal.height(),
+                        seal.state().historyRoot());
+        return Verified.unless(proven ? null : Fault.BAD_PROOF, block);
+    }
+
+    /** Checks many results of one block, whose seal and record then cost only once. All hold, or none is believed. */
+    public Verdict<List<Verified<Receipt>>> receipts(
+            Verified<Seal> seal, ProvenBlock block, List<ProvenResult> results) {
+        if (!block(seal, block).holds()) {
+            return new Rejected<>(Fault.BAD_PROOF);
+        }
+        BlockRecord record = block.record();
+        var receipts = new ArrayList<Verified<Receipt>>(results.size());
+        for (ProvenResult proven : results) {
+            if (!proven.path()
+                    .proves(proven.result().leaf(), proven.position(), record.results(), record.resultsRoot())) {
+                return new Rejected<>(Fault.BAD_PROOF);
+            }
+            receipts.add(new Verified<>(new Receipt(proven, block, seal.value())));
+        }
+        return new Verified<>(receipts);
+    }
+
+    public Verdict<Receipt> receipt(Receipt receipt) {
+        return switch (seal(receipt.seal())) {
+            case Rejected<Seal>(Fault fault) -> new Rejected<>(fault);
+            case Verified<Seal> seal ->
+                Verified.unless(
+                        receipts(seal, receipt.block(), List.of(receipt.proven()))
+                                        .holds()
+                                ? null
+                                : Fault.BAD_PROOF,
+                        receipt);
+        };
+    }
+
+    /** Checks that these are exactly the accounts that exist in their range. The caller checks which range it is. */
+    public Verdict<ProvenAccounts> accounts(Verified<Seal> seal, ProvenAccounts proven) {
+        return Verified.unless(areInState(seal.value().state(), proven) ? null : Fault.BAD_PROOF, proven);
+    }
+
+    private static boolean areInState(StateSummary state, ProvenAccounts proven) {
+        AccountRange range = proven.range();
+        List<Account> accounts = proven.accounts();
+        if (accounts.size() != range.size(state.accounts())) {
+            return false;
+        }
+        if (accounts.isEmpty()) {
+            return true;
+        }
+        Hash subtree = new MerkleTree(accounts.stream().map(Account::leaf).toList()).root();
+        return proven.path()
+                .proves(subtree, range.index(), range.rangesAtLevel(state.accounts()), state.accountsRoot());
+    }
+}

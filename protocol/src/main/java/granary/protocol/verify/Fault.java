@@ -1,0 +1,50 @@
+package granary.protocol.verify;
+
+import java.util.Locale;
+
+/** What was wrong with a peer's input. These travel and are counted by name. */
+public enum Fault {
+    MALFORMED("the bytes are truncated or not in the ledger's format"),
+    UNEXPECTED_MESSAGE("that message is not for this node, or not from that peer"),
+    OVER_QUOTA("the sender is over its quota"),
+    BAD_SIGNATURE("a signature is not valid for this network"),
+    UNKNOWN_SIGNER("a signer is not in the committee"),
+    TOO_FEW_SIGNATURES("there are too few signatures"),
+
+    OVERSIZED("the transaction is larger than 8192 bytes"),
+    WRONG_NETWORK("the transaction is for another network"),
+    TOO_EARLY("the id's time has not come yet"),
+    TOO_LATE("the id's window has closed"),
+
+    BAD_LIFETIME("the batch lives longer than genesis allows"),
+    BAD_PIECE("the piece does not belong at that index of that batch"),
+    BAD_CODING("the batch is wrongly coded"),
+    WITHHELD("a node that signed for a piece did not hand it over"),
+
+    UNCERTIFIED("the block names a batch without a valid availability certificate"),
+    BAD_PROPOSAL("the proposal breaks the rules of ordering"),
+    BROKEN_CHAIN("the blocks do not form a chain"),
+    NOT_FINALIZED("the finalization is not of that block"),
+    EQUIVOCATION("the node signed two statements that conflict"),
+
+    FALSE_ROOT("the root differs from the one that the executors agree on"),
+    BAD_PROOF("the proof does not lead to the signed root"),
+    STALE_READ("the answer is older than what the reader has seen"),
+    BAD_SNAPSHOT("the snapshot does not match the signed root"),
+    NO_MISBEHAVIOUR("the evidence shows nothing wrong");
+
+    private final String explanation;
+
+    Fault(String explanation) {
+        this.explanation = explanation;
+    }
+
+    public String explanation() {
+        return explanation;
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,62 @@
+package granary.protocol.verify;
+
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Segment;
+import granary.protocol.chain.Vote;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.SignatureScheme;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Signed;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Checks what orderers sign. */
+public final class OrderingVerifier {
+    private final CommitteeCheck ordering;
+
+    OrderingVerifier(Genesis genesis, SignatureScheme scheme) {
+        ordering = new CommitteeCheck(genesis, genesis.ordering(), scheme);
+    }
+
+    public Verdict<Signed<Vote>> vote(Signed<Vote> vote) {
+        return ordering.signed(vote);
+    }
+
+    public Verdict<VoteCertificate> certificate(VoteCertificate certificate) {
+        return Verified.unless(ordering.quorum(certificate.vote(), certificate.voters()), certificate);
+    }
+
+    /** Makes a certificate once enough of the votes are this one. Each voter counts once, however often it is listed. */
+    public Optional<Verified<VoteCertificate>> gather(Vote vote, Collection<Verified<Signed<Vote>>> votes) {
+        return ordering.gather(vote, votes).map(voters -> new Verified<>(new VoteCertificate(vote, voters)));
+    }
+
+    public Verdict<BlockHeader> finalized(BlockHeader header, VoteCertificate finalization) {
+        return Verified.unless(faultInFinality(header.digest(), finalization), header);
+    }
+
+    /** Checks that the segment continues the chain from {@code previous}, and is final. Not its certificates. */
+    public Verdict<Segment> segment(BlockHeader previous, Segment segment) {
+        var headers = new ArrayList<BlockHeader>();
+        segment.blocks().forEach(block -> headers.add(block.header()));
+        headers.addAll(segment.bridge());
+        BlockHeader last = previous;
+        for (BlockHeader header : headers) {
+            if (!header.follows(last)) {
+                return new Rejected<>(Fault.BROKEN_CHAIN);
+            }
+            last = header;
+        }
+        return Verified.unless(faultInFinality(last.digest(), segment.finalization()), segment);
+    }
+
+    @Nullable
+    Fault faultInFinality(Hash block, VoteCertificate finalization) {
+        return finalization.finalizes(block)
+                ? ordering.quorum(finalization.vote(), finalization.voters())
+                : Fault.NOT_FINALIZED;
+    }
+}

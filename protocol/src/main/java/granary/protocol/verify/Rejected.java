@@ -1,0 +1,3 @@
+package granary.protocol.verify;
+
+public record Rejected<T>(Fault fault) implements Verdict<T> {}

@@ -1,0 +1,17 @@
+package granary.protocol.verify;
+
+import granary.protocol.codec.MalformedException;
+
+public sealed interface Verdict<T> permits Verified, Rejected {
+    default boolean holds() {
+        return this instanceof Verified;
+    }
+
+    /** For callers to whom a rejection is an error, such as a command checking a file. */
+    default Verified<T> orThrow() {
+        return switch (this) {
+            case Verified<T> verified -> verified;
+            case Rejected<T>(Fault fault) -> throw new MalformedException(fault.explanation());
+        };
+    }
+}
