@@ -49,5 +49,5 @@ not promise at this size, and an auditor can check a batch with a library that w
 ## A wrong turn
 
 The first timings put every kernel under 100 MB/s. They were taken on a large, untouched heap in a virtual machine;
-with a small heap and `-XX:+AlwaysPreTouch` the same code was five to seven times faster. So they most likely measured
+with a small heap and `-XX:+AlwaysPreTouch` the two fast kernels of that round ran five to seven times faster. So they most likely measured
 the first touch of fresh memory, a cost that nodes with large young generations will pay too.

@@ -1,0 +1,86 @@
+package granary.protocol.crypto;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one signature rule. Ed25519 libraries disagree about unusual signatures, and two executors that disagreed
+ * would fork the ledger, so the rule is spelled out here rather than left to a library:
+ *
+ * <ol>
+ *   <li>the scalar S, the key A and the commitment R are canonically encoded;
+ *   <li>neither A nor R has small order;
+ *   <li>the cofactored equation [8][S]B = [8]R + [8][k]A holds.
+ * </ol>
+ *
+ * <p>The native library checks the equation without the cofactor. That is stricter, so its yes is final and its no
+ * is put to the portable library. The verdict is therefore the same on machines where native code does not load.
+ */
+public final class Ed25519 implements SignatureScheme {
+    public static final Ed25519 SCHEME = new Ed25519(NativeEd25519.load());
+
+    private static final int SEED_BYTES = 32;
+
+    private final @Nullable NativeEd25519 accelerator;
+
+    Ed25519(@Nullable NativeEd25519 accelerator) {
+        this.accelerator = accelerator;
+    }
+
+    @Override
+    public boolean verify(PublicKey key, byte[] message, Signature signature) {
+        if (!Ed25519Encoding.isAcceptable(key.bytes(), signature.bytes())) {
+            return false;
+        }
+        if (accelerator != null && accelerator.accepts(key.bytes(), message, signature.bytes())) {
+            return true;
+        }
+        return PortableEd25519.verify(key.bytes(), message, signature.bytes());
+    }
+
+    /** Does no curve arithmetic: the public key, which costs more than a signature, is derived on first use. */
+    @Override
+    public Signer signer(byte[] seed) {
+        return new SeedSigner(seed, null);
+    }
+
+    /**
+     * A signer that reports {@code known} as its public key without deriving it. Signing never uses that value, so a
+     * wrong one cannot leak the seed; its signatures merely fail to verify.
+     */
+    public Signer signer(byte[] seed, PublicKey known) {
+        return new SeedSigner(seed, known);
+    }
+
+    private final class SeedSigner implements Signer {
+        private final byte[] seed;
+        private final NativeEd25519.Secret secret;
+        private volatile @Nullable PublicKey publicKey;
+
+        SeedSigner(byte[] seed, @Nullable PublicKey known) {
+            if (seed.length != SEED_BYTES) {
+                throw new IllegalArgumentException("an Ed25519 seed has 32 bytes, not " + seed.length);
+            }
+            this.seed = seed.clone();
+            this.secret = new NativeEd25519.Secret(this.seed);
+            this.publicKey = known;
+        }
+
+        @Override
+        public PublicKey publicKey() {
+            PublicKey key = publicKey;
+            if (key == null) {
+                key = PublicKey.of(PortableEd25519.publicKey(seed));
+                publicKey = key;
+            }
+            return key;
+        }
+
+        @Override
+        public Signature sign(byte[] message) {
+            if (accelerator != null && NativeEd25519.fits(message)) {
+                return Signature.of(accelerator.sign(secret, message));
+            }
+            return Signature.of(PortableEd25519.sign(seed, message));
+        }
+    }
+}
