@@ -1,0 +1,288 @@
+package granary.protocol.follow;
+
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Segment;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.ChainMessage;
+import granary.protocol.message.ChainMessage.Blocks;
+import granary.protocol.message.ChainMessage.BlocksRequest;
+import granary.protocol.message.ChainMessage.Tip;
+import granary.protocol.port.Clock;
+import granary.protocol.port.Host;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verified;
+import granary.protocol.verify.Verifier;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Delivers the finalized chain in order and without gaps, having checked each finalization and every link. It does not
+ * check the availability certificates inside.
+ *
+ * <p>It keeps a request waiting at each of a few orderers. Whoever answers first is kept, and the others are replaced as
+ * time goes by, so a source that is dead, slow or dripping old blocks is left without having to be recognised.
+ */
+public final class ChainFollower {
+    /** An idle chain gains a block a second, so a longer silence means that our sources have failed, or ordering has. */
+    private static final long SILENCE_MILLIS = 1300;
+
+    /** Blocks with batches come much faster, so after one of those we grow impatient sooner. */
+    private static final long BUSY_SILENCE_MILLIS = 300;
+
+    private static final long SURVEY_MILLIS = 2000;
+    private static final int MAX_SOURCES = 8;
+
+    public enum Pace {
+        /** Each block as soon as it is final. */
+        LIVE(2, 0),
+        /** Twice a second, so that one finalization is checked for many blocks. */
+        RELAXED(1, 500);
+
+        private final int sources;
+        private final long restMillis;
+
+        Pace(int sources, long restMillis) {
+            this.sources = sources;
+            this.restMillis = restMillis;
+        }
+    }
+
+    private record Answer(NodeId orderer, Segment segment) {}
+
+    private final Verifier verifier;
+    private final Host host;
+    private final Pace pace;
+    private final Consumer<Verified<Segment>> next;
+    private final Committee orderers;
+    private final TipSurvey survey;
+
+    /** The orderers that we are asking, the one that last served us first. */
+    private final Deque<NodeId> sources = new ArrayDeque<>();
+
+    /** Those with a request of ours: each may answer once, which bounds what we queue and check. */
+    private final BitSet asked = new BitSet();
+
+    private final Map<NodeId, Answer> unchecked = new LinkedHashMap<>();
+    private BlockHeader head;
+    private int nextCandidate;
+    private boolean held;
+    private boolean resting;
+    private boolean checking;
+    private Clock.Timer patience = Clock.Timer.NONE;
+
+    public ChainFollower(Verifier verifier, Host host, Pace pace, BlockHeader after, Consumer<Verified<Segment>> next) {
+        this.verifier = verifier;
+        this.host = host;
+        this.pace = pace;
+        this.next = next;
+        this.head = after;
+        orderers = verifier.genesis().ordering();
+        survey = new TipSurvey(verifier, host, this::onHigherTip);
+        survey.raiseTo(after);
+        nextCandidate = host.random().nextInt(orderers.size());
+    }
+
+    public void start() {
+        survey.askUntilQuorumAnswers();
+        host.clock().every(SURVEY_MILLIS, () -> survey.ask(candidate()));
+        ask(BUSY_SILENCE_MILLIS);
+    }
+
+    /** The last block delivered. */
+    public BlockHeader head() {
+        return head;
+    }
+
+    /** The highest block known to be final, delivered or not. */
+    public BlockHeader tip() {
+        return survey.tip();
+    }
+
+    /** Whether it has delivered everything that a quorum of orderers, asked after this start, knew to be final. */
+    public boolean hasReachedTip() {
+        return survey.isReachedAt(head.height());
+    }
+
+    /** Delivers nothing more until {@link #resume}, but still watches the tip. */
+    public void hold() {
+        held = true;
+        patience.cancel();
+    }
+
+    public void resume() {
+        if (held) {
+            held = false;
+            checkNext();
+            ask(BUSY_SILENCE_MILLIS);
+        }
+    }
+
+    /** Goes on from another block, which the caller knows to be final. */
+    public void jumpTo(BlockHeader finalized) {
+        head = finalized;
+        survey.raiseTo(finalized);
+        ask(BUSY_SILENCE_MILLIS);
+    }
+
+    public void receive(NodeId sender, ChainMessage message) {
+        if (sender.layer() != Layer.ORDERING) {
+            host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
+        } else if (message instanceof Tip tip) {
+            survey.receive(sender, tip);
+        } else if (message instanceof Blocks(Segment segment) && asked.get(sender.index()) && isNews(segment)) {
+            asked.clear(sender.index());
+            unchecked.put(sender, new Answer(sender, segment));
+            checkNext();
+        }
+    }
+
+    private boolean isNews(Segment segment) {
+        return segment.last().height() > head.height()
+                && segment.blocks().getFirst().height() <= head.height() + 1;
+    }
+
+    /** One at a time: the other answers mostly hold the same blocks, and then need no check at all. */
+    private void checkNext() {
+        Iterator<Answer> waiting = unchecked.values().iterator();
+        while (!checking && !held && waiting.hasNext()) {
+            Answer answer = waiting.next();
+            waiting.remove();
+            if (isNews(answer.segment())) {
+                check(answer.orderer(), answer.segment());
+            }
+        }
+    }
+
+    private void check(NodeId orderer, Segment offered) {
+        BlockHeader previous = head;
+        List<Block> news = offered.blocks().stream()
+                .filter(block -> block.height() > previous.height())
+                .toList();
+        var segment = new Segment(news, offered.bridge(), offered.finalization());
+        checking = true;
+        host.workers().run(() -> verifier.ordering().segment(previous, segment), verdict -> {
+            checking = false;
+            switch (verdict) {
+                case Rejected<Segment>(Fault fault) -> {
+                    host.monitor().blame(orderer, fault);
+                    sources.remove(orderer);
+                    ask(BUSY_SILENCE_MILLIS);
+                }
+                case Verified<Segment> verified -> {
+                    if (!held && head.equals(previous)) {
+                        deliver(orderer, verified);
+                    }
+                }
+            }
+            checkNext();
+        });
+    }
+
+    private void deliver(NodeId orderer, Verified<Segment> verified) {
+        head = verified.value().last();
+        survey.raiseTo(head);
+        prefer(orderer);
+        boolean busy = !verified.value().blocks().getLast().certificates().isEmpty();
+        long silenceMillis = busy || isBehind() ? BUSY_SILENCE_MILLIS : SILENCE_MILLIS;
+        if (pace.restMillis == 0 || isBehind()) {
+            ask(silenceMillis);
+        } else {
+            rest(silenceMillis);
+        }
+        next.accept(verified);
+    }
+
+    private void prefer(NodeId orderer) {
+        sources.remove(orderer);
+        sources.addFirst(orderer);
+        // Now and then even a source that serves us makes way, or a slow one with no rival would never be found out.
+        if (host.random().nextInt(8) == 0) {
+            sources.removeLast();
+        }
+        while (sources.size() > pace.sources) {
+            sources.removeLast();
+        }
+    }
+
+    private void rest(long silenceMillis) {
+        resting = true;
+        patience.cancel();
+        patience = host.clock().after(pace.restMillis, () -> ask(silenceMillis));
+    }
+
+    private void ask(long silenceMillis) {
+        resting = false;
+        patience.cancel();
+        if (held) {
+            return;
+        }
+        // Far behind, answers are large and mostly alike, so one source is enough.
+        int wanted = survey.tip().height() - head.height() > 2 ? 1 : pace.sources;
+        recruitUpTo(wanted);
+        sources.stream().limit(wanted).forEach(this::request);
+        patience = host.clock().after(silenceMillis, () -> widen(silenceMillis));
+    }
+
+    /** Doubles the sources with newcomers. Those that fall off the end may still answer. */
+    private void widen(long waitedMillis) {
+        int newcomers = Math.min(Math.max(2, sources.size()), orderers.size());
+        for (int i = 0; i < newcomers && !checking; i++) {
+            NodeId orderer = candidate();
+            sources.remove(orderer);
+            sources.addFirst(orderer);
+            request(orderer);
+        }
+        while (sources.size() > MAX_SOURCES) {
+            sources.removeLast();
+        }
+        long silenceMillis = Math.min(SILENCE_MILLIS, waitedMillis * 3 / 2);
+        patience = host.clock().after(silenceMillis, () -> widen(silenceMillis));
+    }
+
+    private void onHigherTip() {
+        if (!held && !resting && !checking && isBehind() && sources.size() <= pace.sources) {
+            patience.cancel();
+            patience = host.clock().after(BUSY_SILENCE_MILLIS, () -> widen(BUSY_SILENCE_MILLIS));
+        }
+    }
+
+    private boolean isBehind() {
+        return survey.tip().height() > head.height();
+    }
+
+    private void recruitUpTo(int wanted) {
+        for (int tries = 0; sources.size() < wanted && tries < orderers.size(); tries++) {
+            NodeId orderer = candidate();
+            if (!sources.contains(orderer)) {
+                sources.addLast(orderer);
+            }
+        }
+    }
+
+    private void request(NodeId orderer) {
+        asked.set(orderer.index());
+        host.network().send(orderer, new BlocksRequest(head.height() + 1));
+    }
+
+    /** The next orderer in turn whose link is up. The stride keeps neighbours, which often fail together, apart. */
+    private NodeId candidate() {
+        int stride = orderers.size() % 7 == 0 ? 1 : 7;
+        for (int tries = 0; tries < orderers.size(); tries++) {
+            nextCandidate = (nextCandidate + stride) % orderers.size();
+            if (host.network().isConnected(orderers.node(nextCandidate))) {
+                break;
+            }
+        }
+        return orderers.node(nextCandidate);
+    }
+}

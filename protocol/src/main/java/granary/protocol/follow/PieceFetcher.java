@@ -1,0 +1,200 @@
+package granary.protocol.follow;
+
+import granary.protocol.batch.BatchCode;
+import granary.protocol.batch.Piece;
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.StorageMessage.PieceRequest;
+import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.port.Clock;
+import granary.protocol.port.Host;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verified;
+import granary.protocol.verify.Verifier;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Gathers just enough pieces of a certified batch, and never gives up: the certificate promises that they exist.
+ *
+ * <p>It asks as many nodes as it needs pieces, starting with signers that have served well. Each refusal or bad piece
+ * brings one more request at once. When some stay silent it asks more than it lacks, and in the end it asks everybody.
+ */
+public final class PieceFetcher {
+    private static final long MIN_PATIENCE_MILLIS = 60;
+    private static final long MAX_PATIENCE_MILLIS = 2000;
+
+    /** How long a node that let us down goes to the back of the queue. */
+    private static final long SHUN_MILLIS = 10_000;
+
+    private final Verifier verifier;
+    private final Host host;
+    private final BatchCode code;
+    private final Committee storage;
+    private final Map<Hash, Fetch> fetches = new HashMap<>();
+    private final long[] shunnedUntilMillis;
+
+    /** A moving average of the time that a first answer takes, in sixteenths of a millisecond. */
+    private long answerSixteenths;
+
+    public PieceFetcher(Verifier verifier, Host host) {
+        this.verifier = verifier;
+        this.host = host;
+        code = verifier.batches().code();
+        storage = verifier.genesis().storage();
+        shunnedUntilMillis = new long[storage.size()];
+        Arrays.fill(shunnedUntilMillis, Long.MIN_VALUE);
+    }
+
+    /** The caller has checked the certificate, and bounds how many fetches it has open. A second fetch replaces the first. */
+    public void fetch(AvailabilityCertificate certificate, Consumer<List<Verified<Piece>>> done) {
+        var fetch = new Fetch(certificate, done);
+        cancel(fetch.batch);
+        fetches.put(fetch.batch, fetch);
+        fetch.askMore(code.piecesNeeded());
+        fetch.waitFor(Math.clamp(3 * answerSixteenths / 16, MIN_PATIENCE_MILLIS, MAX_PATIENCE_MILLIS));
+    }
+
+    public void cancel(Hash batch) {
+        Fetch fetch = fetches.remove(batch);
+        if (fetch != null) {
+            fetch.patience.cancel();
+        }
+    }
+
+    public void receive(NodeId sender, Pieces answer) {
+        Fetch fetch = fetches.get(answer.batch());
+        if (fetch != null && sender.layer() == Layer.STORAGE && fetch.awaited.get(sender.index())) {
+            fetch.onAnswer(sender, answer.pieces());
+        }
+    }
+
+    private void shun(int node) {
+        // Spread out, so that nodes that failed together are not all tried again by the same fetch.
+        shunnedUntilMillis[node] =
+                host.clock().steadyMillis() + SHUN_MILLIS + host.random().nextLong(SHUN_MILLIS);
+    }
+
+    private final class Fetch {
+        private final AvailabilityCertificate certificate;
+        private final Hash batch;
+        private final Consumer<List<Verified<Piece>>> done;
+        private final long startedMillis = host.clock().steadyMillis();
+        private final SortedMap<Integer, Verified<Piece>> pieces = new TreeMap<>();
+        private final BitSet signers = new BitSet();
+        private final BitSet awaited = new BitSet();
+        private final BitSet overdue = new BitSet();
+        private final BitSet served = new BitSet();
+        private final Deque<NodeId> unasked = new ArrayDeque<>();
+        private Clock.Timer patience = Clock.Timer.NONE;
+        private boolean firstRound = true;
+
+        Fetch(AvailabilityCertificate certificate, Consumer<List<Verified<Piece>>> done) {
+            this.certificate = certificate;
+            this.batch = certificate.batch();
+            this.done = done;
+            certificate.holders().entries().forEach(entry -> signers.set(entry.signer()));
+            lineUp();
+        }
+
+        /** Low piece numbers come first among equals, because the plain pieces need no decoding. */
+        private void lineUp() {
+            long nowMillis = host.clock().steadyMillis();
+            var byRank = new TreeMap<Integer, NodeId>();
+            for (NodeId node : storage.nodes()) {
+                if (!served.get(node.index())) {
+                    int doubt = (host.network().isConnected(node) ? 0 : 4)
+                            + (shunnedUntilMillis[node.index()] > nowMillis ? 2 : 0)
+                            + (signers.get(node.index()) ? 0 : 1);
+                    byRank.put(doubt * storage.size() + code.pieceOf(node.index(), batch), node);
+                }
+            }
+            unasked.addAll(byRank.values());
+        }
+
+        void askMore(int count) {
+            var chosen = new ArrayList<NodeId>();
+            while (chosen.size() < count && !unasked.isEmpty()) {
+                NodeId node = unasked.remove();
+                awaited.set(node.index());
+                chosen.add(node);
+            }
+            host.network().sendToAll(chosen, new PieceRequest(batch));
+        }
+
+        void waitFor(long patienceMillis) {
+            patience = host.clock().after(patienceMillis, () -> {
+                overdue.or(awaited);
+                if (unasked.isEmpty()) {
+                    lineUp();
+                }
+                askMore(firstRound ? 2 * (code.piecesNeeded() - pieces.size()) + 2 : storage.size());
+                firstRound = false;
+                waitFor(Math.min(2 * patienceMillis, MAX_PATIENCE_MILLIS));
+            });
+        }
+
+        void onAnswer(NodeId sender, List<Piece> offered) {
+            awaited.clear(sender.index());
+            if (firstRound) {
+                answerSixteenths += (16 * (host.clock().steadyMillis() - startedMillis) - answerSixteenths) / 64;
+            }
+            int before = pieces.size();
+            if (take(sender, offered)) {
+                served.set(sender.index());
+            } else if (signers.get(sender.index()) || !offered.isEmpty()) {
+                shun(sender.index());
+            }
+            if (pieces.size() == code.piecesNeeded()) {
+                finish();
+            } else if (pieces.size() == before) {
+                askMore(1);
+            }
+        }
+
+        /** Whether the sender gave its own piece, or enough others to finish with. */
+        private boolean take(NodeId sender, List<Piece> offered) {
+            for (Piece piece : offered.subList(0, Math.min(offered.size(), code.piecesNeeded()))) {
+                switch (verifier.batches().piece(certificate.header(), piece)) {
+                    case Rejected<Piece>(Fault fault) -> {
+                        host.monitor().blame(sender, fault);
+                        return false;
+                    }
+                    case Verified<Piece> verified -> {
+                        if (pieces.size() < code.piecesNeeded()) {
+                            pieces.put(piece.index(), verified);
+                        }
+                    }
+                }
+            }
+            if (offered.isEmpty() && signers.get(sender.index())) {
+                host.monitor().count("pieces.refused", 1);
+            }
+            return pieces.size() == code.piecesNeeded()
+                    || offered.stream().anyMatch(piece -> piece.index() == code.pieceOf(sender.index(), batch));
+        }
+
+        private void finish() {
+            cancel(batch);
+            overdue.and(awaited);
+            if (!overdue.isEmpty()) {
+                overdue.stream().forEach(PieceFetcher.this::shun);
+                host.monitor().count("pieces.overdue", overdue.cardinality());
+            }
+            done.accept(List.copyOf(pieces.values()));
+        }
+    }
+}

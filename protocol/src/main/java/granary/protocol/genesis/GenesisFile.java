@@ -1,0 +1,177 @@
+package granary.protocol.genesis;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.crypto.Domain;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.PublicKey;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Genesis as JSON, with the opening accounts in a binary file beside it that only executors and auditors need. A file
+ * that cannot be used gives a {@link MalformedException} that names it and says why.
+ */
+public final class GenesisFile {
+    private static final JsonMapper JSON = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(SerializationFeature.INDENT_OUTPUT)
+            .enable(
+                    DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+                    DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
+                    DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+            .build();
+
+    /** {@code network} repeats the hash of the rest, so that a damaged file is noticed and not taken for another network. */
+    record Document(
+            int protocolVersion,
+            String network,
+            String name,
+            long createdMillis,
+            Timing timing,
+            int accounts,
+            String accountsHash,
+            List<MemberEntry> members,
+            List<SeatEntry> ordering,
+            List<SeatEntry> storage,
+            List<SeatEntry> execution) {}
+
+    record MemberEntry(String name, String clientKey) {}
+
+    record SeatEntry(int member, String key, String host, int port) {}
+
+    private GenesisFile() {}
+
+    public static Genesis read(Path file) {
+        byte[] json = contents(file);
+        try {
+            return parse(json);
+        } catch (MalformedException e) {
+            throw new MalformedException("the genesis file " + file + " is broken: " + e.getMessage());
+        }
+    }
+
+    public static Genesis parse(byte[] json) {
+        try {
+            return toGenesis(present(JSON.readValue(json, Document.class)));
+        } catch (JacksonException e) {
+            throw new MalformedException(
+                    e.getCause() instanceof MalformedException cause
+                            ? String.valueOf(cause.getMessage())
+                            : e.getOriginalMessage());
+        }
+    }
+
+    public static void write(Genesis genesis, Path file) throws IOException {
+        var document = new Document(
+                Genesis.PROTOCOL_VERSION,
+                genesis.network().toString(),
+                genesis.name(),
+                genesis.createdMillis(),
+                genesis.timing(),
+                genesis.accounts().count(),
+                genesis.accounts().hash().toString(),
+                genesis.members().stream()
+                        .map(member -> new MemberEntry(
+                                member.name(), member.clientKey().toString()))
+                        .toList(),
+                entries(genesis.ordering()),
+                entries(genesis.storage()),
+                entries(genesis.execution()));
+        Files.writeString(file, JSON.writeValueAsString(document) + "\n");
+    }
+
+    public static OpeningAccounts readAccounts(Genesis genesis, Path genesisFile) {
+        Path file = accountsBeside(genesisFile);
+        byte[] packed = contents(file);
+        if (!Domain.OPENING_ACCOUNTS.hash(packed).equals(genesis.accounts().hash())
+                || packed.length != (long) genesis.accounts().count() * OpeningAccounts.ACCOUNT_BYTES) {
+            throw new MalformedException(file + " does not hold the opening accounts that genesis names");
+        }
+        return new OpeningAccounts(Bytes.wrap(packed));
+    }
+
+    public static void writeAccounts(OpeningAccounts accounts, Path genesisFile) throws IOException {
+        Files.write(accountsBeside(genesisFile), accounts.packed().array());
+    }
+
+    private static Path accountsBeside(Path genesisFile) {
+        return genesisFile.resolveSibling("accounts.bin");
+    }
+
+    private static byte[] contents(Path file) {
+        try {
+            return Files.readAllBytes(file);
+        } catch (NoSuchFileException e) {
+            throw new MalformedException("there is no file " + file);
+        } catch (IOException e) {
+            throw new MalformedException("cannot read " + file + ": " + e.getMessage());
+        }
+    }
+
+    private static Genesis toGenesis(Document document) {
+        MalformedException.require(
+                document.protocolVersion() == Genesis.PROTOCOL_VERSION, "it is for another version of the protocol");
+        var genesis = new Genesis(
+                document.name(),
+                document.createdMillis(),
+                document.timing(),
+                document.members().stream()
+                        .map(GenesisFile::present)
+                        .map(member -> new Member(member.name(), fromHex(member.clientKey(), PublicKey::read)))
+                        .toList(),
+                List.of(
+                        committee(Layer.ORDERING, document.ordering()),
+                        committee(Layer.STORAGE, document.storage()),
+                        committee(Layer.EXECUTION, document.execution())),
+                new OpeningAccounts.Pin(document.accounts(), fromHex(document.accountsHash(), Hash::read)));
+        MalformedException.require(
+                genesis.network().toString().equals(document.network()),
+                "its contents do not hash to the network that it names, so it has been changed");
+        return genesis;
+    }
+
+    private static Committee committee(Layer layer, List<SeatEntry> entries) {
+        return new Committee(
+                layer,
+                entries.stream()
+                        .map(GenesisFile::present)
+                        .map(GenesisFile::seat)
+                        .toList());
+    }
+
+    private static Seat seat(SeatEntry entry) {
+        MalformedException.require(entry.port() >= 0 && entry.port() <= 0xffff, entry.port() + " is not a port");
+        return new Seat(entry.member(), fromHex(entry.key(), PublicKey::read), entry.host(), entry.port());
+    }
+
+    private static List<SeatEntry> entries(Committee committee) {
+        return committee.seats().stream()
+                .map(seat -> new SeatEntry(seat.member(), seat.key().toString(), seat.host(), seat.port()))
+                .toList();
+    }
+
+    private static <T> T fromHex(String hex, Function<Reader, T> read) {
+        MalformedException.require(hex.matches("\\p{XDigit}{64}"), "a key or hash is not 64 hex digits");
+        return Reader.decode(HexFormat.of().parseHex(hex), read);
+    }
+
+    private static <T> T present(@Nullable T value) {
+        if (value == null) {
+            throw new MalformedException("a value is null");
+        }
+        return value;
+    }
+}

@@ -1,0 +1,47 @@
+package granary.protocol.wire;
+
+import static granary.protocol.wire.Fields.pack;
+import static granary.protocol.wire.Fields.unpack;
+import static granary.protocol.wire.Fields.unpackIfAny;
+
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Segment;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.message.ChainMessage;
+import granary.protocol.message.ChainMessage.Blocks;
+import granary.protocol.message.ChainMessage.BlocksRequest;
+import granary.protocol.message.ChainMessage.Tip;
+import granary.protocol.message.ChainMessage.TipRequest;
+import granary.protocol.wire.generated.ChainProto.Chain;
+
+final class ChainWire {
+    private ChainWire() {}
+
+    static Chain.Builder encode(ChainMessage message) {
+        Chain.Builder out = Chain.newBuilder();
+        return switch (message) {
+            case BlocksRequest(var fromHeight) -> out.setBlocksRequest(fromHeight);
+            case Blocks(var segment) -> out.setBlocks(pack(segment));
+            case TipRequest(var nonce) -> out.setTipRequest(nonce);
+            case Tip(var nonce, var header, var finalization) ->
+                out.setTip(Chain.Tip.newBuilder()
+                        .setNonce(nonce)
+                        .setHeader(pack(header))
+                        .setFinalization(pack(finalization)));
+        };
+    }
+
+    static ChainMessage decode(Chain in) {
+        return switch (in.getKindCase()) {
+            case BLOCKS_REQUEST -> new BlocksRequest(in.getBlocksRequest());
+            case BLOCKS -> new Blocks(unpack(in.getBlocks(), Segment::read));
+            case TIP_REQUEST -> new TipRequest(in.getTipRequest());
+            case TIP ->
+                new Tip(
+                        in.getTip().getNonce(),
+                        unpack(in.getTip().getHeader(), BlockHeader::read),
+                        unpackIfAny(in.getTip().getFinalization(), VoteCertificate::read));
+            case KIND_NOT_SET -> throw Fields.unknownKind();
+        };
+    }
+}

@@ -1,0 +1,124 @@
+package granary.protocol.wire;
+
+import static granary.protocol.wire.Fields.pack;
+import static granary.protocol.wire.Fields.packAll;
+import static granary.protocol.wire.Fields.unpack;
+import static granary.protocol.wire.Fields.unpackAll;
+
+import com.google.protobuf.ByteString;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.message.ClientMessage;
+import granary.protocol.message.ClientMessage.Absent;
+import granary.protocol.message.ClientMessage.Accounts;
+import granary.protocol.message.ClientMessage.BlockResults;
+import granary.protocol.message.ClientMessage.Busy;
+import granary.protocol.message.ClientMessage.Dispersed;
+import granary.protocol.message.ClientMessage.Invalid;
+import granary.protocol.message.ClientMessage.Outcomes;
+import granary.protocol.message.ClientMessage.Read;
+import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.message.ClientMessage.Watch;
+import granary.protocol.state.Absence;
+import granary.protocol.state.AccountRange;
+import granary.protocol.state.ProvenAccounts;
+import granary.protocol.state.ProvenBlock;
+import granary.protocol.state.ProvenResult;
+import granary.protocol.state.Seal;
+import granary.protocol.transaction.TransactionKey;
+import granary.protocol.verify.Fault;
+import granary.protocol.wire.generated.ClientProto.Client;
+import java.util.List;
+
+final class ClientWire {
+    private ClientWire() {}
+
+    static Client.Builder encode(ClientMessage message) {
+        Client.Builder out = Client.newBuilder();
+        return switch (message) {
+            case Submit(var request, var transactions) ->
+                out.setSubmit(Client.Submit.newBuilder()
+                        .setRequest(request)
+                        .addAllTransactions(
+                                transactions.stream().map(Fields::packBytes).toList()));
+            case Invalid(var request, var index, var fault) ->
+                out.setInvalid(Client.Invalid.newBuilder()
+                        .setRequest(request)
+                        .setIndex(index)
+                        .setFault(fault.name()));
+            case Dispersed(var request) -> out.setDispersed(request);
+            case Busy(var request, var waitMillis) ->
+                out.setBusy(Client.Busy.newBuilder().setRequest(request).setWaitMillis(waitMillis));
+            case Watch(var keys) -> out.setWatch(Client.Watch.newBuilder().addAllKeys(packAll(keys)));
+            case Outcomes(var seal, var blocks) ->
+                out.setOutcomes(Client.Outcomes.newBuilder()
+                        .setSeal(pack(seal))
+                        .addAllBlocks(
+                                blocks.stream().map(ClientWire::encodeBlock).toList()));
+            case Absent(var absence) -> out.setAbsent(pack(absence));
+            case Read(var request, var range, var floorHeight) ->
+                out.setRead(Client.Read.newBuilder()
+                        .setRequest(request)
+                        .setRange(pack(range))
+                        .setFloorHeight(floorHeight));
+            case Accounts(var request, var seal, var accounts) ->
+                out.setAccounts(Client.Accounts.newBuilder()
+                        .setRequest(request)
+                        .setSeal(pack(seal))
+                        .setAccounts(pack(accounts)));
+        };
+    }
+
+    static ClientMessage decode(Client in) {
+        return switch (in.getKindCase()) {
+            case SUBMIT ->
+                new Submit(
+                        in.getSubmit().getRequest(),
+                        bounded(in.getSubmit().getTransactionsList()).stream()
+                                .map(Fields::unpackBytes)
+                                .toList());
+            case INVALID ->
+                new Invalid(
+                        in.getInvalid().getRequest(),
+                        in.getInvalid().getIndex(),
+                        Fields.named(Fault.class, in.getInvalid().getFault()));
+            case DISPERSED -> new Dispersed(in.getDispersed());
+            case BUSY -> new Busy(in.getBusy().getRequest(), in.getBusy().getWaitMillis());
+            case WATCH -> new Watch(unpackAll(bounded(in.getWatch().getKeysList()), TransactionKey::read));
+            case OUTCOMES ->
+                new Outcomes(
+                        unpack(in.getOutcomes().getSeal(), Seal::read),
+                        in.getOutcomes().getBlocksList().stream()
+                                .map(ClientWire::decodeBlock)
+                                .toList());
+            case ABSENT -> new Absent(unpack(in.getAbsent(), Absence::readSigned));
+            case READ ->
+                new Read(
+                        in.getRead().getRequest(),
+                        unpack(in.getRead().getRange(), AccountRange::read),
+                        in.getRead().getFloorHeight());
+            case ACCOUNTS ->
+                new Accounts(
+                        in.getAccounts().getRequest(),
+                        unpack(in.getAccounts().getSeal(), Seal::read),
+                        unpack(in.getAccounts().getAccounts(), ProvenAccounts::read));
+            case KIND_NOT_SET -> throw Fields.unknownKind();
+        };
+    }
+
+    private static Client.BlockResults encodeBlock(BlockResults block) {
+        return Client.BlockResults.newBuilder()
+                .setBlock(pack(block.block()))
+                .addAllResults(packAll(block.results()))
+                .build();
+    }
+
+    private static BlockResults decodeBlock(Client.BlockResults in) {
+        return new BlockResults(
+                unpack(in.getBlock(), ProvenBlock::read), unpackAll(in.getResultsList(), ProvenResult::read));
+    }
+
+    private static List<ByteString> bounded(List<ByteString> items) {
+        MalformedException.require(items.size() <= ClientMessage.MAX_ITEMS, "a request has too many items");
+        return items;
+    }
+}

@@ -1,0 +1,64 @@
+package granary.protocol.wire;
+
+import static granary.protocol.wire.Fields.pack;
+import static granary.protocol.wire.Fields.packAll;
+import static granary.protocol.wire.Fields.unpackAll;
+import static granary.protocol.wire.Fields.unpackIfAny;
+
+import granary.protocol.evidence.Evidence;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.message.OperatorMessage;
+import granary.protocol.message.OperatorMessage.EvidenceItem;
+import granary.protocol.message.OperatorMessage.EvidenceRequest;
+import granary.protocol.message.OperatorMessage.Roots;
+import granary.protocol.message.OperatorMessage.RootsRequest;
+import granary.protocol.message.OperatorMessage.Status;
+import granary.protocol.message.OperatorMessage.StatusRequest;
+import granary.protocol.state.Attestation;
+import granary.protocol.wire.generated.OperatorProto.Operator;
+import java.util.TreeMap;
+
+final class OperatorWire {
+    private OperatorWire() {}
+
+    static Operator.Builder encode(OperatorMessage message) {
+        Operator.Builder out = Operator.newBuilder();
+        return switch (message) {
+            case StatusRequest(var request) -> out.setRequest(request).setStatusRequest(true);
+            case Status(var request, var status, var figures) ->
+                out.setRequest(request)
+                        .setStatus(Operator.Status.newBuilder()
+                                .setState(status.state().name())
+                                .setHeight(status.height())
+                                .setDetail(status.detail())
+                                .putAllFigures(figures));
+            case RootsRequest(var request, var fromHeight) ->
+                out.setRequest(request).setRootsRequest(fromHeight);
+            case Roots(var request, var attestations) ->
+                out.setRequest(request).setRoots(Operator.Roots.newBuilder().addAllAttestations(packAll(attestations)));
+            case EvidenceRequest(var request, var index) ->
+                out.setRequest(request).setEvidenceRequest(index);
+            case EvidenceItem(var request, var evidence) ->
+                out.setRequest(request).setEvidenceItem(pack(evidence));
+        };
+    }
+
+    static OperatorMessage decode(Operator in) {
+        long request = in.getRequest();
+        return switch (in.getKindCase()) {
+            case STATUS_REQUEST -> new StatusRequest(request);
+            case STATUS -> decodeStatus(request, in.getStatus());
+            case ROOTS_REQUEST -> new RootsRequest(request, in.getRootsRequest());
+            case ROOTS -> new Roots(request, unpackAll(in.getRoots().getAttestationsList(), Attestation::readSigned));
+            case EVIDENCE_REQUEST -> new EvidenceRequest(request, in.getEvidenceRequest());
+            case EVIDENCE_ITEM -> new EvidenceItem(request, unpackIfAny(in.getEvidenceItem(), Evidence::read));
+            case KIND_NOT_SET -> throw Fields.unknownKind();
+        };
+    }
+
+    private static Status decodeStatus(long request, Operator.Status in) {
+        var status =
+                new NodeStatus(Fields.named(NodeStatus.State.class, in.getState()), in.getHeight(), in.getDetail());
+        return new Status(request, status, new TreeMap<>(in.getFiguresMap()));
+    }
+}
