@@ -1,0 +1,149 @@
+package granary.testbed.sim;
+
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
+import granary.protocol.port.Clock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process's end of its link to another. A connection joins one life at each end. Each end learns in its own time
+ * that the connection is gone, and until then goes on sending into it.
+ */
+final class LinkEnd {
+    /** Messages that a peer may leave unread before the link has no room, and before more are dropped. */
+    private static final int ROOM = 256;
+
+    private static final int QUEUE = 4096;
+    private static final int LONGEST_SILENCE_MILLIS = 4_000;
+
+    private final SimProcess owner;
+    private final World world;
+    private LinkEnd far = this;
+    private @Nullable Connection connection;
+    private @Nullable Peer announced;
+    private Clock.Timer pendingChange = Clock.Timer.NONE;
+    private int cuts;
+
+    /** One direction of a connection. */
+    private static final class Connection {
+        final Life receiver;
+        final Peer senderName;
+        int unread;
+
+        Connection(Life receiver, Peer senderName) {
+            this.receiver = receiver;
+            this.senderName = senderName;
+        }
+    }
+
+    private LinkEnd(SimProcess owner) {
+        this.owner = owner;
+        this.world = owner.world;
+        owner.ends().add(this);
+    }
+
+    static void join(SimProcess one, SimProcess other) {
+        var near = new LinkEnd(one);
+        near.far = new LinkEnd(other);
+        near.far.far = near;
+    }
+
+    SimProcess peer() {
+        return far.owner;
+    }
+
+    boolean hasRoom() {
+        return connection != null && connection.unread < ROOM;
+    }
+
+    /** Cuts add up, so that overlapping partitions heal one by one. Only what this end sends is lost. */
+    void changeCuts(int change) {
+        boolean wasCut = cuts > 0;
+        cuts += change;
+        if (wasCut != cuts > 0) {
+            reconsider();
+        }
+    }
+
+    /** Called when either process starts or ends, or a cut begins or ends. */
+    void reconsider() {
+        pendingChange.cancel();
+        if (!owner.isUp()) {
+            drop();
+        }
+        long delayMicros = delayOfChangeMicros();
+        if (delayMicros == 0) {
+            reconnect();
+        } else {
+            pendingChange = world.scheduler().after(delayMicros, this::reconnect);
+        }
+    }
+
+    void carry(Message message) {
+        Connection used = connection;
+        if (used == null || used.unread >= QUEUE) {
+            return;
+        }
+        used.unread++;
+        if (cuts > 0) {
+            return;
+        }
+        used.receiver.runAfter(world.delayMicros(world.weather().linkMicros()), () -> {
+            used.unread--;
+            if (used.senderName.equals(far.announced)) {
+                world.links().deliver(new Envelope(owner, far.owner, message), used.receiver, used.senderName);
+            }
+        });
+    }
+
+    private long delayOfChangeMicros() {
+        if (!owner.isUp()) {
+            // What the process sent just before its end still arrives, unless it was slow on the way.
+            return world.delayMicros(world.weather().linkMicros() * 2) + 1;
+        }
+        int longestMillis = cuts > 0 ? LONGEST_SILENCE_MILLIS : world.weather().connectMillis();
+        return longestMillis == 0 ? 0 : world.random().nextLong(1, longestMillis * 1000L);
+    }
+
+    /** A connection that lost messages to a cut is never resumed, just as TCP never skips bytes. */
+    private void reconnect() {
+        drop();
+        far.drop();
+        Life here = owner.life();
+        Life there = far.owner.life();
+        if (here != null && there != null && cuts == 0 && far.cuts == 0) {
+            long number = world.links().nextConnection();
+            open(here, there, number);
+            far.open(there, here, number);
+        }
+    }
+
+    private void open(Life here, Life there, long number) {
+        Peer peer = far.owner.nameOn(number);
+        connection = new Connection(there, owner.nameOn(number));
+        announced = peer;
+        owner.endsByPeer().computeIfAbsent(peer, _ -> new ArrayList<>(1)).add(this);
+        here.runAfter(0, () -> here.machine().connected(peer));
+    }
+
+    private void drop() {
+        Peer peer = announced;
+        connection = null;
+        announced = null;
+        if (peer == null) {
+            return;
+        }
+        List<LinkEnd> toPeer = Objects.requireNonNull(owner.endsByPeer().get(peer));
+        toPeer.remove(this);
+        Life life = owner.life();
+        if (toPeer.isEmpty()) {
+            owner.endsByPeer().remove(peer);
+            if (life != null) {
+                life.runAfter(0, () -> life.machine().disconnected(peer));
+            }
+        }
+    }
+}

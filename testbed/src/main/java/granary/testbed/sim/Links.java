@@ -1,0 +1,141 @@
+package granary.testbed.sim;
+
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The network. Every node is linked to every other node and to every client. */
+public final class Links {
+    private final World world;
+    private final List<Function<Envelope, @Nullable Message>> filters = new ArrayList<>();
+    private long connections;
+
+    /** Something done to the network, which lasts until it is lifted. */
+    @FunctionalInterface
+    public interface Rule {
+        void lift();
+    }
+
+    Links(World world) {
+        this.world = world;
+    }
+
+    /** Cuts these processes off from all the others, both ways. */
+    public Rule isolate(Collection<? extends SimProcess> side) {
+        return partition(
+                side,
+                world.processes().stream()
+                        .filter(process -> !side.contains(process))
+                        .toList());
+    }
+
+    public Rule partition(Collection<? extends SimProcess> one, Collection<? extends SimProcess> other) {
+        Rule there = cutOneWay(one, other);
+        Rule back = cutOneWay(other, one);
+        return () -> {
+            there.lift();
+            back.lift();
+        };
+    }
+
+    /** What the senders send to the receivers is lost. Some seconds later the link is found dead, and goes down. */
+    public Rule cutOneWay(Collection<? extends SimProcess> senders, Collection<? extends SimProcess> receivers) {
+        Set<SimProcess> deaf = new HashSet<>(receivers);
+        List<LinkEnd> cut = senders.stream()
+                .flatMap(sender -> sender.ends().stream())
+                .filter(end -> deaf.contains(end.peer()))
+                .collect(Collectors.toCollection(ArrayList::new));
+        cut.forEach(end -> end.changeCuts(1));
+        return () -> {
+            cut.forEach(end -> end.changeCuts(-1));
+            cut.clear();
+        };
+    }
+
+    /** Loses the matching messages, while their links stay up. */
+    public Rule drop(Predicate<Envelope> matches) {
+        return rewrite(envelope -> matches.test(envelope) ? null : envelope.message());
+    }
+
+    /** Keeps the matching messages back, and sends them on when the rule is lifted. */
+    public Rule hold(Predicate<Envelope> matches) {
+        var held = new ArrayList<Envelope>();
+        Rule holding = drop(envelope -> matches.test(envelope) && held.add(envelope));
+        return () -> {
+            holding.lift();
+            held.forEach(this::inject);
+            held.clear();
+        };
+    }
+
+    /** Replaces each message as it is sent with what the function returns, or loses it if that is null. */
+    public Rule rewrite(Function<Envelope, @Nullable Message> filter) {
+        filters.add(filter);
+        return () -> filters.remove(filter);
+    }
+
+    /** Puts a message on its link, past all rules, as if its sender had sent it now. */
+    public void inject(Envelope envelope) {
+        envelope.from().ends().stream()
+                .filter(end -> end.peer().equals(envelope.to()))
+                .forEach(end -> end.carry(envelope.message()));
+    }
+
+    void lay(SimProcess one, SimProcess other) {
+        boolean twins = one instanceof SimNode node && other.is(node.id());
+        if (!twins && (one instanceof SimNode || other instanceof SimNode)) {
+            LinkEnd.join(one, other);
+        }
+    }
+
+    long nextConnection() {
+        return ++connections;
+    }
+
+    void send(SimProcess from, Collection<? extends Peer> peers, Message message) {
+        for (Observer observer : world.observers()) {
+            observer.sent(from, peers, message);
+        }
+        for (Peer peer : peers) {
+            List<LinkEnd> ends = from.endsByPeer().get(peer);
+            if (ends != null) {
+                ends.forEach(end -> transmit(from, end, message));
+            } else if (peer instanceof NodeId node && from.is(node)) {
+                Life life = Objects.requireNonNull(from.life());
+                life.runAfter(world.delayMicros(100), () -> deliver(new Envelope(from, from, message), life, peer));
+            }
+        }
+    }
+
+    void deliver(Envelope envelope, Life receiver, Peer sender) {
+        for (Observer observer : world.observers()) {
+            observer.delivered(envelope);
+        }
+        envelope.to().deliver(receiver, sender, envelope.message());
+    }
+
+    private void transmit(SimProcess from, LinkEnd end, Message sent) {
+        Message message = sent;
+        for (int i = 0; i < filters.size() && message != null; i++) {
+            message = filters.get(i).apply(new Envelope(from, end.peer(), message));
+        }
+        Weather weather = world.weather();
+        if (message == null || Weather.happens(weather.lostPerThousand(), world.random())) {
+            return;
+        }
+        end.carry(message);
+        if (Weather.happens(weather.repeatedPerThousand(), world.random())) {
+            end.carry(message);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package granary.testbed.sim;
+
+import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.Host;
+import granary.protocol.port.Machine;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One of a member's clients. It has no disk, so a crash makes it forget everything. */
+public final class SimClient<M extends Machine> extends SimProcess {
+    private final int member;
+    private final Function<Host, M> program;
+    private @Nullable M machine;
+
+    SimClient(World world, int number, int member, Function<Host, M> program) {
+        super(world, number);
+        this.member = member;
+        this.program = program;
+    }
+
+    public int member() {
+        return member;
+    }
+
+    /** The machine of the latest life. */
+    public M machine() {
+        return Objects.requireNonNull(machine);
+    }
+
+    @Override
+    public String toString() {
+        return "client:" + member + "#" + number();
+    }
+
+    @Override
+    Machine createMachine(Life life, Host host) {
+        machine = program.apply(host);
+        return machine;
+    }
+
+    @Override
+    Peer nameOn(long connection) {
+        return new ClientId(member, connection);
+    }
+
+    @Override
+    void onDiskDamage(DiskDamagedException damage) {
+        throw new Violation(this + " has no disk, yet found it damaged", damage);
+    }
+}

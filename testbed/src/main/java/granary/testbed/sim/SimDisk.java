@@ -1,0 +1,240 @@
+package granary.testbed.sim;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.port.Disk;
+import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.Writes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's disk, which outlives its machines. A write is first waiting, then visible, and at last durable. A crash keeps
+ * some first part of those that are not durable: the write that it tears is lost whole, as a checksummed log loses it.
+ */
+public final class SimDisk {
+    private final SimNode node;
+    private final World world;
+    private final NavigableMap<byte[], byte[]> visible = newMap();
+    private final NavigableMap<byte[], byte[]> durable = newMap();
+    private final Set<byte[]> rotten = new TreeSet<>(Arrays::compareUnsigned);
+    private final Deque<Writes> waiting = new ArrayDeque<>();
+    private final Deque<Writes> unsynced = new ArrayDeque<>();
+    private long issued;
+    private long busyUntilMicros;
+    private boolean full;
+    private boolean shownRot;
+
+    /** What was durable at one moment. */
+    public record Copy(List<Disk.Entry> entries) {
+        public static final Copy EMPTY = new Copy(List.of());
+    }
+
+    SimDisk(SimNode node, Writes firstRecord) {
+        this.node = node;
+        this.world = node.world;
+        apply(firstRecord, visible);
+        apply(firstRecord, durable);
+    }
+
+    public Copy copy() {
+        return new Copy(durable.entrySet().stream().map(SimDisk::entry).toList());
+    }
+
+    /** What a loss of power would leave under this key, unless it has rotted. */
+    public byte @Nullable [] durableValue(byte[] key) {
+        return rotten.contains(key) ? null : durable.get(key);
+    }
+
+    /** Changes the disk behind the machine's back, and durably. */
+    public void tamper(Writes writes) {
+        apply(writes, visible);
+        apply(writes, durable);
+    }
+
+    /** Until this key is written again, a read that meets it finds damage. */
+    public void rot(byte[] key) {
+        rotten.add(key);
+    }
+
+    public boolean hasRot() {
+        return !rotten.isEmpty();
+    }
+
+    /** The next write fails, which ends the machine. It starts again after {@link #makeRoom}. */
+    public void fill() {
+        full = true;
+    }
+
+    public void makeRoom() {
+        full = false;
+        node.onDiskWorking();
+    }
+
+    public boolean hasUnsyncedWrites() {
+        return !waiting.isEmpty() || !unsynced.isEmpty();
+    }
+
+    boolean hasShownRot() {
+        return shownRot;
+    }
+
+    Disk openFor(Life life) {
+        return new Port(life);
+    }
+
+    void loseSomeOfTail() {
+        int tail = full ? unsynced.size() : unsynced.size() + waiting.size();
+        long kept = issued - waiting.size() - unsynced.size() + world.random().nextInt(tail + 1);
+        makeDurable(kept);
+        loseTail();
+    }
+
+    void loseTail() {
+        waiting.clear();
+        unsynced.clear();
+        visible.clear();
+        visible.putAll(durable);
+    }
+
+    void replace(Copy contents) {
+        durable.clear();
+        rotten.clear();
+        shownRot = false;
+        contents.entries()
+                .forEach(entry -> durable.put(entry.key().array(), entry.value().array()));
+        loseTail();
+    }
+
+    private void makeVisible(long upTo) {
+        while (issued - waiting.size() < upTo) {
+            Writes writes = waiting.remove();
+            apply(writes, visible);
+            unsynced.add(writes);
+        }
+    }
+
+    private void makeDurable(long upTo) {
+        makeVisible(upTo);
+        while (issued - waiting.size() - unsynced.size() < upTo) {
+            Writes writes = unsynced.remove();
+            apply(writes, durable);
+            world.observers().forEach(observer -> observer.madeDurable(node, writes));
+        }
+    }
+
+    private void apply(Writes writes, NavigableMap<byte[], byte[]> map) {
+        for (Writes.Change change : writes.changes()) {
+            switch (change) {
+                case Writes.Put(Bytes key, Bytes value) -> {
+                    map.put(key.array(), value.array());
+                    rotten.remove(key.array());
+                }
+                case Writes.Delete(Bytes key) -> map.remove(key.array());
+                case Writes.DeleteRange(Bytes from, Bytes until) ->
+                    range(map, from.array(), until.array()).clear();
+            }
+        }
+        rotten.removeIf(key -> !map.containsKey(key));
+    }
+
+    private static NavigableMap<byte[], byte[]> range(NavigableMap<byte[], byte[]> map, byte[] from, byte[] until) {
+        return Arrays.compareUnsigned(from, until) < 0 ? map.subMap(from, true, until, false) : newMap();
+    }
+
+    private static NavigableMap<byte[], byte[]> newMap() {
+        return new TreeMap<>(Arrays::compareUnsigned);
+    }
+
+    private static Disk.Entry entry(Map.Entry<byte[], byte[]> stored) {
+        return new Disk.Entry(Bytes.wrap(stored.getKey()), Bytes.wrap(stored.getValue()));
+    }
+
+    /** The disk as one life of the machine sees it. */
+    private final class Port implements Disk {
+        private final Life life;
+
+        Port(Life life) {
+            this.life = life;
+        }
+
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+            requireSound(key);
+            byte[] value = visible.get(key);
+            return value == null ? null : value.clone();
+        }
+
+        @Override
+        public List<Entry> scan(byte[] from, byte[] until, int limit) {
+            var entries = new ArrayList<Entry>();
+            for (var stored : range(visible, from, until).entrySet()) {
+                if (entries.size() == limit) {
+                    break;
+                }
+                entries.add(read(stored));
+            }
+            return entries;
+        }
+
+        @Override
+        public @Nullable Entry last(byte[] from, byte[] until) {
+            var stored = range(visible, from, until).lastEntry();
+            return stored == null ? null : read(stored);
+        }
+
+        @Override
+        public void write(Writes writes, Runnable written) {
+            issue(writes, world.weather().syncMicros() / 8, SimDisk.this::makeVisible, written);
+        }
+
+        @Override
+        public void sync(Writes writes, Runnable durable) {
+            issue(writes, world.weather().syncMicros(), SimDisk.this::makeDurable, durable);
+        }
+
+        private void issue(Writes writes, int usualMicros, LongConsumer finish, Runnable callback) {
+            if (life.hasEnded()) {
+                return;
+            }
+            waiting.add(writes);
+            long number = ++issued;
+            if (!full && world.random().nextBoolean()) {
+                makeVisible(number);
+            }
+            long nowMicros = world.scheduler().nowMicros();
+            busyUntilMicros = Math.max(busyUntilMicros, nowMicros + world.delayMicros(usualMicros));
+            life.runAfter(busyUntilMicros - nowMicros, () -> {
+                if (full) {
+                    node.onWriteFailed();
+                } else {
+                    finish.accept(number);
+                    callback.run();
+                }
+            });
+        }
+
+        private Entry read(Map.Entry<byte[], byte[]> stored) {
+            requireSound(stored.getKey());
+            return new Entry(
+                    Bytes.wrap(stored.getKey().clone()),
+                    Bytes.wrap(stored.getValue().clone()));
+        }
+
+        private void requireSound(byte[] key) {
+            if (rotten.contains(key)) {
+                shownRot = true;
+                throw new DiskDamagedException("a checksum does not match");
+            }
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package granary.testbed.sim;
+
+import granary.protocol.genesis.Peer;
+import granary.protocol.port.Monitor;
+import granary.protocol.verify.Fault;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** What one process told its operator, over all of its lives. */
+public final class SimMonitor implements Monitor {
+    private final SimProcess process;
+    private final Map<String, Long> figures = new HashMap<>();
+    private final Set<Blame> blames = new LinkedHashSet<>();
+
+    public record Blame(Peer peer, Fault fault) {}
+
+    SimMonitor(SimProcess process) {
+        this.process = process;
+    }
+
+    /** A count or a gauge; zero if it was never reported. */
+    public long figure(String name) {
+        return figures.getOrDefault(name, 0L);
+    }
+
+    public SortedMap<String, Long> figures() {
+        return new TreeMap<>(figures);
+    }
+
+    /** Each once, in the order in which they first came. */
+    public List<Blame> blames() {
+        return List.copyOf(blames);
+    }
+
+    public boolean hasBlamed(Peer peer, Fault fault) {
+        return blames.contains(new Blame(peer, fault));
+    }
+
+    @Override
+    public void count(String name, long amount) {
+        figures.merge(name, amount, Long::sum);
+    }
+
+    @Override
+    public void gauge(String name, long value) {
+        figures.put(name, value);
+    }
+
+    @Override
+    public void time(String stage, long millis) {
+        // Simulated delays are drawn, so they say nothing about a stage.
+    }
+
+    @Override
+    public void blame(Peer peer, Fault fault) {
+        blames.add(new Blame(peer, fault));
+        process.world.observers().forEach(observer -> observer.blamed(process, peer, fault));
+    }
+}

@@ -1,0 +1,169 @@
+package granary.testbed.sim;
+
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.message.OperatorMessage;
+import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.FirstRecord;
+import granary.protocol.port.Host;
+import granary.protocol.port.Identity;
+import granary.protocol.port.Machine;
+import granary.protocol.port.NodeMachine;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+
+/** A node's process. It plays the host's part when the disk fails, as {@link Disk} describes it. */
+public final class SimNode extends SimProcess {
+    private static final long RESTART_MILLIS = 100;
+
+    private final Identity identity;
+    private final SimDisk disk;
+    private Program program;
+    private boolean waitingForDisk;
+
+    SimNode(World world, int number, Identity identity, Program program) {
+        super(world, number);
+        this.identity = identity;
+        this.program = program;
+        this.disk = new SimDisk(this, FirstRecord.of(identity.genesis(), identity.self()));
+    }
+
+    public NodeId id() {
+        return identity.self();
+    }
+
+    public Identity identity() {
+        return identity;
+    }
+
+    public SimDisk disk() {
+        return disk;
+    }
+
+    public <M extends Machine> M machine(Class<M> type) {
+        return type.cast(Objects.requireNonNull(life(), () -> this + " is down").machine());
+    }
+
+    /** A node that is down reports that it is halted. */
+    public NodeStatus status() {
+        Life life = life();
+        if (life == null) {
+            return new NodeStatus(NodeStatus.State.HALTED, 0, waitingForDisk ? "its disk is out of order" : "down");
+        }
+        return life.machine() instanceof NodeMachine machine ? machine.status() : NodeStatus.ready(0);
+    }
+
+    public boolean isReady() {
+        return status().state() == NodeStatus.State.READY;
+    }
+
+    public long height() {
+        return status().height();
+    }
+
+    /** From the next life on, puts something between the program and its ports, or in its place. */
+    public void wrap(UnaryOperator<Program> wrapper) {
+        program = wrapper.apply(program);
+    }
+
+    /** Starts a second process with the same key and a copy of the disk. Peers take both for this node. */
+    public SimNode startTwin() {
+        SimNode twin = world.create(id(), program);
+        twin.rollBack(disk.copy());
+        return twin;
+    }
+
+    @Override
+    public void start() {
+        waitingForDisk = false;
+        super.start();
+    }
+
+    @Override
+    public void crash() {
+        waitingForDisk = false;
+        if (isUp()) {
+            disk.loseSomeOfTail();
+            super.crash();
+        }
+    }
+
+    /** A crash in which everything that was not synced is lost. */
+    public void cutPower() {
+        disk.loseTail();
+        crash();
+    }
+
+    /** Restarts the node on an empty disk. */
+    public void wipe() {
+        rollBack(SimDisk.Copy.EMPTY);
+    }
+
+    /** Restarts the node on an earlier {@link SimDisk#copy}. */
+    public void rollBack(SimDisk.Copy older) {
+        replaceDisk(older);
+        start();
+    }
+
+    /** Leaves the node down, with this on its disk. */
+    public void replaceDisk(SimDisk.Copy contents) {
+        crash();
+        disk.replace(contents);
+        world.observers().forEach(observer -> observer.diskReplaced(this));
+    }
+
+    @Override
+    public String toString() {
+        return id() + (world.node(id()).equals(this) ? "" : "'");
+    }
+
+    @Override
+    Machine createMachine(Life life, Host host) {
+        return program.create(identity, host, disk.openFor(life));
+    }
+
+    @Override
+    Peer nameOn(long connection) {
+        return id();
+    }
+
+    @Override
+    void deliver(Life life, Peer sender, Message message) {
+        if (message instanceof OperatorMessage.StatusRequest(long request)) {
+            world.links()
+                    .send(
+                            this,
+                            List.of(sender),
+                            new OperatorMessage.Status(
+                                    request, status(), monitor().figures()));
+        } else {
+            super.deliver(life, sender, message);
+        }
+    }
+
+    @Override
+    void onDiskDamage(DiskDamagedException damage) {
+        if (!disk.hasShownRot() && isHonest()) {
+            throw new Violation(this + " took its sound disk for damaged", damage);
+        }
+        world.note(this + " finds its disk damaged");
+        replaceDisk(SimDisk.Copy.EMPTY);
+        waitingForDisk = true;
+        world.after(RESTART_MILLIS, this::onDiskWorking);
+    }
+
+    void onWriteFailed() {
+        world.note(this + " cannot write");
+        crash();
+        waitingForDisk = true;
+    }
+
+    void onDiskWorking() {
+        if (waitingForDisk) {
+            start();
+        }
+    }
+}

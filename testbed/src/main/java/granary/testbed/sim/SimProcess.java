@@ -1,0 +1,154 @@
+package granary.testbed.sim;
+
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
+import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.Host;
+import granary.protocol.port.Machine;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A node's or a client's process, over all of its lives, and what can be done to it from outside. */
+public abstract sealed class SimProcess permits SimNode, SimClient {
+    final World world;
+    private final int number;
+    private final SimMonitor monitor;
+    private final List<LinkEnd> ends = new ArrayList<>();
+    private final Map<Peer, List<LinkEnd>> endsByPeer = new HashMap<>();
+    private @Nullable Life life;
+    private boolean honest = true;
+    private long clockSkewMillis;
+
+    SimProcess(World world, int number) {
+        this.world = world;
+        this.number = number;
+        this.monitor = new SimMonitor(this);
+    }
+
+    /** Starts a new life, unless one is running. */
+    public void start() {
+        if (life == null) {
+            var born = new Life(this);
+            life = born;
+            world.observers().forEach(observer -> observer.started(this));
+            ends.forEach(LinkEnd::reconsider);
+            born.begin();
+        }
+    }
+
+    /** Ends the life at once. No callback comes, and a disk may lose what was not synced. */
+    public void crash() {
+        if (life != null) {
+            life.end();
+            life = null;
+            ends.forEach(LinkEnd::reconsider);
+            world.observers().forEach(observer -> observer.stopped(this));
+        }
+    }
+
+    public final void restart() {
+        crash();
+        start();
+    }
+
+    /** Stops the machine's thread. Its links stay up and its clocks go on. */
+    public final void pause() {
+        if (life != null) {
+            life.pause();
+        }
+    }
+
+    public final void resume() {
+        if (life != null) {
+            life.resume();
+        }
+    }
+
+    /** Makes the wall clock jump, so that it is this far ahead of the true time, or behind if negative. */
+    public final void setClockSkew(long millis) {
+        clockSkewMillis = millis;
+    }
+
+    /** Runs code on the machine's thread: now, or when it resumes, or never if it is down. */
+    public final void run(Runnable event) {
+        if (life != null) {
+            life.run(event);
+        }
+    }
+
+    /** From now on the checkers expect nothing of this process, and if it throws, it only crashes. */
+    public final void markFaulty() {
+        honest = false;
+    }
+
+    public final boolean isHonest() {
+        return honest;
+    }
+
+    public final boolean isUp() {
+        return life != null;
+    }
+
+    public final boolean isPaused() {
+        return life != null && life.isPaused();
+    }
+
+    public final SimMonitor monitor() {
+        return monitor;
+    }
+
+    public final long wallMillis() {
+        return world.wallMillis() + clockSkewMillis;
+    }
+
+    public final boolean is(NodeId id) {
+        return this instanceof SimNode node && node.id().equals(id);
+    }
+
+    public final boolean isIn(Layer layer) {
+        return this instanceof SimNode node && node.id().layer() == layer;
+    }
+
+    @Override
+    public final int hashCode() {
+        return number;
+    }
+
+    @Override
+    public final boolean equals(@Nullable Object other) {
+        return this == other;
+    }
+
+    abstract Machine createMachine(Life life, Host host);
+
+    /** How a node that accepts a connection from this process comes to call it. */
+    abstract Peer nameOn(long connection);
+
+    abstract void onDiskDamage(DiskDamagedException damage);
+
+    void deliver(Life life, Peer sender, Message message) {
+        life.machine().receive(sender, message);
+    }
+
+    final int number() {
+        return number;
+    }
+
+    final @Nullable Life life() {
+        return life;
+    }
+
+    final List<LinkEnd> ends() {
+        return ends;
+    }
+
+    /** The links that this process believes are up. A peer has two if it has a twin. */
+    final Map<Peer, List<LinkEnd>> endsByPeer() {
+        return endsByPeer;
+    }
+}

@@ -1,0 +1,129 @@
+package granary.testbed.sim;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.SignatureScheme;
+import granary.protocol.crypto.Signatures;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.Member;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.OpeningAccounts;
+import granary.protocol.genesis.Seat;
+import granary.protocol.genesis.Statement;
+import granary.protocol.genesis.Timing;
+import granary.protocol.port.Identity;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import granary.protocol.verify.Verifier;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A genesis with all of its private keys. Account {@code a} belongs to member {@code a mod MEMBERS}. The accounts of an
+ * even member each have their own key, and those of an odd member share one.
+ */
+public final class TestGenesis {
+    /** Short enough for a run of some seconds to outlast the id window and a batch's lifetime. */
+    public static final Timing SHORT_TIMING = new Timing(8_000, 1_000, 4_000);
+
+    public static final int MEMBERS = 5;
+    public static final int ACCOUNTS = 50;
+    public static final long OPENING_BALANCE = 1_000_000;
+    private static final long CREATED_MILLIS = 1_800_000_000_000L;
+
+    private final SignatureScheme scheme = new CheapSignatures();
+    private final OpeningAccounts accounts;
+    private final Verifier verifier;
+
+    public TestGenesis(Size size) {
+        this(size, SHORT_TIMING, ACCOUNTS);
+    }
+
+    public TestGenesis(Size size, Timing timing, int accounts) {
+        this(size, timing, Collections.nCopies(accounts, OPENING_BALANCE));
+    }
+
+    public TestGenesis(Size size, Timing timing, List<Long> balances) {
+        accounts = OpeningAccounts.of(IntStream.range(0, balances.size())
+                .mapToObj(account -> new OpeningAccounts.Opening(
+                        memberOf(account), accountSigner(account).publicKey(), balances.get(account)))
+                .toList());
+        List<Member> members = IntStream.range(0, MEMBERS)
+                .mapToObj(member -> new Member(
+                        "member " + member, signerNamed("client " + member).publicKey()))
+                .toList();
+        List<Committee> committees = Stream.of(Layer.values())
+                .map(layer -> committee(layer, size.of(layer)))
+                .toList();
+        verifier = new Verifier(
+                new Genesis("simulated", CREATED_MILLIS, timing, members, committees, accounts.pin()), scheme);
+    }
+
+    public static int memberOf(long account) {
+        return Math.floorMod(account, MEMBERS);
+    }
+
+    public Genesis genesis() {
+        return verifier.genesis();
+    }
+
+    public Verifier verifier() {
+        return verifier;
+    }
+
+    public OpeningAccounts accounts() {
+        return accounts;
+    }
+
+    public Identity identity(NodeId node) {
+        return new Identity(node, signerNamed(node.toString()), verifier);
+    }
+
+    public Signer accountSigner(long account) {
+        int member = memberOf(account);
+        return signerNamed(member % 2 == 0 ? "account " + account : "accounts of member " + member);
+    }
+
+    /** A transfer signed alone, by the payer's key. */
+    public Transaction transfer(TransactionId id, long from, long to, long amount) {
+        Signer payer = accountSigner(from);
+        var transfer = new Operation.Transfer(from, to, amount);
+        return Transaction.signAlone(
+                genesis(), Body.transfer(genesis(), id, payer.publicKey(), transfer, Bytes.EMPTY), payer);
+    }
+
+    /** The signatures of the first nodes of a layer, for a test that plays that layer itself. */
+    public Signatures signedBy(Layer layer, int nodes, Statement statement) {
+        return new Signatures(IntStream.range(0, nodes)
+                .mapToObj(index -> new Signatures.Entry(
+                        index, identity(new NodeId(layer, index)).sign(statement)))
+                .toList());
+    }
+
+    public Signatures quorum(Layer layer, Statement statement) {
+        return signedBy(layer, genesis().committee(layer).quorum(), statement);
+    }
+
+    private Committee committee(Layer layer, int size) {
+        return new Committee(
+                layer,
+                IntStream.range(0, size)
+                        .mapToObj(index -> new Seat(
+                                index % MEMBERS,
+                                signerNamed(new NodeId(layer, index).toString()).publicKey(),
+                                "simulated",
+                                0))
+                        .toList());
+    }
+
+    private Signer signerNamed(String name) {
+        return scheme.signer(name.getBytes(StandardCharsets.UTF_8));
+    }
+}

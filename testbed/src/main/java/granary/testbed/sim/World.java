@@ -1,0 +1,215 @@
+package granary.testbed.sim;
+
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.port.Clock;
+import granary.protocol.port.Host;
+import granary.protocol.port.Machine;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/** Processes, the links between them and the one seeded scheduler that runs them all. Time starts at genesis. */
+public final class World {
+    private final TestGenesis keys;
+    private final Scheduler scheduler = new Scheduler();
+    private final SplittableRandom random;
+    private final Links links;
+    private final List<SimProcess> processes = new ArrayList<>();
+    private final Map<NodeId, SimNode> seats = new TreeMap<>();
+    private final List<Observer> observers = new ArrayList<>();
+    private Weather weather = Weather.CALM;
+    private long traceHash;
+    private long events;
+
+    public World(long seed, Size size) {
+        this(seed, new TestGenesis(size));
+    }
+
+    public World(long seed, TestGenesis keys) {
+        this.keys = keys;
+        random = new SplittableRandom(seed);
+        links = new Links(this);
+    }
+
+    public TestGenesis keys() {
+        return keys;
+    }
+
+    public Genesis genesis() {
+        return keys.genesis();
+    }
+
+    public RandomGenerator random() {
+        return random;
+    }
+
+    public Links links() {
+        return links;
+    }
+
+    public Weather weather() {
+        return weather;
+    }
+
+    public void setWeather(Weather weather) {
+        this.weather = weather;
+    }
+
+    public void observe(Observer observer) {
+        observers.add(observer);
+    }
+
+    /** Creates a node, with the first record on its disk, and starts it. */
+    public SimNode start(NodeId id, Program program) {
+        SimNode node = create(id, program);
+        node.start();
+        return node;
+    }
+
+    /** Creates a node that is not yet running. A second one in the same seat is a twin of the first. */
+    public SimNode create(NodeId id, Program program) {
+        var node = new SimNode(this, processes.size(), keys.identity(id), program);
+        SimNode first = seats.putIfAbsent(id, node);
+        if (first != null) {
+            first.markFaulty();
+            node.markFaulty();
+        }
+        add(node);
+        return node;
+    }
+
+    public <M extends Machine> SimClient<M> startClient(int member, Function<Host, M> program) {
+        var client = new SimClient<>(this, processes.size(), member, program);
+        add(client);
+        client.start();
+        return client;
+    }
+
+    /** Puts a machine in the seat that does only what the test tells it to. */
+    public Puppet puppet(NodeId id) {
+        var puppet = new Puppet();
+        SimNode node = start(id, (_, host, _) -> puppet.livingIn(host));
+        node.markFaulty();
+        return puppet.seatedIn(node);
+    }
+
+    public Puppet puppetClient(int member) {
+        var puppet = new Puppet();
+        SimClient<Puppet> client = startClient(member, puppet::livingIn);
+        client.markFaulty();
+        return puppet.seatedIn(client);
+    }
+
+    public SimNode node(NodeId id) {
+        return Objects.requireNonNull(seats.get(id), () -> "nothing runs as " + id);
+    }
+
+    /** In order of index, and without twins. */
+    public List<SimNode> nodes(Layer layer) {
+        return seats.values().stream()
+                .filter(node -> node.id().layer() == layer)
+                .toList();
+    }
+
+    public List<SimNode> nodes() {
+        return List.copyOf(seats.values());
+    }
+
+    public List<SimProcess> processes() {
+        return Collections.unmodifiableList(processes);
+    }
+
+    public long elapsedMillis() {
+        return scheduler.nowMicros() / 1000;
+    }
+
+    /** The true Unix time, which a process's own clock may miss. */
+    public long wallMillis() {
+        return genesis().createdMillis() + elapsedMillis();
+    }
+
+    public Clock.Timer after(long delayMillis, Runnable action) {
+        return scheduler.after(delayMillis * 1000, action);
+    }
+
+    public void runFor(long millis) {
+        reaches(() -> false, millis);
+    }
+
+    /** Runs until the condition holds, which is tested after every event. It is a violation if it does not in time. */
+    public void runUntil(BooleanSupplier condition, long withinMillis) {
+        if (!reaches(condition, withinMillis)) {
+            throw new Violation("the condition did not hold within " + withinMillis + " ms\n" + describeNodes());
+        }
+    }
+
+    /** As {@link #runUntil}, but only says whether the condition came to hold. */
+    public boolean reaches(BooleanSupplier condition, long withinMillis) {
+        long deadlineMicros = scheduler.nowMicros() + withinMillis * 1000;
+        while (!condition.getAsBoolean()) {
+            if (!scheduler.step(deadlineMicros)) {
+                return condition.getAsBoolean();
+            }
+        }
+        return true;
+    }
+
+    /** Covers the time and the process of every event so far. Two runs of one seed must agree on it. */
+    public long traceHash() {
+        return traceHash;
+    }
+
+    public long events() {
+        return events;
+    }
+
+    public void note(String event) {
+        observers.forEach(observer -> observer.noted(event));
+    }
+
+    public String describeNodes() {
+        return seats.values().stream()
+                .map(node -> "  " + node + (node.isHonest() ? " " : " (faulty) ") + node.status())
+                .collect(Collectors.joining("\n"));
+    }
+
+    Scheduler scheduler() {
+        return scheduler;
+    }
+
+    List<Observer> observers() {
+        return observers;
+    }
+
+    RandomGenerator freshRandom() {
+        return random.split();
+    }
+
+    long delayMicros(int usualMicros) {
+        return weather.delayMicros(usualMicros, random);
+    }
+
+    void countEvent(SimProcess process) {
+        events++;
+        trace(scheduler.nowMicros() << 10 ^ process.number());
+    }
+
+    void trace(long word) {
+        traceHash = Mix.word(traceHash, word);
+    }
+
+    private void add(SimProcess process) {
+        processes.forEach(other -> links.lay(other, process));
+        processes.add(process);
+    }
+}
