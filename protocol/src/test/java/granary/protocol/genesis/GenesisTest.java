@@ -1,0 +1,93 @@
+package granary.protocol.genesis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.protocol.Samples;
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.MalformedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GenesisTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void fullSizeHasTheThresholdsOfTheDesign() {
+        Genesis full = Samples.genesis("full", 31, 60, 13);
+
+        assertThat(List.of(full.ordering().faults(), full.ordering().quorum())).containsExactly(10, 21);
+        assertThat(List.of(full.storage().faults(), full.storage().quorum(), full.piecesNeeded()))
+                .containsExactly(20, 40, 20);
+        assertThat(List.of(full.execution().faults(), full.execution().quorum()))
+                .containsExactly(4, 5);
+    }
+
+    @Test
+    void everyOrdererLeadsOnceALapInAChangingOrder() {
+        Genesis full = Samples.genesis("full", 31, 60, 13);
+
+        assertThat(full.leadersOfLap(0))
+                .containsExactlyInAnyOrderElementsOf(full.ordering().nodes())
+                .isNotEqualTo(full.leadersOfLap(1));
+    }
+
+    @Test
+    void warnsOfAMemberThatCanBreakALayerAlone() {
+        assertThat(Samples.GENESIS.ownershipWarnings())
+                .hasSize(3)
+                .allMatch(warning -> warning.startsWith("Prairie Cooperative owns"));
+    }
+
+    @Test
+    void aNodeMayMoveWithoutChangingTheNetwork() throws IOException {
+        Genesis moved = GenesisFile.read(edited("127.0.0.1", "elevator.example"));
+
+        assertThat(moved.network()).isEqualTo(Samples.GENESIS.network());
+        assertThat(moved.seat(NodeId.storage(0)).host()).isEqualTo("elevator.example");
+    }
+
+    @Test
+    void aBrokenFileIsNamedWithItsProblem() throws IOException {
+        String key = Samples.GENESIS.ordering().key(0).toString();
+        assertBroken(edited("300000", "300001"), "has been changed");
+        assertBroken(edited("300000", "0"), "id window");
+        assertBroken(edited(key, "zz"), "64 hex digits");
+        assertBroken(edited(key, Samples.GENESIS.ordering().key(1).toString()), "used twice");
+        assertBroken(edited("\"name\"", "\"nome\""), "name");
+        assertBroken(edited("]", ""), "is broken");
+        assertBroken(folder.resolve("absent.json"), "there is no file");
+    }
+
+    @Test
+    void otherOpeningAccountsAreRefused() throws IOException {
+        Path genesisFile = folder.resolve("genesis.json");
+        GenesisFile.writeAccounts(Samples.ACCOUNTS, genesisFile);
+        assertThat(GenesisFile.readAccounts(Samples.GENESIS, genesisFile)).isEqualTo(Samples.ACCOUNTS);
+
+        byte[] richer = Samples.ACCOUNTS.packed().array().clone();
+        richer[richer.length - 3]++;
+        GenesisFile.writeAccounts(new OpeningAccounts(Bytes.wrap(richer)), genesisFile);
+
+        assertThatThrownBy(() -> GenesisFile.readAccounts(Samples.GENESIS, genesisFile))
+                .isInstanceOf(MalformedException.class);
+    }
+
+    private Path edited(String from, String to) throws IOException {
+        Path file = folder.resolve("genesis.json");
+        GenesisFile.write(Samples.GENESIS, file);
+        return Files.writeString(file, Files.readString(file).replace(from, to));
+    }
+
+    private static void assertBroken(Path file, String problem) {
+        assertThatThrownBy(() -> GenesisFile.read(file))
+                .isInstanceOf(MalformedException.class)
+                .hasMessageContaining(file.toString())
+                .hasMessageContaining(problem);
+    }
+}

@@ -1,0 +1,40 @@
+package granary.protocol.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.protocol.Samples;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.message.Message;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WireTest {
+    @Test
+    void everyMessageComesBackAsItWasSent() {
+        for (Message message : Samples.messages()) {
+            assertThat(Wire.decode(Wire.encode(message))).isEqualTo(message);
+        }
+    }
+
+    @Test
+    void thereIsASampleOfEveryKind() {
+        List<Class<?>> kinds = Arrays.stream(Message.class.getPermittedSubclasses())
+                .flatMap(family -> Arrays.stream(family.getPermittedSubclasses()))
+                .toList();
+
+        assertThat(Samples.messages().stream().<Class<?>>map(Message::getClass)).containsAll(kinds);
+    }
+
+    @Test
+    void aTruncatedFrameIsMalformed() {
+        for (Message message : Samples.messages()) {
+            byte[] frame = Wire.encode(message);
+            for (int length = 0; length < frame.length; length++) {
+                byte[] truncated = Arrays.copyOf(frame, length);
+                assertThatThrownBy(() -> Wire.decode(truncated)).isInstanceOf(MalformedException.class);
+            }
+        }
+    }
+}
