@@ -35,6 +35,7 @@ import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage;
 import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.StorageMessage;
+import granary.protocol.message.Wanted;
 import granary.protocol.port.Identity;
 import granary.protocol.state.Absence;
 import granary.protocol.state.Account;
@@ -142,6 +143,13 @@ public final class Samples {
                 new ChainMessage.Tip(0, BlockHeader.first(GENESIS), null),
                 new ExecutionMessage.Attested(attestation),
                 new ExecutionMessage.Progress(0),
+                new ExecutionMessage.AttestationRequest(7),
+                new ExecutionMessage.ChunkRequest(1, new Wanted.Head()),
+                new ExecutionMessage.ChunkRequest(2, new Wanted.Accounts(7, 3)),
+                new ExecutionMessage.ChunkRequest(3, new Wanted.Records(1, 7)),
+                new ExecutionMessage.ChunkRequest(4, new Wanted.Results(2, 5)),
+                new ExecutionMessage.Chunk(4, 1, 2, Bytes.wrap(new byte[] {1, 2, 3})),
+                ExecutionMessage.Chunk.refusal(3),
                 new ClientMessage.Submit(1, List.of(ALONE.bytes(), Bytes.EMPTY)),
                 new ClientMessage.Invalid(1, 1, Fault.MALFORMED),
                 new ClientMessage.Dispersed(1),

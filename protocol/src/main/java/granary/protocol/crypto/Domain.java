@@ -1,6 +1,7 @@
 package granary.protocol.crypto;
 
 import granary.protocol.codec.Encodable;
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
@@ -38,6 +39,18 @@ public enum Domain {
         sha256.update(tag);
         sha256.update(bytes, offset, length);
         return Hash.at(sha256.digest(), 0);
+    }
+
+    /** Allocates nothing, for trees kept in flat arrays. The target may overlap the source. */
+    public void hashInto(byte[] source, int offset, int length, byte[] target, int targetOffset) {
+        MessageDigest sha256 = SHA_256.get();
+        sha256.update(tag);
+        sha256.update(source, offset, length);
+        try {
+            sha256.digest(target, targetOffset, Hash.BYTES);
+        } catch (DigestException e) {
+            throw new IllegalStateException("SHA-256 did not give 32 bytes", e);
+        }
     }
 
     private static MessageDigest newSha256() {

@@ -1,5 +1,7 @@
 package granary.protocol.message;
 
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Signed;
 import granary.protocol.state.Attestation;
 
@@ -7,6 +9,28 @@ import granary.protocol.state.Attestation;
 public sealed interface ExecutionMessage extends Message {
     /** To the other executors, for every height. */
     record Attested(Signed<Attestation> attestation) implements ExecutionMessage {}
+
+    /** From an executor that still lacks a seal for this height. The answer is {@link Attested}, or nothing. */
+    record AttestationRequest(long height) implements ExecutionMessage {}
+
+    /** From a learner: an executor that is taking a snapshot, or filling in older results. */
+    record ChunkRequest(long request, Wanted wanted) implements ExecutionMessage {}
+
+    /** One of the parts of an answer, in the layout that {@link Wanted} gives. No parts means "I do not hold that". */
+    record Chunk(long request, int part, int parts, Bytes bytes) implements ExecutionMessage {
+        public static final int MAX_PARTS = 8;
+        public static final int MAX_PART_BYTES = 1 << 20;
+
+        public Chunk {
+            MalformedException.require(
+                    parts <= MAX_PARTS && part >= 0 && (part < parts || (part == 0 && parts == 0)), "no such part");
+            MalformedException.require(bytes.length() <= MAX_PART_BYTES, "a part has at most 1 MiB");
+        }
+
+        public static Chunk refusal(long request) {
+            return new Chunk(request, 0, 0, Bytes.EMPTY);
+        }
+    }
 
     /** To storage and ordering, a few times a second: the height that the sender has attested, for back-pressure. */
     record Progress(long height) implements ExecutionMessage {}

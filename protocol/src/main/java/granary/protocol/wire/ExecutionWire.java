@@ -4,8 +4,12 @@ import static granary.protocol.wire.Fields.pack;
 import static granary.protocol.wire.Fields.unpack;
 
 import granary.protocol.message.ExecutionMessage;
+import granary.protocol.message.ExecutionMessage.AttestationRequest;
 import granary.protocol.message.ExecutionMessage.Attested;
+import granary.protocol.message.ExecutionMessage.Chunk;
+import granary.protocol.message.ExecutionMessage.ChunkRequest;
 import granary.protocol.message.ExecutionMessage.Progress;
+import granary.protocol.message.Wanted;
 import granary.protocol.state.Attestation;
 import granary.protocol.wire.generated.ExecutionProto.Execution;
 
@@ -17,6 +21,16 @@ final class ExecutionWire {
         return switch (message) {
             case Attested(var attestation) -> out.setAttested(pack(attestation));
             case Progress(var height) -> out.setProgress(height);
+            case AttestationRequest(var height) -> out.setAttestationRequest(height);
+            case ChunkRequest(var request, var wanted) ->
+                out.setChunkRequest(
+                        Execution.ChunkRequest.newBuilder().setRequest(request).setWanted(pack(wanted)));
+            case Chunk(var request, var part, var parts, var bytes) ->
+                out.setChunk(Execution.Chunk.newBuilder()
+                        .setRequest(request)
+                        .setPart(part)
+                        .setParts(parts)
+                        .setBytes(Fields.packBytes(bytes)));
         };
     }
 
@@ -24,6 +38,17 @@ final class ExecutionWire {
         return switch (in.getKindCase()) {
             case ATTESTED -> new Attested(unpack(in.getAttested(), Attestation::readSigned));
             case PROGRESS -> new Progress(in.getProgress());
+            case ATTESTATION_REQUEST -> new AttestationRequest(in.getAttestationRequest());
+            case CHUNK_REQUEST ->
+                new ChunkRequest(
+                        in.getChunkRequest().getRequest(),
+                        unpack(in.getChunkRequest().getWanted(), Wanted::read));
+            case CHUNK ->
+                new Chunk(
+                        in.getChunk().getRequest(),
+                        in.getChunk().getPart(),
+                        in.getChunk().getParts(),
+                        Fields.unpackBytes(in.getChunk().getBytes()));
             case KIND_NOT_SET -> throw Fields.unknownKind();
         };
     }

@@ -1,0 +1,32 @@
+package granary.execution.ledger;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.state.Result;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+
+/** One block's results, back to back, as they are hashed, stored and sent to learners. */
+public record PackedResults(long height, Bytes bytes) {
+    public PackedResults {
+        MalformedException.require(bytes.length() % Result.BYTES == 0, "the results are cut short");
+    }
+
+    public int count() {
+        return bytes.length() / Result.BYTES;
+    }
+
+    public Result get(int position) {
+        int offset = Objects.checkIndex(position, count()) * Result.BYTES;
+        return Result.read(new Reader(Arrays.copyOfRange(bytes.array(), offset, offset + Result.BYTES)));
+    }
+
+    public void forEach(BiConsumer<Result, Place> action) {
+        var in = new Reader(bytes.array());
+        for (int position = 0; position < count(); position++) {
+            action.accept(Result.read(in), new Place(height, position));
+        }
+    }
+}

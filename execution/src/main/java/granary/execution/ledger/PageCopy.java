@@ -1,0 +1,40 @@
+package granary.execution.ledger;
+
+import granary.protocol.codec.Reader;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerkleTree;
+import granary.protocol.state.Account;
+import granary.protocol.state.AccountRange;
+import granary.protocol.state.ProvenAccounts;
+import java.util.List;
+
+/** One page of accounts with the roots of all pages, copied between two blocks so that a task may wind it back. */
+public final class PageCopy {
+    private final int index;
+    private final byte[] page;
+    private byte[] pageRoots;
+
+    PageCopy(int index, byte[] page, byte[] pageRoots) {
+        this.index = index;
+        this.page = page;
+        this.pageRoots = pageRoots;
+    }
+
+    /** Takes back the latest block that is still in the copy. */
+    public void undo(Undo undo) {
+        AccountStates states = undo.states();
+        int end = states.firstFrom((index + 1) * Accounts.PAGE_SIZE);
+        for (int item = states.firstFrom(index * Accounts.PAGE_SIZE); item < end; item++) {
+            states.copyTo(item, page);
+        }
+        if (states.count() > 0) {
+            pageRoots = undo.pageRoots().array();
+        }
+    }
+
+    public ProvenAccounts prove() {
+        var roots = new MerkleTree(new Reader(pageRoots).each(pageRoots.length / Hash.BYTES, Hash::read));
+        List<Account> accounts = new Reader(page).each(page.length / Account.BYTES, Account::read);
+        return new ProvenAccounts(new AccountRange(AccountRange.MAX_LEVEL, index), accounts, roots.path(index));
+    }
+}

@@ -1,0 +1,25 @@
+package granary.execution.ledger;
+
+import granary.protocol.crypto.Hash;
+import granary.protocol.state.Attestation;
+import granary.protocol.state.BlockRecord;
+import java.util.List;
+
+/**
+ * All that came of running one block.
+ *
+ * @param completed the subtrees of history that this block's record completed, by level
+ */
+public record RanBlock(Head head, BlockRecord record, ResultTree tree, List<Hash> completed, Undo undo) {
+    public long height() {
+        return head.height();
+    }
+
+    public Attestation attestation() {
+        return head.attestation();
+    }
+
+    public PackedResults results() {
+        return tree.packed();
+    }
+}

@@ -1,0 +1,32 @@
+package granary.execution.ledger;
+
+import granary.protocol.crypto.Hash;
+import granary.protocol.state.ProvenResult;
+import granary.protocol.state.Result;
+
+/** One block's results under their root. It never changes, so tasks may share it. */
+public final class ResultTree {
+    private final PackedResults results;
+    private final FlatTree tree;
+
+    public ResultTree(PackedResults results) {
+        this.results = results;
+        tree = new FlatTree(results.count());
+        for (int position = 0; position < results.count(); position++) {
+            tree.setLeaf(position, results.bytes().array(), position * Result.BYTES, Result.BYTES);
+        }
+        tree.rehashAll();
+    }
+
+    public PackedResults packed() {
+        return results;
+    }
+
+    public Hash root() {
+        return tree.root();
+    }
+
+    public ProvenResult prove(int position) {
+        return new ProvenResult(results.get(position), position, tree.path(0, position));
+    }
+}

@@ -1,0 +1,75 @@
+package granary.protocol.message;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.state.AccountRange;
+
+/** What a learner may ask of another executor. Each answer can be checked by itself against what came before it. */
+public sealed interface Wanted extends Encodable {
+    /** The most blocks that one request may span. */
+    int MAX_BLOCKS = 1024;
+
+    static Wanted read(Reader in) {
+        return switch (in.u8()) {
+            case 1 -> new Head();
+            case 2 -> new Accounts(in.i64(), in.i32());
+            case 3 -> new Records(in.i64(), in.i64());
+            case 4 -> new Results(in.i64(), in.i64());
+            default -> throw new MalformedException("unknown kind of chunk");
+        };
+    }
+
+    private static void requireSpan(long first, long last) {
+        MalformedException.require(first > 0 && last >= first && last - first < MAX_BLOCKS, "no such span of blocks");
+    }
+
+    /** The latest seal, then its block's header, then the frontier of history at that height. */
+    record Head() implements Wanted {
+        @Override
+        public void write(Writer out) {
+            out.u8(1);
+        }
+    }
+
+    /** One range of 4096 accounts as it was at a recent height, as {@code ProvenAccounts}. */
+    record Accounts(long height, int page) implements Wanted {
+        public Accounts {
+            MalformedException.require(page >= 0, "no such range of accounts");
+        }
+
+        public AccountRange range() {
+            return new AccountRange(AccountRange.MAX_LEVEL, page);
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u8(2).i64(height).i32(page);
+        }
+    }
+
+    /** The frontier of history just before these heights, then the record of each. */
+    record Records(long first, long last) implements Wanted {
+        public Records {
+            requireSpan(first, last);
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u8(3).i64(first).i64(last);
+        }
+    }
+
+    /** All the results of these heights, one after another. */
+    record Results(long first, long last) implements Wanted {
+        public Results {
+            requireSpan(first, last);
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u8(4).i64(first).i64(last);
+        }
+    }
+}
