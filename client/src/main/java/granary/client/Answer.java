@@ -1,0 +1,81 @@
+package granary.client;
+
+import granary.protocol.crypto.Signatures;
+import granary.protocol.state.Outcome;
+import granary.protocol.state.Receipt;
+import granary.protocol.transaction.TransactionKey;
+import granary.protocol.verify.Fault;
+
+/** What became of a transaction. Each prints as the word that people and files see. */
+public sealed interface Answer {
+    TransactionKey key();
+
+    /** The transaction has its final outcome, and the client has verified the receipt. */
+    sealed interface Saved extends Answer {
+        Receipt receipt();
+
+        Outcome outcome();
+
+        default long height() {
+            return receipt().height();
+        }
+
+        default int position() {
+            return receipt().position();
+        }
+    }
+
+    record Settled(Receipt receipt) implements Saved {
+        @Override
+        public TransactionKey key() {
+            return receipt.key();
+        }
+
+        @Override
+        public Outcome outcome() {
+            return Outcome.SETTLED;
+        }
+
+        @Override
+        public String toString() {
+            return outcome().toString();
+        }
+    }
+
+    /**
+     * It changed no balance, and never will.
+     *
+     * @param receipt its own, with one exception: a conflict that came too late to be ordered has no result, and is
+     *     proven by the receipt of the body that used the id, under a seal past the end of the id's window
+     */
+    record Refused(TransactionKey key, Outcome outcome, Receipt receipt) implements Saved {
+        @Override
+        public String toString() {
+            return outcome.toString();
+        }
+    }
+
+    /** It did not run and never will, as these executors signed: see {@link granary.protocol.state.Absence}. */
+    record Expired(TransactionKey key, Signatures executors) implements Answer {
+        @Override
+        public String toString() {
+            return "expired";
+        }
+    }
+
+    /** The deadline passed. It may have run, or may yet: submit the same transaction again, never a new one. */
+    record Unknown(TransactionKey key) implements Answer {
+        @Override
+        public String toString() {
+            return "unknown";
+        }
+    }
+
+    /** These bytes are forged or for another network, by the client's own check, so they can never run. */
+    record Invalid(TransactionKey key, Fault fault) implements Answer {
+        @Override
+        public String toString() {
+            return "invalid";
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package granary.client;
+
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Signed;
+import granary.protocol.state.Absence;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionKey;
+import granary.protocol.verify.Verified;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** A body that has no answer yet, and everybody who waits for one. */
+final class Pending {
+    /** Callers may have signed one body differently, and a forged signature must fail only its own caller. */
+    record Caller(Transaction transaction, long deadlineMillis, Consumer<Answer> answer) {}
+
+    final Transaction transaction;
+    final Parcel parcel;
+    final List<Caller> callers = new ArrayList<>(1);
+
+    /** Whether a disperser's complaint has made us check the signatures, and they held. */
+    boolean knownValid;
+
+    /** The first entries come only when the id's window has closed, so these start as shared empty values. */
+    private Map<Integer, Verified<Signed<Absence>>> absences = Map.of();
+
+    private Set<Integer> conflictWitnesses = Set.of();
+
+    Pending(Transaction transaction, Parcel parcel) {
+        this.transaction = transaction;
+        this.parcel = parcel;
+    }
+
+    TransactionKey key() {
+        return transaction.key();
+    }
+
+    boolean isOpen() {
+        return !callers.isEmpty();
+    }
+
+    boolean hasAbsenceFrom(NodeId executor) {
+        return absences.containsKey(executor.index());
+    }
+
+    /** Returns all absences so far. */
+    Collection<Verified<Signed<Absence>>> absent(Verified<Signed<Absence>> absence) {
+        absences = new TreeMap<>(absences);
+        absences.put(absence.value().signer(), absence);
+        return absences.values();
+    }
+
+    /** Returns how many executors have answered with another body's result. */
+    int conflictShownBy(NodeId executor) {
+        conflictWitnesses = new TreeSet<>(conflictWitnesses);
+        conflictWitnesses.add(executor.index());
+        return conflictWitnesses.size();
+    }
+}

@@ -1,0 +1,164 @@
+package granary.client;
+
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.ClientMessage;
+import granary.protocol.port.Clock;
+import granary.protocol.port.Host;
+import granary.protocol.state.AccountRange;
+import granary.protocol.state.ProvenAccounts;
+import granary.protocol.state.Seal;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verdict;
+import granary.protocol.verify.Verified;
+import granary.protocol.verify.Verifier;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** Verified reads. Each goes to one executor, and to more while it has no answer that is proven and fresh. */
+final class Reads {
+    /** Wide enough for a clock that is somewhat off. What the reader has seen saved is guarded by the floor instead. */
+    private static final long MAX_SEAL_AGE_MILLIS = 30_000;
+
+    private static final int MAX_ASKED_AT_ONCE = 64;
+    private static final long SLOW_MILLIS = 200;
+
+    private static final class Open {
+        final ClientMessage.Read question;
+        final Consumer<Optional<Reading>> answer;
+        final Set<NodeId> asked = new TreeSet<>();
+        Clock.Timer deadline = Clock.Timer.NONE;
+        Clock.Timer hedge = Clock.Timer.NONE;
+        long askedMillis;
+        int round;
+
+        Open(ClientMessage.Read question, Consumer<Optional<Reading>> answer) {
+            this.question = question;
+            this.answer = answer;
+        }
+    }
+
+    private final Verifier verifier;
+    private final Host host;
+    private final Checks checks;
+    private final Links links;
+    private final Floor floor;
+    private final ExecutorChoice executors;
+    private final Patience reading = new Patience(200, 500);
+    private final SequencedSet<Open> queued = new LinkedHashSet<>();
+    private final SortedMap<Long, Open> asked = new TreeMap<>();
+    private long nextRequest;
+
+    Reads(Verifier verifier, Host host, Checks checks, Links links, Floor floor, ExecutorChoice executors) {
+        this.verifier = verifier;
+        this.host = host;
+        this.checks = checks;
+        this.links = links;
+        this.floor = floor;
+        this.executors = executors;
+    }
+
+    void read(AccountRange range, long timeoutMillis, Consumer<Optional<Reading>> answer) {
+        var read = new Open(new ClientMessage.Read(nextRequest++, range, floor.height()), answer);
+        read.deadline = host.clock().after(timeoutMillis, () -> finish(read, Optional.empty()));
+        queued.add(read);
+        askQueued();
+    }
+
+    void accounts(NodeId executor, ClientMessage.Accounts reply) {
+        Open read = asked.get(reply.request());
+        if (read == null || !read.asked.contains(executor)) {
+            return;
+        }
+        ProvenAccounts accounts = reply.accounts();
+        if (!accounts.range().equals(read.question.range())) {
+            reject(read, executor, Fault.BAD_PROOF);
+        } else if (reply.seal().height() < read.question.floorHeight()) {
+            reject(read, executor, Fault.STALE_READ);
+        } else if (reply.seal().timeMillis() < host.clock().wallMillis() - MAX_SEAL_AGE_MILLIS) {
+            // No lie: the ledger may be standing still, or our clock may be wrong.
+            host.monitor().count("client.reads_too_old", 1);
+        } else {
+            checks.underSeal(
+                    executor,
+                    reply.seal(),
+                    4 * accounts.accounts().size() + accounts.path().siblings().size(),
+                    () -> asked.containsKey(reply.request()),
+                    seal -> verifier.execution().accounts(seal, accounts),
+                    (seal, verdict) -> conclude(read, executor, seal, verdict));
+        }
+    }
+
+    void connected(NodeId executor) {
+        for (Open read : asked.values()) {
+            if (read.asked.isEmpty() || read.asked.contains(executor)) {
+                read.asked.add(executor);
+                host.network().send(executor, read.question);
+            }
+        }
+    }
+
+    void disconnected(NodeId executor) {
+        for (Open read : asked.values()) {
+            if (read.asked.remove(executor) && read.asked.isEmpty()) {
+                ask(read, executors.first(1));
+            }
+        }
+    }
+
+    private void askQueued() {
+        while (asked.size() < MAX_ASKED_AT_ONCE && !queued.isEmpty()) {
+            Open read = queued.removeFirst();
+            asked.put(read.question.request(), read);
+            read.askedMillis = host.clock().steadyMillis();
+            ask(read, executors.toAskFirst(read.askedMillis, reading.usualMillis() > SLOW_MILLIS));
+        }
+    }
+
+    private void ask(Open read, List<NodeId> whom) {
+        read.asked.addAll(whom);
+        host.network().sendToAll(whom, read.question);
+        read.hedge.cancel();
+        read.hedge = host.clock().after(reading.millisAfter(read.round), () -> {
+            read.round++;
+            host.monitor().count("client.reads_hedged", 1);
+            ask(read, executors.first(2 * read.asked.size() + 1));
+        });
+    }
+
+    private void reject(Open read, NodeId executor, Fault fault) {
+        links.caught(executor, fault);
+        ask(read, executors.first(read.asked.size()));
+    }
+
+    private void conclude(Open read, NodeId executor, Seal seal, Verdict<ProvenAccounts> verdict) {
+        if (!asked.containsKey(read.question.request())) {
+            return;
+        }
+        switch (verdict) {
+            case Rejected<ProvenAccounts>(Fault fault) -> reject(read, executor, fault);
+            case Verified<ProvenAccounts> proven -> {
+                reading.observe(host.clock().steadyMillis() - read.askedMillis);
+                executors.won(executor, read.asked);
+                floor.raise(seal.height());
+                finish(read, Optional.of(new Reading(seal, proven.value().accounts())));
+            }
+        }
+    }
+
+    private void finish(Open read, Optional<Reading> answer) {
+        read.deadline.cancel();
+        read.hedge.cancel();
+        queued.remove(read);
+        asked.remove(read.question.request());
+        askQueued();
+        read.answer.accept(answer);
+    }
+}

@@ -1,0 +1,184 @@
+package granary.client;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.transaction.Authorisation;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Transaction;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+
+/**
+ * Signs bodies on an executor's threads. Safe to share. It uses one thread at a time and gives it up often, so many
+ * queues can share an executor fairly.
+ *
+ * <p>Keep the signed transaction, and retry with that: padding is random, so signing again makes another body.
+ */
+public final class SigningQueue {
+    private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final int MAX_PATH_HASHES = Integer.numberOfTrailingZeros(Authorisation.MAX_BODIES);
+
+    /** @param spareBytes what is left of the padded size for paths and padding */
+    private record Request(Body body, List<Signer> signers, int spareBytes, CompletableFuture<Transaction> signed) {}
+
+    /** Bodies can share signatures if they have the same signers, and room for paths of this length. */
+    private record Group(List<PublicKey> signers, int pathHashes) {}
+
+    private final Genesis genesis;
+    private final Signing signing;
+    private final int paddedBytes;
+    private final Executor executor;
+    private final LongAdder signaturesMade = new LongAdder();
+    private final Deque<Request> queued = new ArrayDeque<>();
+    private boolean scheduled;
+    private long takenNanos = System.nanoTime() - LINGER_NANOS;
+
+    /** @param paddedBytes the exact size of each signed transaction, made up with random bytes of memo; 0 for none */
+    public SigningQueue(Genesis genesis, Signing signing, int paddedBytes, Executor executor) {
+        if (paddedBytes < 0 || paddedBytes > Transaction.MAX_BYTES) {
+            throw new IllegalArgumentException("a transaction cannot be padded to " + paddedBytes + " bytes");
+        }
+        this.genesis = genesis;
+        this.signing = signing;
+        this.paddedBytes = paddedBytes;
+        this.executor = executor;
+    }
+
+    public CompletableFuture<Transaction> sign(Body body, Signer signer) {
+        return sign(body, List.of(signer));
+    }
+
+    /** Takes the signers in the order in which the body names them. Fails if the body is too large. */
+    public CompletableFuture<Transaction> sign(Body body, List<Signer> signers) {
+        if (!signers.stream().map(Signer::publicKey).toList().equals(body.signers())) {
+            throw new IllegalArgumentException("these are not the signers that the body names");
+        }
+        int limit = paddedBytes == 0 ? Transaction.MAX_BYTES : paddedBytes;
+        int spareBytes = limit - body.encode().length - signers.size() * Authorisation.encodedBytes(0, 1);
+        if (spareBytes < 0) {
+            return CompletableFuture.failedFuture(
+                    new MalformedException("the signed transaction would not fit in " + limit + " bytes"));
+        }
+        var request = new Request(body, List.copyOf(signers), spareBytes, new CompletableFuture<>());
+        if (enqueue(request)) {
+            schedule();
+        }
+        return request.signed();
+    }
+
+    public long signaturesMade() {
+        return signaturesMade.sum();
+    }
+
+    /** True if the caller must now schedule the signing. */
+    private synchronized boolean enqueue(Request request) {
+        queued.add(request);
+        boolean idle = !scheduled;
+        scheduled = true;
+        return idle;
+    }
+
+    /** Signs at once when idle. Under load it lingers, so that a signature covers more. */
+    private void schedule() {
+        long waitNanos = lingerNanos();
+        Executor later =
+                waitNanos > 0 ? CompletableFuture.delayedExecutor(waitNanos, TimeUnit.NANOSECONDS, executor) : executor;
+        later.execute(this::signSome);
+    }
+
+    private synchronized long lingerNanos() {
+        boolean worthWaiting = signing == Signing.SHARED && queued.size() < Authorisation.MAX_BODIES;
+        return worthWaiting ? takenNanos + LINGER_NANOS - System.nanoTime() : 0;
+    }
+
+    private synchronized List<Request> take() {
+        takenNanos = System.nanoTime();
+        var taken = new ArrayList<Request>();
+        while (taken.size() < Authorisation.MAX_BODIES && !queued.isEmpty()) {
+            taken.add(queued.removeFirst());
+        }
+        return taken;
+    }
+
+    private synchronized boolean hasMore() {
+        scheduled = !queued.isEmpty();
+        return scheduled;
+    }
+
+    private void signSome() {
+        var groups = new LinkedHashMap<Group, List<Request>>();
+        for (Request request : take()) {
+            groups.computeIfAbsent(groupOf(request), _ -> new ArrayList<>()).add(request);
+        }
+        groups.forEach((group, requests) -> {
+            int size = 1 << group.pathHashes();
+            for (int first = 0; first < requests.size(); first += size) {
+                signOrFail(requests.subList(first, Math.min(requests.size(), first + size)));
+            }
+        });
+        if (hasMore()) {
+            schedule();
+        }
+    }
+
+    private Group groupOf(Request request) {
+        int roomForHashes =
+                request.spareBytes() / (Hash.BYTES * request.signers().size());
+        int pathHashes = signing == Signing.EACH ? 0 : Math.min(MAX_PATH_HASHES, roomForHashes);
+        return new Group(request.body().signers(), pathHashes);
+    }
+
+    /** A signer may be a device that fails. That must reach those who wait, and not end the queue. */
+    private void signOrFail(List<Request> requests) {
+        try {
+            signTogether(requests);
+        } catch (RuntimeException e) {
+            requests.forEach(request -> request.signed().completeExceptionally(e));
+        }
+    }
+
+    private void signTogether(List<Request> requests) {
+        List<Body> bodies = IntStream.range(0, requests.size())
+                .mapToObj(index -> padded(requests.get(index), index, requests.size()))
+                .toList();
+        List<Hash> hashes = bodies.stream().map(Body::hash).toList();
+        List<List<Authorisation>> bySigner = requests.getFirst().signers().stream()
+                .map(signer -> Authorisation.sign(genesis, signer, hashes))
+                .toList();
+        signaturesMade.add(bySigner.size());
+        for (int index = 0; index < requests.size(); index++) {
+            var authorisations = new ArrayList<Authorisation>(bySigner.size());
+            for (List<Authorisation> ofSigner : bySigner) {
+                authorisations.add(ofSigner.get(index));
+            }
+            requests.get(index).signed().complete(Transaction.of(bodies.get(index), authorisations));
+        }
+    }
+
+    private Body padded(Request request, int index, int bodies) {
+        Body body = request.body();
+        if (paddedBytes == 0) {
+            return body;
+        }
+        int pathBytes = Authorisation.encodedBytes(index, bodies) - Authorisation.encodedBytes(0, 1);
+        var memo = new byte
+                [body.memo().length() + request.spareBytes() - request.signers().size() * pathBytes];
+        ThreadLocalRandom.current().nextBytes(memo);
+        System.arraycopy(body.memo().array(), 0, memo, 0, body.memo().length());
+        return new Body(
+                body.networkTag(), body.id(), body.origin(), body.signers(), body.operations(), Bytes.wrap(memo));
+    }
+}
