@@ -1,0 +1,47 @@
+package granary.runtime;
+
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.port.Host;
+import granary.protocol.port.Machine;
+import granary.runtime.link.Transport;
+import io.netty.channel.EventLoopGroup;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Threads for any number of clients. They do not keep the process alive. Safe to share between threads. */
+public final class ClientRuntime implements AutoCloseable {
+    private final EventLoopGroup loops;
+    private final Pools pools;
+    private final Set<HostedClient<?>> clients = ConcurrentHashMap.newKeySet();
+
+    public ClientRuntime(int threads) {
+        loops = Transport.eventLoops("client", threads);
+        pools = Pools.forClients(threads);
+    }
+
+    /**
+     * Starts a machine that keeps links to the chosen nodes. The factory runs on the machine's thread.
+     *
+     * @param clientKey the key that genesis pins for a member's clients
+     */
+    public <M extends Machine> HostedClient<M> host(
+            Genesis genesis, Signer clientKey, Predicate<NodeId> dialed, Function<Host, M> factory) {
+        var client = new HostedClient<M>(loops.next(), pools, genesis, clientKey);
+        clients.add(client);
+        var _ = client.ended().whenComplete((_, _) -> clients.remove(client));
+        client.begin(dialed, factory);
+        return client;
+    }
+
+    /** Closes its clients too. */
+    @Override
+    public void close() {
+        clients.forEach(HostedClient::close);
+        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).addListener(_ -> pools.close());
+    }
+}

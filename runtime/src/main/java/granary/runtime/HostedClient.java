@@ -1,0 +1,108 @@
+package granary.runtime;
+
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
+import granary.protocol.port.Host;
+import granary.protocol.port.Machine;
+import granary.runtime.link.LinkListener;
+import granary.runtime.link.Links;
+import granary.runtime.monitor.Figures;
+import io.netty.channel.EventLoop;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A client's machine, running on a {@link ClientRuntime}. Safe to share between threads. */
+public final class HostedClient<M extends Machine> implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(HostedClient.class);
+
+    private final EventLoop loop;
+    private final Life life;
+    private final Links links;
+    private final Figures figures = new Figures();
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private final AtomicBoolean ending = new AtomicBoolean();
+    private @Nullable M machine;
+
+    HostedClient(EventLoop loop, Pools pools, Genesis genesis, Signer clientKey) {
+        this.loop = loop;
+        life = new Life(loop, pools, this::end);
+        links = new Links(loop, genesis, clientKey, pools.handshakes(), figures, new Listener());
+    }
+
+    /** Runs the event on the machine's thread, after those posted before it. Dropped if the machine has ended. */
+    public void post(Consumer<M> event) {
+        life.execute(() -> tell(event));
+    }
+
+    public SortedMap<String, Long> figures() {
+        return figures.snapshot();
+    }
+
+    /** Completes on the machine's thread after its last event: exceptionally if it, or one of its tasks, threw. */
+    public CompletableFuture<Void> ended() {
+        return ended;
+    }
+
+    /** Does not wait. */
+    @Override
+    public void close() {
+        end(null);
+    }
+
+    void begin(Predicate<NodeId> dialed, Function<Host, M> factory) {
+        life.execute(() -> {
+            machine = factory.apply(life.host(links, figures));
+            machine.start();
+            links.open(dialed);
+        });
+    }
+
+    /** The process belongs to the member's application, so a broken client ends only itself. */
+    private void end(@Nullable Throwable failure) {
+        life.end();
+        if (!ending.compareAndSet(false, true)) {
+            return;
+        }
+        loop.execute(() -> {
+            links.close();
+            if (failure == null) {
+                ended.complete(null);
+            } else {
+                LOG.error("a client stops, because it can no longer trust its own state", failure);
+                ended.completeExceptionally(failure);
+            }
+        });
+    }
+
+    private void tell(Consumer<M> event) {
+        life.attempt(() -> event.accept(Objects.requireNonNull(machine)));
+    }
+
+    private final class Listener implements LinkListener {
+        @Override
+        public void connected(Peer peer) {
+            tell(client -> client.connected(peer));
+        }
+
+        @Override
+        public void disconnected(Peer peer) {
+            tell(client -> client.disconnected(peer));
+        }
+
+        @Override
+        public void received(Peer sender, Message message) {
+            tell(client -> client.receive(sender, message));
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package granary.runtime;
+
+import granary.runtime.disk.Folders;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
+
+/** A secret of 32 bytes, as hexadecimal text in a file that only its owner can read. */
+public final class KeyFile {
+    public static final int BYTES = 32;
+
+    private KeyFile() {}
+
+    /** Never overwrites. */
+    public static void create(Path file, byte[] secret) throws IOException {
+        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(file, HexFormat.of().formatHex(secret) + "\n");
+        Folders.sync(file);
+    }
+
+    public static byte[] read(Path file) {
+        String text;
+        try {
+            text = Files.readString(file, StandardCharsets.ISO_8859_1).strip();
+        } catch (IOException e) {
+            throw new SetupException("cannot read the key file " + file + ": " + e, e);
+        }
+        if (!text.matches("\\p{XDigit}{" + 2 * BYTES + "}")) {
+            throw new SetupException("the key file " + file + " must hold " + 2 * BYTES + " hexadecimal digits");
+        }
+        return HexFormat.of().parseHex(text);
+    }
+}

@@ -1,0 +1,221 @@
+package granary.runtime;
+
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.port.Disk;
+import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.FirstRecord;
+import granary.protocol.port.Host;
+import granary.protocol.port.Identity;
+import granary.protocol.port.NodeMachine;
+import granary.runtime.disk.DataFolder;
+import granary.runtime.disk.DiskFailedException;
+import granary.runtime.disk.GroupCommitDisk;
+import granary.runtime.disk.Store;
+import granary.runtime.link.Transport;
+import granary.runtime.monitor.Figures;
+import granary.runtime.monitor.ThrottledLog;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one node, through as many lives as its disk makes necessary. If the disk fails, the machine is ended as in a crash
+ * and another starts when the disk works again. If the data is damaged, it is set aside and the next starts with none.
+ */
+public final class NodeHost implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeHost.class);
+    private static final long RETRY_MILLIS = 1_000;
+
+    private final Identity identity;
+    private final DataFolder folder;
+    private final Function<DataFolder, Store> opener;
+    private final BiFunction<Host, Disk, NodeMachine> factory;
+    private final Consumer<Throwable> onFailure;
+    private final EventLoopGroup loops = Transport.eventLoops("node", 1);
+    private final EventLoop loop = loops.next();
+    /** Opens and closes the disk, which takes too long for the event loop. */
+    private final ScheduledExecutorService keeper = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("keeper").factory());
+
+    private final Figures figures = new Figures();
+    private final ThrottledLog log = new ThrottledLog(LOG);
+    private final Pools pools;
+    private final NodeSlot slot;
+    private @Nullable Life life;
+    private @Nullable GroupCommitDisk disk;
+    private boolean damaged;
+    private boolean closed;
+
+    private NodeHost(
+            Identity identity,
+            DataFolder folder,
+            Function<DataFolder, Store> opener,
+            BiFunction<Host, Disk, NodeMachine> factory,
+            Consumer<Throwable> onFailure) {
+        this.identity = identity;
+        this.folder = folder;
+        this.opener = opener;
+        this.factory = factory;
+        this.onFailure = onFailure;
+        pools = Pools.forNode(identity.self().layer());
+        slot = new NodeSlot(loop, identity, pools, figures);
+    }
+
+    /**
+     * Creates the data of a node that has never run. Calling this for one that has would hide the loss of its votes and
+     * promises, so nothing that starts a node may call it.
+     */
+    public static void createData(Genesis genesis, NodeId node, Path dataDir) {
+        try (DataFolder folder = DataFolder.hold(dataDir, node.layer())) {
+            if (!folder.isEmpty()) {
+                throw new SetupException("the data folder " + dataDir + " is not empty");
+            }
+            try (Store store = folder.open()) {
+                store.apply(List.of(FirstRecord.of(genesis, node)), true);
+            }
+        } catch (DiskFailedException e) {
+            throw new SetupException("cannot create " + node + ": " + e.getMessage(), e);
+        }
+    }
+
+    /**
+     * Throws a {@link SetupException} if the folder or the port is not this node's to use.
+     *
+     * @param onFailure is told if the machine or one of its tasks throws. The machine has been ended, for good
+     */
+    public static NodeHost start(
+            Identity identity,
+            Path dataDir,
+            BiFunction<Host, Disk, NodeMachine> factory,
+            Consumer<Throwable> onFailure) {
+        return start(identity, dataDir, DataFolder::open, factory, onFailure);
+    }
+
+    static NodeHost start(
+            Identity identity,
+            Path dataDir,
+            Function<DataFolder, Store> opener,
+            BiFunction<Host, Disk, NodeMachine> factory,
+            Consumer<Throwable> onFailure) {
+        DataFolder folder = DataFolder.hold(dataDir, identity.self().layer());
+        var host = new NodeHost(identity, folder, opener, factory, onFailure);
+        try {
+            host.slot.links().listen(identity.self());
+            host.beginLife();
+            return host;
+        } catch (RuntimeException e) {
+            host.close();
+            throw e;
+        }
+    }
+
+    /** Not for the machine's own thread. */
+    @Override
+    public synchronized void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        endLife();
+        loop.submit(slot.links()::close).awaitUninterruptibly();
+        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        keeper.shutdown();
+        pools.close();
+        folder.close();
+    }
+
+    private synchronized void beginLife() {
+        var next = new Life(loop, pools, cause -> later(0, () -> mourn(cause)));
+        life = next;
+        try {
+            if (damaged) {
+                LOG.error("the damaged data is now in {}; starting with an empty disk", folder.setAside());
+                damaged = false;
+            }
+            var opened = new GroupCommitDisk(opener.apply(folder), next, next::fail, figures);
+            disk = opened;
+            checkOwner(opened);
+            loop.execute(() -> slot.begin(next, host -> factory.apply(host, opened)));
+        } catch (DiskFailedException | DiskDamagedException e) {
+            mourn(e);
+        }
+    }
+
+    private void checkOwner(Disk opened) {
+        try {
+            if (!FirstRecord.isOn(opened, identity.genesis(), identity.self())) {
+                LOG.warn("{} holds no data, so {} has lost its disk and will recover it", folder, identity.self());
+            }
+        } catch (IllegalStateException e) {
+            throw new SetupException(folder + ": " + e.getMessage(), e);
+        }
+    }
+
+    private void mourn(Throwable cause) {
+        switch (cause) {
+            case DiskDamagedException _ -> {
+                damaged = true;
+                figures.count("disk.damaged", 1);
+                LOG.error("the data in {} is damaged: {}", folder, cause.getMessage());
+                haltAndRetry("its data is damaged, and is being set aside: " + cause.getMessage());
+            }
+            case DiskFailedException _ -> {
+                String reason = "it signs nothing until its disk works again: " + cause.getMessage();
+                figures.count("disk.failures", 1);
+                log.warn("disk", () -> identity.self() + " is halted; " + reason);
+                haltAndRetry(reason);
+            }
+            default -> {
+                loop.execute(() -> slot.halt("it failed: " + cause));
+                onFailure.accept(cause);
+            }
+        }
+    }
+
+    private void haltAndRetry(String reason) {
+        loop.execute(() -> slot.halt(reason));
+        endLife();
+        later(RETRY_MILLIS, this::beginLife);
+    }
+
+    private void endLife() {
+        if (life != null) {
+            life.end();
+        }
+        if (disk != null) {
+            disk.close();
+        }
+        life = null;
+        disk = null;
+    }
+
+    private void later(long delayMillis, Runnable step) {
+        try {
+            var _ = keeper.schedule(() -> unlessClosed(step), delayMillis, TimeUnit.MILLISECONDS);
+        } catch (RejectedExecutionException closedMeanwhile) {
+            LOG.debug("{} is closed, and starts no other life", identity.self());
+        }
+    }
+
+    private synchronized void unlessClosed(Runnable step) {
+        try {
+            if (!closed) {
+                step.run();
+            }
+        } catch (RuntimeException | Error e) {
+            onFailure.accept(e);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package granary.runtime;
+
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
+import granary.protocol.port.Network;
+import granary.runtime.link.Links;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A node's links, and the short way to itself. */
+record NodeNetwork(NodeId self, Links links, Consumer<Message> toSelf) implements Network {
+    @Override
+    public void send(Peer to, Message message) {
+        sendToAll(List.of(to), message);
+    }
+
+    @Override
+    public void sendToAll(Collection<? extends Peer> peers, Message message) {
+        links.sendToAll(peers, message);
+        if (peers.contains(self)) {
+            toSelf.accept(message);
+        }
+    }
+
+    @Override
+    public boolean isConnected(Peer peer) {
+        return self.equals(peer) || links.isConnected(peer);
+    }
+
+    @Override
+    public boolean hasRoom(Peer peer) {
+        return self.equals(peer) || links.hasRoom(peer);
+    }
+}

@@ -1,0 +1,53 @@
+package granary.runtime;
+
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Seat;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Host;
+import granary.protocol.port.Identity;
+import granary.protocol.port.NodeMachine;
+import granary.runtime.monitor.DefaultLogging;
+import java.nio.file.Path;
+import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A process that is one node and nothing else. */
+public final class NodeProcess {
+    /** The exit code of a node that found one of its own invariants broken. */
+    public static final int BROKEN = 70;
+
+    private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+
+    private NodeProcess() {}
+
+    /** Runs until the process is told to stop. Throws a {@link SetupException} if the node cannot start. */
+    public static void run(Identity identity, Path dataDir, BiFunction<Host, Disk, NodeMachine> factory)
+            throws InterruptedException {
+        DefaultLogging.includeNews();
+        NodeId self = identity.self();
+        Thread.setDefaultUncaughtExceptionHandler((_, cause) -> stopAtOnce(self, cause));
+        NodeHost host = NodeHost.start(identity, dataDir, factory, cause -> stopAtOnce(self, cause));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            host.close();
+            LOG.info("{} has stopped", self);
+        }));
+        Seat seat = identity.genesis().seat(self);
+        LOG.info(
+                "{} is listening on {}:{}, as process {}",
+                self,
+                seat.host(),
+                seat.port(),
+                ProcessHandle.current().pid());
+        Thread.currentThread().join();
+    }
+
+    /** A node that cannot trust its own state must sign nothing more, and a crash is what the others are built for. */
+    private static void stopAtOnce(NodeId self, Throwable cause) {
+        try {
+            LOG.error("{} stops, because it can no longer trust its own state", self, cause);
+        } finally {
+            Runtime.getRuntime().halt(BROKEN);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package granary.runtime.disk;
+
+import granary.protocol.genesis.Layer;
+import granary.runtime.SetupException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** One node's data, held by this process alone until it is closed or the process dies. */
+public final class DataFolder implements AutoCloseable {
+    /** Enough to recover the log and go on for a while, so that a node on a nearly full disk does not flap. */
+    private static final long ROOM_TO_START_BYTES = 64 << 20;
+    /** Closing any descriptor of a file drops the process's lock on it, so a held one must not be opened again. */
+    private static final Set<Path> HELD = ConcurrentHashMap.newKeySet();
+
+    private final Path path;
+    private final Layer layer;
+    private final FileChannel lock;
+
+    private DataFolder(Path path, Layer layer, FileChannel lock) {
+        this.path = path;
+        this.layer = layer;
+        this.lock = lock;
+    }
+
+    /** Makes the folder if it is missing. */
+    public static DataFolder hold(Path folder, Layer layer) {
+        try {
+            Path path = Files.createDirectories(folder).toRealPath();
+            FileChannel lock = HELD.add(path) ? tryLock(path) : null;
+            if (lock == null) {
+                throw new SetupException("the data folder " + folder + " is in use by another node");
+            }
+            return new DataFolder(path, layer, lock);
+        } catch (IOException e) {
+            throw new SetupException("cannot use the data folder " + folder + ": " + e, e);
+        }
+    }
+
+    public boolean isEmpty() {
+        return Files.notExists(database());
+    }
+
+    /** An empty store, if the folder holds none. */
+    public Store open() {
+        try {
+            long freeBytes = Files.getFileStore(path).getUsableSpace();
+            if (freeBytes < ROOM_TO_START_BYTES) {
+                throw new DiskFailedException("the disk is full: %d MiB are free under %s, and the node needs %d"
+                        .formatted(freeBytes >> 20, path, ROOM_TO_START_BYTES >> 20));
+            }
+            if (isEmpty()) {
+                Files.createDirectories(database());
+                Folders.sync(path);
+                Folders.sync(path.resolve(".."));
+            }
+            return RocksStore.open(database(), layer);
+        } catch (IOException e) {
+            throw new DiskFailedException(e.toString(), e);
+        }
+    }
+
+    /**
+     * Moves the closed store out of the way, and says where to. Two are kept: the first, which has the longest history,
+     * and the latest.
+     */
+    public Path setAside() {
+        try {
+            Path first = path.resolve("damaged-first");
+            Path aside = Files.exists(first) ? path.resolve("damaged-latest") : first;
+            if (!isEmpty()) {
+                Folders.delete(aside);
+                Files.move(database(), aside, StandardCopyOption.ATOMIC_MOVE);
+            }
+            Folders.sync(path);
+            return aside;
+        } catch (IOException e) {
+            throw new DiskFailedException("cannot set the damaged data aside: " + e, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (lock.isOpen()) {
+                lock.close();
+                HELD.remove(path);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return path.toString();
+    }
+
+    private Path database() {
+        return path.resolve("db");
+    }
+
+    private static @Nullable FileChannel tryLock(Path path) throws IOException {
+        FileChannel file = null;
+        boolean locked = false;
+        try {
+            file = FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            locked = file.tryLock() != null;
+            return locked ? file : null;
+        } finally {
+            if (!locked) {
+                if (file != null) {
+                    file.close();
+                }
+                HELD.remove(path);
+            }
+        }
+    }
+}

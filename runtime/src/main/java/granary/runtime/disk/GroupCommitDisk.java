@@ -1,0 +1,121 @@
+package granary.runtime.disk;
+
+import granary.protocol.port.Disk;
+import granary.protocol.port.Monitor;
+import granary.protocol.port.Writes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The disk of one life of a machine. One thread writes, and whatever queued during a sync shares the next. */
+public final class GroupCommitDisk implements Disk, AutoCloseable {
+    private static final long MAX_GROUP_BYTES = 4 << 20;
+
+    private final Store store;
+    private final Executor callbacks;
+    private final Consumer<Throwable> failed;
+    private final Monitor monitor;
+    private final Queue<Request> queue = new ConcurrentLinkedQueue<>();
+    private final Thread writer;
+    private volatile boolean closed;
+
+    private record Request(Writes writes, boolean sync, Runnable callback) {}
+
+    /** After a failure nothing more is written, and no callback comes. */
+    public GroupCommitDisk(Store store, Executor callbacks, Consumer<Throwable> failed, Monitor monitor) {
+        this.store = store;
+        this.callbacks = callbacks;
+        this.failed = failed;
+        this.monitor = monitor;
+        writer = Thread.ofPlatform().daemon().name("disk").unstarted(this::writeUntilClosed);
+        writer.start();
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        return store.get(key);
+    }
+
+    @Override
+    public List<Entry> scan(byte[] from, byte[] until, int limit) {
+        return store.scan(from, until, limit);
+    }
+
+    @Override
+    public @Nullable Entry last(byte[] from, byte[] until) {
+        return store.last(from, until);
+    }
+
+    @Override
+    public void write(Writes writes, Runnable written) {
+        submit(new Request(writes, false, written));
+    }
+
+    @Override
+    public void sync(Writes writes, Runnable durable) {
+        submit(new Request(writes, true, durable));
+    }
+
+    /** Drops what is still queued, as a crash would. */
+    @Override
+    public void close() {
+        closed = true;
+        LockSupport.unpark(writer);
+        Threads.awaitEnd(writer);
+        store.close();
+    }
+
+    private void submit(Request request) {
+        queue.add(request);
+        LockSupport.unpark(writer);
+    }
+
+    private void writeUntilClosed() {
+        try {
+            while (!closed) {
+                List<Request> group = takeGroup();
+                if (group.isEmpty()) {
+                    LockSupport.park(this);
+                } else {
+                    commit(group);
+                }
+            }
+        } catch (RuntimeException | Error e) {
+            failed.accept(e);
+        }
+    }
+
+    private List<Request> takeGroup() {
+        var group = new ArrayList<Request>();
+        long bytes = 0;
+        while (bytes < MAX_GROUP_BYTES && !queue.isEmpty()) {
+            Request request = queue.remove();
+            group.add(request);
+            for (Writes.Change change : request.writes().changes()) {
+                bytes += change instanceof Writes.Put put
+                        ? put.key().length() + put.value().length()
+                        : 0;
+            }
+        }
+        if (bytes > 0) {
+            monitor.count("disk.written_bytes", bytes);
+        }
+        return group;
+    }
+
+    private void commit(List<Request> group) {
+        boolean sync = group.stream().anyMatch(Request::sync);
+        long startNanos = System.nanoTime();
+        store.apply(group.stream().map(Request::writes).toList(), sync);
+        group.forEach(request -> callbacks.execute(request.callback()));
+        if (sync) {
+            monitor.count("disk.syncs", 1);
+            monitor.time("disk_sync", Math.round((System.nanoTime() - startNanos) / 1e6));
+        }
+    }
+}

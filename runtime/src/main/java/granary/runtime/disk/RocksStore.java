@@ -1,0 +1,205 @@
+package granary.runtime.disk;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.genesis.Layer;
+import granary.protocol.port.Disk;
+import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.Writes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+final class RocksStore implements Store {
+    private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
+
+    static {
+        RocksDB.loadLibrary();
+    }
+
+    private final RocksSettings settings;
+    private final RocksDB db;
+    private final SyncMark mark;
+    private final BlobSweeper sweeper;
+    private final WriteOptions writeOptions = new WriteOptions();
+    /** A task of an ended machine may still be reading, and RocksDB would crash the process if closed under it. */
+    private final ReadWriteLock closing = new ReentrantReadWriteLock();
+
+    private boolean closed;
+
+    private interface Call<T extends @Nullable Object> {
+        T make() throws RocksDBException, IOException;
+    }
+
+    private RocksStore(RocksSettings settings, RocksDB db, SyncMark mark) {
+        this.settings = settings;
+        this.db = db;
+        this.mark = mark;
+        sweeper = new BlobSweeper(db);
+    }
+
+    static RocksStore open(Path folder, Layer layer) throws IOException {
+        long synced;
+        try (var mark = new SyncMark(folder)) {
+            synced = mark.sequence();
+        }
+        if (synced > 0 && Files.notExists(folder.resolve("CURRENT"))) {
+            throw new DiskDamagedException("the list of the database's files is missing");
+        }
+        var settings = new RocksSettings(layer);
+        RocksDB db = null;
+        RocksStore store = null;
+        try {
+            db = RocksDB.open(settings.options(), folder.toString());
+            if (db.getLatestSequenceNumber() < synced) {
+                throw new DiskDamagedException("writes that were synced are missing from the log");
+            }
+            store = new RocksStore(settings, db, new SyncMark(folder));
+            return store;
+        } catch (RocksDBException e) {
+            throw diagnose(e);
+        } finally {
+            if (store == null) {
+                if (db != null) {
+                    db.close();
+                }
+                settings.close();
+            }
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        return whileOpen(() -> db.get(key));
+    }
+
+    @Override
+    public List<Disk.Entry> scan(byte[] from, byte[] until, int limit) {
+        return range(from, until, limit, RocksIterator::seekToFirst);
+    }
+
+    @Override
+    public Disk.@Nullable Entry last(byte[] from, byte[] until) {
+        List<Disk.Entry> found = range(from, until, 1, RocksIterator::seekToLast);
+        return found.isEmpty() ? null : found.getFirst();
+    }
+
+    @Override
+    public void apply(List<Writes> group, boolean sync) {
+        whileOpen(() -> {
+            try (var batch = new WriteBatch()) {
+                for (Writes writes : group) {
+                    for (Writes.Change change : writes.changes()) {
+                        add(batch, change);
+                    }
+                }
+                db.write(writeOptions.setSync(sync), batch);
+                if (sync) {
+                    mark.advanceTo(db.getLatestSequenceNumber());
+                }
+                sweeper.wrote(batch.getDataSize());
+                return batch.count();
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        closing.writeLock().lock();
+        try {
+            if (!closed) {
+                closed = true;
+                sweeper.close();
+                db.close();
+                writeOptions.close();
+                settings.close();
+                mark.close();
+            }
+        } catch (IOException e) {
+            LOG.warn("the disk did not close cleanly: {}", e.toString());
+        } finally {
+            closing.writeLock().unlock();
+        }
+    }
+
+    private List<Disk.Entry> range(byte[] from, byte[] until, int limit, Consumer<RocksIterator> seek) {
+        if (limit <= 0 || isEmpty(from, until)) {
+            return List.of();
+        }
+        return whileOpen(() -> {
+            try (var lower = new Slice(from);
+                    var upper = new Slice(until);
+                    var options = new ReadOptions();
+                    var cursor =
+                            db.newIterator(options.setIterateLowerBound(lower).setIterateUpperBound(upper))) {
+                var entries = new ArrayList<Disk.Entry>();
+                for (seek.accept(cursor); cursor.isValid(); cursor.next()) {
+                    entries.add(new Disk.Entry(Bytes.wrap(cursor.key()), Bytes.wrap(cursor.value())));
+                    if (entries.size() == limit) {
+                        break;
+                    }
+                }
+                // An iterator that meets damage merely stops, as it does at the end.
+                cursor.status();
+                return entries;
+            }
+        });
+    }
+
+    private static void add(WriteBatch batch, Writes.Change change) throws RocksDBException {
+        switch (change) {
+            case Writes.Put(var key, var value) -> batch.put(key.array(), value.array());
+            case Writes.Delete(var key) -> batch.delete(key.array());
+            case Writes.DeleteRange(var from, var until) -> {
+                if (!isEmpty(from.array(), until.array())) {
+                    batch.deleteRange(from.array(), until.array());
+                }
+            }
+        }
+    }
+
+    private static boolean isEmpty(byte[] from, byte[] until) {
+        return Arrays.compareUnsigned(from, until) >= 0;
+    }
+
+    private <T extends @Nullable Object> T whileOpen(Call<T> call) {
+        closing.readLock().lock();
+        try {
+            if (closed) {
+                throw new DiskFailedException("the disk is closed");
+            }
+            return call.make();
+        } catch (RocksDBException e) {
+            throw diagnose(e);
+        } catch (IOException e) {
+            throw new DiskFailedException(e.toString(), e);
+        } finally {
+            closing.readLock().unlock();
+        }
+    }
+
+    /** Only what is surely damage is called so, since damaged data is never used again. */
+    private static RuntimeException diagnose(RocksDBException e) {
+        String problem = String.valueOf(e.getMessage());
+        Status status = e.getStatus();
+        boolean damaged = (status != null && status.getCode() == Status.Code.Corruption)
+                || problem.contains("No such file or directory");
+        return damaged ? new DiskDamagedException(problem, e) : new DiskFailedException(problem, e);
+    }
+}

@@ -1,0 +1,11 @@
+/**
+ * A node's disk: RocksDB, in a folder that only one process can hold.
+ *
+ * <p>Two things can go wrong, and they are kept apart. A disk that <em>fails</em> (it is full, or a sync is refused) has
+ * lost nothing that was confirmed, so the node stops and tries the same data again later. Data that is <em>damaged</em>
+ * may have, so none of it is believed: it is set aside, and the node starts as one that has lost its disk.
+ */
+@NullMarked
+package granary.runtime.disk;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,47 @@
+package granary.runtime.link;
+
+import granary.protocol.port.Network;
+
+/** What one node, or all the clients of one member together, may take up here. */
+final class Allowance {
+    static final int MAX_CONNECTIONS = 64;
+    private static final long MAX_BYTES = 4L * Network.MAX_MESSAGE_BYTES;
+    private static final long TURN_NANOS = 1_000_000;
+
+    private int connections;
+    private long heldBytes;
+
+    boolean hasRoomForConnection() {
+        return connections < MAX_CONNECTIONS;
+    }
+
+    void connected() {
+        connections++;
+    }
+
+    void disconnected() {
+        connections--;
+    }
+
+    /** For frames half read, and frames not yet written. */
+    boolean tryHold(long bytes) {
+        if (heldBytes + bytes > MAX_BYTES) {
+            return false;
+        }
+        heldBytes += bytes;
+        return true;
+    }
+
+    void release(long bytes) {
+        heldBytes -= bytes;
+    }
+
+    boolean isMostlyFree() {
+        return heldBytes < MAX_BYTES / 2;
+    }
+
+    /** How long one connection may keep the thread. More connections buy no more time. */
+    long turnNanos() {
+        return TURN_NANOS / Math.max(1, connections);
+    }
+}

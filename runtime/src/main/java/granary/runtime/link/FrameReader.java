@@ -1,0 +1,60 @@
+package granary.runtime.link;
+
+import granary.protocol.codec.MalformedException;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts one peer's stream into frames. It spends memory on the bytes that have come, never on those only announced. */
+final class FrameReader {
+    private static final byte[] NOTHING = {};
+
+    private final int maxFrameBytes;
+    private final Allowance allowance;
+    private int lengthBytesRead;
+    private int length;
+    private byte[] frame = NOTHING;
+    private int filled;
+
+    FrameReader(int maxFrameBytes, Allowance allowance) {
+        this.maxFrameBytes = maxFrameBytes;
+        this.allowance = allowance;
+    }
+
+    /** Reads as far as the end of the next frame, and returns null if it has not all come. Throws if it is too large. */
+    byte @Nullable [] next(ByteBuf in) {
+        for (; lengthBytesRead < Integer.BYTES; lengthBytesRead++) {
+            if (!in.isReadable()) {
+                return null;
+            }
+            length = length << 8 | in.readUnsignedByte();
+        }
+        MalformedException.require(length >= 0 && length <= maxFrameBytes, "it sent a frame that is too large");
+        int arrived = Math.min(in.readableBytes(), length - filled);
+        makeRoom(filled + arrived);
+        in.readBytes(frame, filled, arrived);
+        filled += arrived;
+        if (filled < length) {
+            return null;
+        }
+        byte[] whole = frame;
+        clear();
+        return whole;
+    }
+
+    void clear() {
+        allowance.release(frame.length);
+        frame = NOTHING;
+        lengthBytesRead = 0;
+        length = 0;
+        filled = 0;
+    }
+
+    private void makeRoom(int bytes) {
+        if (bytes > frame.length) {
+            int capacity = Math.min(length, 4 * bytes);
+            MalformedException.require(allowance.tryHold(capacity - frame.length), "it has too much in transit");
+            frame = Arrays.copyOf(frame, capacity);
+        }
+    }
+}

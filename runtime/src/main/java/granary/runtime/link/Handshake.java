@@ -1,0 +1,76 @@
+package granary.runtime.link;
+
+import granary.protocol.genesis.Peer;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
+import java.security.cert.CertificateException;
+import java.util.function.Consumer;
+
+/** Holds a connection's place until its other end has proved who it is. */
+final class Handshake extends ChannelInboundHandlerAdapter {
+    private final Tls tls;
+    private final SslHandler ssl;
+    private final Consumer<Peer> proved;
+    private final Consumer<String> failed;
+
+    private Handshake(Tls tls, SslHandler ssl, Consumer<Peer> proved, Consumer<String> failed) {
+        this.tls = tls;
+        this.ssl = ssl;
+        this.proved = proved;
+        this.failed = failed;
+    }
+
+    /** A connection that the other end merely closes is neither proved nor failed. */
+    static void begin(Channel channel, Tls tls, boolean dialing, Consumer<Peer> proved, Consumer<String> failed) {
+        Transport.tune(channel);
+        SslHandler ssl = tls.handler(dialing);
+        channel.pipeline().addLast(ssl, new Handshake(tls, ssl, proved, failed));
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof SslHandshakeCompletionEvent completion) {
+            if (completion.isSuccess()) {
+                finish(context);
+            } else {
+                fail(context, completion.cause());
+            }
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        // The completion event tells of it.
+        Link.abort(context.channel());
+    }
+
+    private void finish(ChannelHandlerContext context) {
+        Peer peer;
+        try {
+            peer = tls.peerOf(ssl.engine());
+        } catch (IOException | CertificateException e) {
+            fail(context, e);
+            return;
+        }
+        proved.accept(peer);
+    }
+
+    private void fail(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof NotSslRecordException) {
+            failed.accept("it sent bytes that are not TLS");
+        } else if (cause instanceof javax.net.ssl.SSLException) {
+            failed.accept(printable(String.valueOf(cause.getMessage())));
+        }
+        Link.abort(context.channel());
+    }
+
+    /** A stranger chooses parts of these messages. */
+    private static String printable(String text) {
+        return text.substring(0, Math.min(text.length(), 200)).replaceAll("[^ -~]", "?");
+    }
+}

@@ -1,0 +1,133 @@
+package granary.runtime.link;
+
+import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.Peer;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One connection to a proven peer. When the peer has had its turn on the thread, the rest of what it sent waits while the
+ * others have theirs, and its socket is not read: a flood backs up in the flooder's own queue.
+ */
+final class Link extends ChannelInboundHandlerAdapter {
+    private final Links links;
+    private final Peer peer;
+    private final Channel channel;
+    private final Allowance allowance;
+    private final FrameReader reader;
+    private final Outbox outbox;
+    private final Queue<ByteBuf> unread = new ArrayDeque<>();
+    private boolean waitingForTurn;
+    private boolean closed;
+
+    Link(Links links, Peer peer, Channel channel, Allowance allowance, int maxFrameBytes) {
+        this.links = links;
+        this.peer = peer;
+        this.channel = channel;
+        this.allowance = allowance;
+        reader = new FrameReader(maxFrameBytes, allowance);
+        outbox = new Outbox(channel, allowance);
+        allowance.connected();
+    }
+
+    /** Closes the socket without TLS's farewell, which would wait for a peer that may not be reading. */
+    static void abort(Channel channel) {
+        ChannelHandlerContext tls = channel.pipeline().firstContext();
+        var _ = tls == null ? channel.close() : tls.close();
+    }
+
+    Peer peer() {
+        return peer;
+    }
+
+    Outbox outbox() {
+        return outbox;
+    }
+
+    void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        unread.forEach(ByteBuf::release);
+        unread.clear();
+        reader.clear();
+        outbox.clear();
+        allowance.disconnected();
+        abort(channel);
+        links.closed(this);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object decrypted) {
+        var bytes = (ByteBuf) decrypted;
+        if (closed) {
+            bytes.release();
+        } else {
+            unread.add(bytes);
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (!waitingForTurn) {
+            takeTurn();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        close();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        // A plain I/O error is how a peer that was killed says goodbye.
+        if (!(cause instanceof IOException)) {
+            links.warn(
+                    "dropped_links",
+                    () -> "dropped the link to " + peer + ": "
+                            + cause.getClass().getSimpleName());
+        }
+        close();
+    }
+
+    private void takeTurn() {
+        long endNanos = System.nanoTime() + allowance.turnNanos();
+        while (!unread.isEmpty()) {
+            deliverNext();
+            if (System.nanoTime() - endNanos > 0) {
+                break;
+            }
+        }
+        waitingForTurn = !unread.isEmpty();
+        channel.config().setAutoRead(!waitingForTurn);
+        if (waitingForTurn) {
+            // Unlike a plain task, a scheduled one waits until the loop has looked at the other sockets.
+            var _ = channel.eventLoop().schedule(this::takeTurn, 0, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void deliverNext() {
+        byte[] frame;
+        try {
+            frame = reader.next(unread.element());
+        } catch (MalformedException e) {
+            links.warn("dropped_links", () -> "dropped the link to " + peer + ": " + e.getMessage());
+            close();
+            return;
+        }
+        if (!unread.element().isReadable()) {
+            unread.remove().release();
+        }
+        if (frame != null) {
+            links.received(peer, frame);
+        }
+    }
+}

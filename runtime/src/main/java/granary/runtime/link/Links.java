@@ -1,0 +1,227 @@
+package granary.runtime.link;
+
+import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
+import granary.protocol.port.Monitor;
+import granary.protocol.port.Network;
+import granary.protocol.verify.Fault;
+import granary.protocol.wire.Wire;
+import granary.runtime.monitor.ThrottledLog;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** All the links of one node or client. Apart from {@link #listen}, use it only on its event loop. */
+public final class Links implements Network {
+    private static final Logger LOG = LoggerFactory.getLogger(Links.class);
+    private static final ClassValue<String> SENT_BYTES_OF_KIND = new ClassValue<>() {
+        @Override
+        protected String computeValue(Class<?> kind) {
+            return "sent_bytes." + kind.getSimpleName();
+        }
+    };
+
+    private final EventLoop loop;
+    private final Genesis genesis;
+    private final Tls tls;
+    private final Monitor monitor;
+    private final LinkListener listener;
+    private final ThrottledLog log = new ThrottledLog(LOG);
+    private final Map<Peer, Link> links = new HashMap<>();
+    private final Map<Integer, Allowance> memberAllowances = new HashMap<>();
+    private final Set<Outbox> unflushed = new LinkedHashSet<>();
+    private Admission admission = Admission.ANYBODY_ELSE;
+    private @Nullable Doorway doorway;
+    private long clientConnections;
+    private boolean closed;
+
+    /** The executor does the handshakes' arithmetic. */
+    public Links(
+            EventLoop loop,
+            Genesis genesis,
+            Signer signer,
+            Executor handshakes,
+            Monitor monitor,
+            LinkListener listener) {
+        this.loop = loop;
+        this.genesis = genesis;
+        this.monitor = monitor;
+        this.listener = listener;
+        tls = new Tls(genesis, signer, handshakes);
+    }
+
+    /** Takes the node's port, or says why not. Callers wait at the door until {@link #open}. Not for the event loop. */
+    public void listen(NodeId self) {
+        admission = Admission.of(self);
+        doorway = new Doorway(this, self, genesis.seat(self));
+    }
+
+    public void open(Predicate<NodeId> dialed) {
+        if (doorway != null) {
+            doorway.open();
+        }
+        genesis.nodes().stream().filter(dialed).forEach(node -> new Dialer(this, node, genesis.seat(node)).dial());
+    }
+
+    /** Shows every peer what a crash would. The links then come back by themselves. */
+    public void dropAll() {
+        List.copyOf(links.values()).forEach(Link::close);
+    }
+
+    public void close() {
+        closed = true;
+        if (doorway != null) {
+            doorway.close();
+        }
+        dropAll();
+    }
+
+    @Override
+    public void send(Peer to, Message message) {
+        sendToAll(List.of(to), message);
+    }
+
+    @Override
+    public void sendToAll(Collection<? extends Peer> peers, Message message) {
+        byte[] frame = null;
+        long sentBytes = 0;
+        for (Peer peer : peers) {
+            Link link = links.get(peer);
+            if (link != null) {
+                frame = frame == null ? Wire.encode(message) : frame;
+                sentBytes += enqueue(link.outbox(), frame, message) ? Integer.BYTES + frame.length : 0;
+            }
+        }
+        if (sentBytes > 0) {
+            monitor.count("sent_bytes", sentBytes);
+            monitor.count(SENT_BYTES_OF_KIND.get(message.getClass()), sentBytes);
+        }
+    }
+
+    @Override
+    public boolean isConnected(Peer peer) {
+        return links.containsKey(peer);
+    }
+
+    @Override
+    public boolean hasRoom(Peer peer) {
+        Link link = links.get(peer);
+        return link != null && link.outbox().hasRoom();
+    }
+
+    EventLoop loop() {
+        return loop;
+    }
+
+    Tls tls() {
+        return tls;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void warn(String counter, Supplier<String> text) {
+        monitor.count(counter, 1);
+        log.warn(counter, text);
+    }
+
+    void admit(Peer proven, Channel channel) {
+        if (closed || !channel.isActive()) {
+            Link.abort(channel);
+            return;
+        }
+        switch (proven) {
+            case NodeId node -> admitNode(node, channel);
+            case ClientId client -> admitClient(client.member(), channel);
+        }
+    }
+
+    void received(Peer sender, byte[] frame) {
+        Message message;
+        try {
+            message = Wire.decode(frame);
+        } catch (MalformedException e) {
+            monitor.blame(sender, Fault.MALFORMED);
+            return;
+        }
+        if (admission.admits(message)) {
+            listener.received(sender, message);
+        } else {
+            monitor.blame(sender, Fault.UNEXPECTED_MESSAGE);
+        }
+    }
+
+    void closed(Link link) {
+        links.remove(link.peer());
+        monitor.gauge("links", links.size());
+        listener.disconnected(link.peer());
+    }
+
+    /** A node that dials again has given up on its old connection, though we may not have noticed its end. */
+    private void admitNode(NodeId node, Channel channel) {
+        Link old = links.get(node);
+        if (old != null) {
+            old.close();
+        }
+        add(node, channel, new Allowance());
+    }
+
+    private void admitClient(int member, Channel channel) {
+        Allowance allowance = memberAllowances.computeIfAbsent(member, _ -> new Allowance());
+        var client = new ClientId(member, ++clientConnections);
+        if (allowance.hasRoomForConnection()) {
+            add(client, channel, allowance);
+        } else {
+            warn("refused_clients", () -> client + " already has " + Allowance.MAX_CONNECTIONS + " connections");
+            Link.abort(channel);
+        }
+    }
+
+    private void add(Peer peer, Channel channel, Allowance allowance) {
+        var link = new Link(this, peer, channel, allowance, admission.maxFrameBytes(peer));
+        channel.pipeline().replace(Handshake.class, "link", link);
+        links.put(peer, link);
+        monitor.gauge("links", links.size());
+        listener.connected(peer);
+    }
+
+    private boolean enqueue(Outbox outbox, byte[] frame, Message message) {
+        if (frame.length > MAX_MESSAGE_BYTES) {
+            warn("oversized_messages", () -> "a " + message.getClass().getSimpleName() + " is too large to send");
+            return false;
+        }
+        if (!outbox.offer(frame)) {
+            monitor.count("dropped_messages", 1);
+            return false;
+        }
+        if (unflushed.isEmpty()) {
+            // After the events already due, so that what they send shares a write.
+            loop.execute(this::flush);
+        }
+        unflushed.add(outbox);
+        return true;
+    }
+
+    private void flush() {
+        List<Outbox> due = List.copyOf(unflushed);
+        unflushed.clear();
+        due.forEach(Outbox::flush);
+    }
+}

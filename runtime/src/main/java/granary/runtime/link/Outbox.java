@@ -1,0 +1,84 @@
+package granary.runtime.link;
+
+import granary.protocol.port.Network;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * The frames waiting for one peer. Only one write is with the socket at a time: TLS takes a 16 KB buffer for even the
+ * smallest, so a queue of writes to a peer that does not read would be a hundred times its nominal size.
+ */
+final class Outbox {
+    private static final int FULL_BYTES = Network.MAX_MESSAGE_BYTES;
+    private static final int ROOMY_BYTES = FULL_BYTES / 4;
+    private static final int WRITE_BYTES = 128 << 10;
+    /** Roughly what the heap spends on a queued frame besides its content. */
+    private static final int FRAME_OVERHEAD_BYTES = 32;
+
+    private final Channel channel;
+    private final Allowance allowance;
+    private final Queue<byte[]> frames = new ArrayDeque<>();
+    private long heldBytes;
+    private boolean writing;
+
+    Outbox(Channel channel, Allowance allowance) {
+        this.channel = channel;
+        this.allowance = allowance;
+    }
+
+    boolean hasRoom() {
+        return heldBytes < ROOMY_BYTES && allowance.isMostlyFree();
+    }
+
+    /** False if the frame was dropped. */
+    boolean offer(byte[] frame) {
+        int bytes = frame.length + FRAME_OVERHEAD_BYTES;
+        if (heldBytes >= FULL_BYTES || !allowance.tryHold(bytes)) {
+            return false;
+        }
+        heldBytes += bytes;
+        frames.add(frame);
+        return true;
+    }
+
+    void flush() {
+        if (writing || frames.isEmpty()) {
+            return;
+        }
+        int count = 0;
+        int bytes = 0;
+        for (var waiting = frames.iterator(); waiting.hasNext() && bytes < WRITE_BYTES; count++) {
+            bytes += waiting.next().length;
+        }
+        ByteBuf buffer = channel.alloc().heapBuffer(bytes + count * Integer.BYTES);
+        for (int i = 0; i < count; i++) {
+            byte[] frame = frames.remove();
+            buffer.writeInt(frame.length).writeBytes(frame);
+        }
+        long held = bytes + (long) count * FRAME_OVERHEAD_BYTES;
+        writing = true;
+        channel.writeAndFlush(buffer).addListener(write -> written(held, write.isSuccess()));
+    }
+
+    void clear() {
+        frames.forEach(frame -> release(frame.length + FRAME_OVERHEAD_BYTES));
+        frames.clear();
+    }
+
+    private void written(long bytes, boolean succeeded) {
+        writing = false;
+        release(bytes);
+        if (succeeded) {
+            flush();
+        } else {
+            Link.abort(channel);
+        }
+    }
+
+    private void release(long bytes) {
+        heldBytes -= bytes;
+        allowance.release(bytes);
+    }
+}

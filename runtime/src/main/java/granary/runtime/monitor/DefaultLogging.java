@@ -1,0 +1,63 @@
+package granary.runtime.monitor;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.spi.Configurator;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.ThrowableProxyUtil;
+import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.LayoutBase;
+import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
+import ch.qos.logback.core.spi.ContextAwareBase;
+import java.time.Instant;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Warnings to standard error, unless the application has a Logback file of its own. The variable {@code GRANARY_LOG} names
+ * another level. This is code rather than XML because every node would otherwise load an XML parser as it starts.
+ */
+public final class DefaultLogging extends ContextAwareBase implements Configurator {
+    private static final String OURS = "granary";
+
+    /** A node's log also says when it started, stopped and changed state. */
+    public static void includeNews() {
+        if (LoggerFactory.getLogger(OURS) instanceof ch.qos.logback.classic.Logger ours) {
+            ours.setLevel(chosenLevelOr(Level.INFO));
+        }
+    }
+
+    @Override
+    public ExecutionStatus configure(LoggerContext context) {
+        if (System.getProperty("logback.configurationFile") != null
+                || DefaultLogging.class.getResource("/logback.xml") != null) {
+            return ExecutionStatus.INVOKE_NEXT_IF_ANY;
+        }
+        var encoder = new LayoutWrappingEncoder<ILoggingEvent>();
+        encoder.setContext(context);
+        encoder.setLayout(new Line());
+        var appender = new ConsoleAppender<ILoggingEvent>();
+        appender.setContext(context);
+        appender.setTarget("System.err");
+        appender.setEncoder(encoder);
+        appender.start();
+        var root = context.getLogger(Logger.ROOT_LOGGER_NAME);
+        root.setLevel(Level.WARN);
+        root.addAppender(appender);
+        context.getLogger(OURS).setLevel(chosenLevelOr(Level.WARN));
+        return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+    }
+
+    private static Level chosenLevelOr(Level usual) {
+        return Level.toLevel(System.getenv("GRANARY_LOG"), usual);
+    }
+
+    private static final class Line extends LayoutBase<ILoggingEvent> {
+        @Override
+        public String doLayout(ILoggingEvent event) {
+            var thrown = event.getThrowableProxy();
+            return Instant.ofEpochMilli(event.getTimeStamp()) + " " + event.getLevel() + " "
+                    + event.getFormattedMessage() + "\n" + (thrown == null ? "" : ThrowableProxyUtil.asString(thrown));
+        }
+    }
+}

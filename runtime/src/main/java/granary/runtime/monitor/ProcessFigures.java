@@ -1,0 +1,32 @@
+package granary.runtime.monitor;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/** What the operating system knows of this process. */
+public final class ProcessFigures {
+    private static final Path LINUX_STATUS = Path.of("/proc/self/status");
+
+    private ProcessFigures() {}
+
+    public static void addTo(Map<String, Long> figures) {
+        ProcessHandle self = ProcessHandle.current();
+        figures.put("process.pid", self.pid());
+        self.info().totalCpuDuration().ifPresent(cpu -> figures.put("process.cpu_millis", cpu.toMillis()));
+        maxResidentBytes().ifPresent(bytes -> figures.put("process.max_rss_bytes", bytes));
+    }
+
+    private static OptionalLong maxResidentBytes() {
+        try (Stream<String> lines = Files.lines(LINUX_STATUS)) {
+            return lines.filter(line -> line.startsWith("VmHWM:"))
+                    .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+                    .findFirst();
+        } catch (IOException notLinux) {
+            return OptionalLong.empty();
+        }
+    }
+}
