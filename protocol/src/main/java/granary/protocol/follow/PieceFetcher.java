@@ -132,7 +132,9 @@ public final class PieceFetcher {
                 awaited.set(node.index());
                 chosen.add(node);
             }
-            host.network().sendToAll(chosen, new PieceRequest(batch));
+            host.network()
+                    .sendToAll(
+                            chosen, new PieceRequest(batch, certificate.header().expiryMillis()));
         }
 
         void waitFor(long patienceMillis) {

@@ -34,4 +34,7 @@ public sealed interface ExecutionMessage extends Message {
 
     /** To storage and ordering, a few times a second: the height that the sender has attested, for back-pressure. */
     record Progress(long height) implements ExecutionMessage {}
+
+    /** To storage, which cannot see it from one piece: a batch that this disperser lately cut is void. */
+    record Voided(int disperser) implements ExecutionMessage {}
 }

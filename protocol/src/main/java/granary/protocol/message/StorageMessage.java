@@ -21,9 +21,12 @@ public sealed interface StorageMessage extends Message {
     /** Disperser to orderers, who order it, and executors, who fetch it meanwhile. Also orderer to leader. */
     record Available(AvailabilityCertificate certificate) implements StorageMessage {}
 
-    /** Anybody but an orderer, to a storage node. */
-    record PieceRequest(Hash batch) implements StorageMessage {}
+    /** Anybody but an orderer, to a storage node. The expiry is the header's: nodes file pieces by time. */
+    record PieceRequest(Hash batch, long expiryMillis) implements StorageMessage {}
 
     /** The node's own piece; or none, if it lacks it or is too busy; or those that prove the batch wrongly coded. */
     record Pieces(Hash batch, List<Piece> pieces) implements StorageMessage {}
+
+    /** To the other storage nodes, each second while rebuilding many pieces, so that all who do can share one rate. */
+    record Healing() implements StorageMessage {}
 }

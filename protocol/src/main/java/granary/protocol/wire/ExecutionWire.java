@@ -9,6 +9,7 @@ import granary.protocol.message.ExecutionMessage.Attested;
 import granary.protocol.message.ExecutionMessage.Chunk;
 import granary.protocol.message.ExecutionMessage.ChunkRequest;
 import granary.protocol.message.ExecutionMessage.Progress;
+import granary.protocol.message.ExecutionMessage.Voided;
 import granary.protocol.message.Wanted;
 import granary.protocol.state.Attestation;
 import granary.protocol.wire.generated.ExecutionProto.Execution;
@@ -21,6 +22,7 @@ final class ExecutionWire {
         return switch (message) {
             case Attested(var attestation) -> out.setAttested(pack(attestation));
             case Progress(var height) -> out.setProgress(height);
+            case Voided(var disperser) -> out.setVoided(disperser);
             case AttestationRequest(var height) -> out.setAttestationRequest(height);
             case ChunkRequest(var request, var wanted) ->
                 out.setChunkRequest(
@@ -38,6 +40,7 @@ final class ExecutionWire {
         return switch (in.getKindCase()) {
             case ATTESTED -> new Attested(unpack(in.getAttested(), Attestation::readSigned));
             case PROGRESS -> new Progress(in.getProgress());
+            case VOIDED -> new Voided(in.getVoided());
             case ATTESTATION_REQUEST -> new AttestationRequest(in.getAttestationRequest());
             case CHUNK_REQUEST ->
                 new ChunkRequest(

@@ -13,6 +13,7 @@ import granary.protocol.crypto.Signature;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.Available;
 import granary.protocol.message.StorageMessage.Deferred;
+import granary.protocol.message.StorageMessage.Healing;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.Store;
@@ -35,7 +36,10 @@ final class StorageWire {
                 out.setDeferred(
                         Storage.Deferred.newBuilder().setBatch(pack(batch)).setWaitMillis(waitMillis));
             case Available(var certificate) -> out.setAvailable(pack(certificate));
-            case PieceRequest(var batch) -> out.setPieceRequest(pack(batch));
+            case PieceRequest(var batch, var expiryMillis) ->
+                out.setPieceRequest(
+                        Storage.PieceRequest.newBuilder().setBatch(pack(batch)).setExpiryMillis(expiryMillis));
+            case Healing() -> out.setHealing(Storage.Healing.getDefaultInstance());
             case Pieces(var batch, var pieces) ->
                 out.setPieces(Storage.Pieces.newBuilder().setBatch(pack(batch)).addAllPieces(packAll(pieces)));
         };
@@ -56,7 +60,11 @@ final class StorageWire {
                         unpack(in.getDeferred().getBatch(), Hash::read),
                         in.getDeferred().getWaitMillis());
             case AVAILABLE -> new Available(unpack(in.getAvailable(), AvailabilityCertificate::read));
-            case PIECE_REQUEST -> new PieceRequest(unpack(in.getPieceRequest(), Hash::read));
+            case PIECE_REQUEST ->
+                new PieceRequest(
+                        unpack(in.getPieceRequest().getBatch(), Hash::read),
+                        in.getPieceRequest().getExpiryMillis());
+            case HEALING -> new Healing();
             case PIECES ->
                 new Pieces(
                         unpack(in.getPieces().getBatch(), Hash::read),

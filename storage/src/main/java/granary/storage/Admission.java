@@ -1,0 +1,91 @@
+package granary.storage;
+
+import granary.protocol.batch.Piece;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.SignedHeader;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.StorageMessage.Store;
+import granary.protocol.port.Identity;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verified;
+import granary.protocol.verify.Verifier;
+import java.util.List;
+
+/** Decides whether to keep a piece. The cheap checks come first, so that what is over a quota costs no signature check. */
+final class Admission {
+    /**
+     * How far a batch's cut time may be ahead of the last block followed. With the batch lifetime this bounds how long
+     * an unordered piece stays, and how long a promise can come back to a node that lost its disk, and it needs no clock.
+     */
+    static final long MAX_LEAD_MILLIS = 5000;
+
+    /** About how long it takes to hear more of the chain. */
+    private static final int CATCH_UP_WAIT_MILLIS = 300;
+
+    sealed interface Decision {}
+
+    record Accept(Holding holding) implements Decision {}
+
+    /** The piece is already here. */
+    record Repeat() implements Decision {}
+
+    record Defer(int waitMillis) implements Decision {}
+
+    /** The batch is ordered or expired, so nobody needs a promise. If the piece is missing, healing will bring it. */
+    record TooLate() implements Decision {}
+
+    record Reject(Fault fault) implements Decision {}
+
+    private final Identity identity;
+    private final Standing standing;
+    private final Shelf shelf;
+    private final Quotas quotas;
+
+    Admission(Identity identity, Standing standing, Shelf shelf, Quotas quotas) {
+        this.identity = identity;
+        this.standing = standing;
+        this.shelf = shelf;
+        this.quotas = quotas;
+    }
+
+    Decision judge(NodeId sender, BatchKey key, Store store) {
+        BatchHeader header = store.signedHeader().header();
+        long chainMillis = shelf.followed().timeMillis();
+        Shelf.State state = shelf.stateOf(key);
+        if (header.disperser() != sender.index()) {
+            return new Reject(Fault.UNEXPECTED_MESSAGE);
+        }
+        if (state == Shelf.State.ORDERED || header.expiryMillis() < chainMillis) {
+            return new TooLate();
+        }
+        if (!standing.maySign() || header.cutMillis() > chainMillis + MAX_LEAD_MILLIS) {
+            return new Defer(CATCH_UP_WAIT_MILLIS);
+        }
+        if (state != null) {
+            return new Repeat();
+        }
+        int waitMillis = quotas.waitMillis(header.disperser(), header.length());
+        if (waitMillis > 0) {
+            return new Defer(waitMillis);
+        }
+        quotas.charge(header.disperser(), header.length());
+        return check(key, store);
+    }
+
+    private Decision check(BatchKey key, Store store) {
+        Verifier verifier = identity.verifier();
+        BatchHeader header = store.signedHeader().header();
+        if (verifier.storage().header(store.signedHeader()) instanceof Rejected<SignedHeader>(Fault fault)) {
+            return new Reject(fault);
+        }
+        if (store.piece().index()
+                != verifier.batches().code().pieceOf(identity.self().index(), key.batch())) {
+            return new Reject(Fault.BAD_PIECE);
+        }
+        return switch (verifier.batches().piece(header, store.piece())) {
+            case Verified<Piece> piece -> new Accept(new Holding(header, List.of(piece.value())));
+            case Rejected<Piece>(Fault fault) -> new Reject(fault);
+        };
+    }
+}

@@ -1,0 +1,76 @@
+package granary.storage;
+
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.codec.Reader;
+import granary.protocol.port.Disk;
+import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.Writes;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** A queue on disk of ordered batches whose pieces this node lacks. A day's worth would not fit in memory. */
+final class Backlog {
+    private static final int PAGE = 32;
+
+    /** It stays on disk until it is {@linkplain #remove removed}, so a crash only means taking it again. */
+    record Item(long number, AvailabilityCertificate certificate) {}
+
+    private final Disk disk;
+    private final Table table;
+    private final Deque<Item> page = new ArrayDeque<>();
+    private long nextToRead;
+    private long nextToAdd;
+    /** Read from the disk and not yet removed. */
+    private int open;
+
+    Backlog(Disk disk, Table table) {
+        this.disk = disk;
+        this.table = table;
+        Disk.Entry last = disk.last(table.first(), table.end());
+        if (last != null) {
+            nextToRead = numberOf(disk.scan(table.first(), table.end(), 1).getFirst());
+            nextToAdd = numberOf(last) + 1;
+        }
+    }
+
+    /** After a restart this may count a few too many, until they are reached. Zero is always exact. */
+    long size() {
+        return nextToAdd - nextToRead + open;
+    }
+
+    void add(AvailabilityCertificate certificate, Writes writes) {
+        writes.put(key(nextToAdd++), certificate.encode());
+    }
+
+    /** The oldest item not yet taken, or null if there is none, or it has not reached the disk. */
+    @Nullable
+    Item take() {
+        if (page.isEmpty() && nextToRead < nextToAdd) {
+            for (Disk.Entry entry : disk.scan(key(nextToRead), key(nextToAdd), PAGE)) {
+                var certificate =
+                        DiskDamagedException.decodeStored(entry.value().array(), AvailabilityCertificate::read);
+                page.add(new Item(numberOf(entry), certificate));
+                nextToRead = numberOf(entry) + 1;
+                open++;
+            }
+        }
+        return page.poll();
+    }
+
+    /** Removes an item in one write with whatever takes its place. */
+    void remove(Item item, Writes replacement, Runnable written) {
+        disk.write(replacement.delete(key(item.number())), () -> {
+            open--;
+            written.run();
+        });
+    }
+
+    private byte[] key(long number) {
+        return table.key(out -> out.i64(number));
+    }
+
+    private static long numberOf(Disk.Entry entry) {
+        return Table.decodeKey(entry.key(), Reader::i64);
+    }
+}

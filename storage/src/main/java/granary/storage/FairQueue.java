@@ -1,0 +1,81 @@
+package granary.storage;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+
+/** A queue for each owner, served in turn, so that one with much waiting delays another by one item at most. */
+final class FairQueue<T> {
+    private final ToIntFunction<T> weight;
+    /** Only owners with something waiting, the next to be served first. */
+    private final LinkedHashMap<Integer, Line<T>> lines = new LinkedHashMap<>();
+
+    private long totalWeight;
+
+    private static final class Line<T> {
+        private final Deque<T> items = new ArrayDeque<>();
+        private long weight;
+    }
+
+    FairQueue(ToIntFunction<T> weight) {
+        this.weight = weight;
+    }
+
+    boolean isEmpty() {
+        return lines.isEmpty();
+    }
+
+    long totalWeight() {
+        return totalWeight;
+    }
+
+    long weightOf(int owner) {
+        Line<T> line = lines.get(owner);
+        return line == null ? 0 : line.weight;
+    }
+
+    void add(int owner, T item) {
+        Line<T> line = lines.computeIfAbsent(owner, _ -> new Line<>());
+        line.items.add(item);
+        weigh(line, weight.applyAsInt(item));
+    }
+
+    /** The queue must not be empty. */
+    T remove() {
+        Map.Entry<Integer, Line<T>> turn = lines.pollFirstEntry();
+        Line<T> line = turn.getValue();
+        T item = removeFirst(line);
+        if (!line.items.isEmpty()) {
+            lines.put(turn.getKey(), line);
+        }
+        return item;
+    }
+
+    /** Removes items from the front of each owner's queue, for as long as they match. */
+    List<T> removeWhile(Predicate<T> matches) {
+        var removed = new ArrayList<T>();
+        for (Line<T> line : lines.values()) {
+            while (!line.items.isEmpty() && matches.test(line.items.getFirst())) {
+                removed.add(removeFirst(line));
+            }
+        }
+        lines.values().removeIf(line -> line.items.isEmpty());
+        return removed;
+    }
+
+    private T removeFirst(Line<T> line) {
+        T item = line.items.remove();
+        weigh(line, -weight.applyAsInt(item));
+        return item;
+    }
+
+    private void weigh(Line<T> line, int change) {
+        line.weight += change;
+        totalWeight += change;
+    }
+}

@@ -1,0 +1,162 @@
+package granary.storage;
+
+import granary.protocol.batch.BatchCode;
+import granary.protocol.batch.Piece;
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.SignedHeader;
+import granary.protocol.crypto.Hash;
+import granary.protocol.evidence.Evidence;
+import granary.protocol.evidence.EvidenceLocker;
+import granary.protocol.follow.PieceFetcher;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.port.Clock;
+import granary.protocol.port.Host;
+import granary.protocol.port.Identity;
+import granary.protocol.port.Writes;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Verdict;
+import granary.protocol.verify.Verified;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Rebuilds the pieces that this node lacks from other nodes' pieces, starting with those that it signed for. */
+final class Healer {
+    private static final int MAX_BATCHES = 128;
+    private static final long MAX_BYTES = 8 << 20;
+    /** A certificate costs more to check than most batches do to heal, so it is checked only if its pieces do not come. */
+    private static final long DOUBT_MILLIS = 5000;
+
+    private record Rebuilt(Holding holding, @Nullable Verified<Evidence> evidence) {}
+
+    private final Identity identity;
+    private final Host host;
+    private final Missing missing;
+    private final EvidenceLocker locker;
+    private final Runnable healed;
+    private final PieceFetcher fetcher;
+    private final HealingPace pace;
+    private final Map<Hash, Repair> repairs = new HashMap<>();
+    private long bytesInRepair;
+    private boolean resting;
+
+    Healer(Identity identity, Host host, Missing missing, EvidenceLocker locker, Runnable healed) {
+        this.identity = identity;
+        this.host = host;
+        this.missing = missing;
+        this.locker = locker;
+        this.healed = healed;
+        fetcher = new PieceFetcher(identity.verifier(), host);
+        pace = new HealingPace(identity, host);
+    }
+
+    void onPieces(NodeId sender, Pieces pieces) {
+        fetcher.receive(sender, pieces);
+    }
+
+    void onHealing(NodeId other) {
+        pace.onHealing(other);
+    }
+
+    void healMore() {
+        while (!resting && missing.size() > 0 && repairs.size() < MAX_BATCHES && bytesInRepair < MAX_BYTES) {
+            long waitMillis = pace.waitMillis();
+            if (waitMillis > 0) {
+                rest(waitMillis);
+            } else if (!repairNextOf(missing.owed()) && !repairNextOf(missing.gaps())) {
+                return;
+            }
+        }
+    }
+
+    private void rest(long waitMillis) {
+        resting = true;
+        host.clock().after(Math.max(waitMillis, 10), () -> {
+            resting = false;
+            healMore();
+        });
+    }
+
+    private boolean repairNextOf(Backlog backlog) {
+        Backlog.Item item = backlog.take();
+        if (item != null) {
+            pace.charge(item.certificate().header(), missing.size());
+            new Repair(backlog, item).start();
+        }
+        return item != null;
+    }
+
+    /**
+     * Runs as a task. A wrongly coded batch has no piece to rebuild. The pieces that show this are kept in its place, so
+     * that every later reader can reach the same verdict.
+     */
+    private Rebuilt rebuild(SignedHeader signedHeader, List<Verified<Piece>> fetched) {
+        BatchHeader header = signedHeader.header();
+        BatchCode code = identity.verifier().batches().code();
+        List<Piece> pieces = fetched.stream().map(Verified::value).toList();
+        Optional<BatchCode.Coded> coded = code.rebuild(header, pieces);
+        if (coded.isPresent()) {
+            Piece own = coded.get().pieces().get(code.pieceOf(identity.self().index(), header.id()));
+            return new Rebuilt(new Holding(header, List.of(own)), null);
+        }
+        Verdict<Evidence> evidence = identity.verifier().evidence(new Evidence.VoidBatch(signedHeader, pieces));
+        return new Rebuilt(new Holding(header, pieces), evidence instanceof Verified<Evidence> proven ? proven : null);
+    }
+
+    private final class Repair {
+        private final Backlog backlog;
+        private final Backlog.Item item;
+        private final AvailabilityCertificate certificate;
+        private Clock.Timer doubt = Clock.Timer.NONE;
+
+        Repair(Backlog backlog, Backlog.Item item) {
+            this.backlog = backlog;
+            this.item = item;
+            this.certificate = item.certificate();
+        }
+
+        void start() {
+            if (repairs.putIfAbsent(certificate.batch(), this) != null) {
+                // Ordering named the batch twice, and the other repair will do for both.
+                backlog.remove(item, new Writes(), healed);
+                return;
+            }
+            bytesInRepair += certificate.header().length();
+            doubt = host.clock().after(DOUBT_MILLIS, this::giveUpIfFalse);
+            fetcher.fetch(certificate, pieces -> {
+                doubt.cancel();
+                host.workers().runInBackground(() -> rebuild(certificate.signedHeader(), pieces), this::keep);
+            });
+        }
+
+        private void keep(Rebuilt rebuilt) {
+            if (rebuilt.evidence() != null) {
+                host.monitor().blame(rebuilt.evidence().value().accused(), Fault.BAD_CODING);
+                locker.keep(rebuilt.evidence());
+            }
+            host.monitor().count("pieces_healed", 1);
+            finish(rebuilt.holding().putIn(new Writes()));
+        }
+
+        private void giveUpIfFalse() {
+            if (!identity.verifier().storage().certificate(certificate).holds()) {
+                host.monitor().count("false_certificates", 1);
+                fetcher.cancel(certificate.batch());
+                finish(new Writes());
+            }
+        }
+
+        private void finish(Writes writes) {
+            backlog.remove(item, writes, () -> {
+                repairs.remove(certificate.batch());
+                bytesInRepair -= certificate.header().length();
+                healed.run();
+                healMore();
+            });
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package granary.storage;
+
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.codec.Bytes;
+import granary.protocol.genesis.Timing;
+import granary.protocol.port.Host;
+import granary.protocol.port.Identity;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import granary.protocol.verify.BatchVerifier;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verdict;
+import granary.protocol.verify.Verified;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Queues members' transactions and checks them, members taking turns. It checks at most a batch ahead, so that the
+ * waiting is done where it is fair, and nothing is spent on what is then turned away.
+ */
+final class Intake {
+    static final int BUSY_WAIT_MILLIS = 250;
+
+    private static final long MAX_BYTES_EACH = 4 << 20;
+    /** Beyond this, only members with less than an equal share of it may add more. */
+    private static final long CROWDED_BYTES = 16 << 20;
+    /** By then the client has long sent it elsewhere. */
+    private static final long MAX_WAIT_MILLIS = 3000;
+
+    private static final int MAX_TASKS = 4;
+
+    private final Identity identity;
+    private final Host host;
+    private final Shelf shelf;
+    private final Runnable grew;
+    private final FairQueue<Parcel> unchecked = new FairQueue<>(Parcel::memoryBytes);
+    private final Deque<Parcel> checked = new ArrayDeque<>();
+    private int checkedBytes;
+    private int tasks;
+
+    Intake(Identity identity, Host host, Shelf shelf, Runnable grew) {
+        this.identity = identity;
+        this.host = host;
+        this.shelf = shelf;
+        this.grew = grew;
+    }
+
+    boolean hasRoomFor(int member) {
+        long limit = unchecked.totalWeight() < CROWDED_BYTES
+                ? MAX_BYTES_EACH
+                : CROWDED_BYTES / identity.genesis().members().size();
+        return unchecked.weightOf(member) < limit;
+    }
+
+    void add(int member, List<Parcel> parcels) {
+        parcels.forEach(parcel -> unchecked.add(member, parcel));
+        checkMore();
+    }
+
+    boolean isEmpty() {
+        return unchecked.isEmpty() && checked.isEmpty();
+    }
+
+    int checkedBytes() {
+        return checkedBytes;
+    }
+
+    /** As many checked parcels as fit in a batch. */
+    List<Parcel> takeBatch() {
+        var batch = new ArrayList<Parcel>();
+        int length = 0;
+        while (!checked.isEmpty() && length + checked.getFirst().bytes() <= BatchHeader.MAX_LENGTH) {
+            length += checked.getFirst().bytes();
+            batch.add(checked.remove());
+        }
+        checkedBytes -= length;
+        checkMore();
+        return batch;
+    }
+
+    void turnAwayStale() {
+        long oldestMillis = host.clock().steadyMillis() - MAX_WAIT_MILLIS;
+        Predicate<Parcel> stale = parcel -> parcel.submission().arrivedMillis() < oldestMillis;
+        List<Parcel> dropped = unchecked.removeWhile(stale);
+        while (!checked.isEmpty() && stale.test(checked.getFirst())) {
+            checkedBytes -= checked.getFirst().bytes();
+            dropped.add(checked.remove());
+        }
+        dropped.forEach(parcel -> parcel.submission().fail(BUSY_WAIT_MILLIS));
+        checkMore();
+    }
+
+    private void checkMore() {
+        while (tasks < MAX_TASKS && !unchecked.isEmpty() && !Quotas.isFull(checkedBytes)) {
+            List<Parcel> parcels = takeTurns();
+            BatchVerifier verifier = identity.verifier().batches();
+            tasks++;
+            host.workers()
+                    .run(
+                            () -> parcels.stream()
+                                    .map(parcel -> verifier.transactions(parcel.transactions()))
+                                    .toList(),
+                            verdicts -> onChecked(parcels, verdicts));
+        }
+    }
+
+    private List<Parcel> takeTurns() {
+        var parcels = new ArrayList<Parcel>();
+        int bytes = 0;
+        while (!unchecked.isEmpty() && bytes < Parcel.MAX_BYTES / 4) {
+            parcels.add(unchecked.remove());
+            bytes += parcels.getLast().memoryBytes();
+        }
+        return parcels;
+    }
+
+    private void onChecked(List<Parcel> parcels, List<List<Verdict<Transaction>>> verdicts) {
+        tasks--;
+        for (int i = 0; i < parcels.size(); i++) {
+            Parcel valid = refuseInvalid(parcels.get(i), verdicts.get(i));
+            if (valid.transactions().isEmpty()) {
+                valid.submission().parcelDispersed();
+            } else {
+                checked.add(valid);
+                checkedBytes += valid.bytes();
+            }
+        }
+        checkMore();
+        grew.run();
+    }
+
+    private Parcel refuseInvalid(Parcel parcel, List<Verdict<Transaction>> verdicts) {
+        long chainMillis = shelf.followed().timeMillis();
+        long nowMillis = Math.max(chainMillis, host.clock().wallMillis());
+        var valid = new ArrayList<Bytes>(verdicts.size());
+        for (int i = 0; i < verdicts.size(); i++) {
+            Fault fault = switch (verdicts.get(i)) {
+                case Rejected<Transaction> rejected -> rejected.fault();
+                case Verified<Transaction> verified ->
+                    faultInTime(verified.value().key().id(), chainMillis, nowMillis);
+            };
+            if (fault == null) {
+                valid.add(parcel.transactions().get(i));
+            } else {
+                host.monitor().count("transactions_invalid", 1);
+                parcel.submission().refuse(parcel.firstIndex() + i, fault);
+            }
+        }
+        return parcel.keeping(valid);
+    }
+
+    /** "Too late" goes by the chain, so that it is true whatever this node's clock says. */
+    private @Nullable Fault faultInTime(TransactionId id, long chainMillis, long nowMillis) {
+        Timing timing = identity.genesis().timing();
+        if (id.closesMillis(timing) <= chainMillis) {
+            return Fault.TOO_LATE;
+        }
+        return id.opensMillis(timing) > nowMillis ? Fault.TOO_EARLY : null;
+    }
+}

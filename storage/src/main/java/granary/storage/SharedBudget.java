@@ -1,0 +1,95 @@
+package granary.storage;
+
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.port.Clock;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One rate that all dispersers share.
+ *
+ * <p>Each preferred disperser has a claim on one share, and one more share is for the rest. Claims that are not being
+ * used are split evenly among the other dispersers in use, and anybody may take what nobody is using. All of that is
+ * worked out from the last second's batches, which every holder sees alike. A pool for whoever came first would admit
+ * different batches at different holders, and certify none.
+ */
+final class SharedBudget {
+    private static final long WINDOW_MILLIS = 1000;
+
+    private final Clock clock;
+    private final long floorPerSecond;
+    private final long ceilingPerSecond;
+    private final List<Account> accounts = new ArrayList<>();
+    private final int shares;
+
+    SharedBudget(Genesis genesis, Clock clock, long floorPerSecond, long ceilingPerSecond) {
+        this.clock = clock;
+        this.floorPerSecond = floorPerSecond;
+        this.ceilingPerSecond = ceilingPerSecond;
+        List<NodeId> preferred = genesis.disperserRanking().subList(0, genesis.preferredDispersers());
+        genesis.storage().nodes().forEach(node -> accounts.add(new Account(preferred.contains(node))));
+        shares = preferred.size() + 1;
+    }
+
+    /** Zero if the disperser may spend now. With a total of zero it still has the floor. */
+    long waitMillis(int disperser, long totalPerSecond) {
+        long nowMillis = clock.steadyMillis();
+        Account account = accounts.get(disperser);
+        return account.allowance.waitMillis(rateOf(account, totalPerSecond, nowMillis), nowMillis);
+    }
+
+    void spend(int disperser, long amount) {
+        accounts.get(disperser).spend(amount, clock.steadyMillis());
+    }
+
+    private long rateOf(Account account, long totalPerSecond, long nowMillis) {
+        long claim = totalPerSecond / shares;
+        long unused = totalPerSecond;
+        long unclaimed = totalPerSecond;
+        int sharingUnclaimed = 1;
+        for (Account other : accounts) {
+            long used = other.equals(account) ? 0 : other.usedPerSecond(nowMillis);
+            unused -= used;
+            if (other.preferred) {
+                unclaimed -= Math.min(used, claim);
+            } else if (used > 0) {
+                sharingUnclaimed++;
+            }
+        }
+        long assured = account.preferred ? claim : unclaimed / sharingUnclaimed;
+        return Math.clamp(Math.max(assured, unused), floorPerSecond, ceilingPerSecond);
+    }
+
+    private final class Account {
+        private final boolean preferred;
+        private final Allowance allowance = new Allowance(WINDOW_MILLIS, clock.steadyMillis());
+        private long window;
+        private long usedInWindow;
+        private long usedInWindowBefore;
+
+        Account(boolean preferred) {
+            this.preferred = preferred;
+        }
+
+        void spend(long amount, long nowMillis) {
+            advance(nowMillis);
+            usedInWindow += amount;
+            allowance.spend(amount);
+        }
+
+        long usedPerSecond(long nowMillis) {
+            advance(nowMillis);
+            return Math.max(usedInWindow, usedInWindowBefore);
+        }
+
+        private void advance(long nowMillis) {
+            long now = Math.floorDiv(nowMillis, WINDOW_MILLIS);
+            if (now != window) {
+                usedInWindowBefore = now == window + 1 ? usedInWindow : 0;
+                usedInWindow = 0;
+                window = now;
+            }
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package granary.storage;
+
+import granary.protocol.follow.ChainFollower;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.port.Disk;
+import granary.protocol.port.FirstRecord;
+import granary.protocol.port.Host;
+import granary.protocol.port.Identity;
+import granary.protocol.port.Writes;
+
+/**
+ * Whether this node may sign, and what it tells its operator.
+ *
+ * <p>It signs once it has followed the chain to the tip and owes no piece. It is ready once it also lacks none and, if it
+ * has lost its disk, once no certificate from before the loss can still be ordered.
+ */
+final class Standing {
+    /** A few pieces are often on their way. More than this is a hole in the history. */
+    private static final int MAX_GAPS_WHILE_READY = 256;
+
+    private enum Stock {
+        INCOMPLETE,
+        /** Nothing is lacking, but what was healed may not yet survive a loss of power. */
+        SYNCING,
+        COMPLETE
+    }
+
+    private final Identity identity;
+    private final Host host;
+    private final Disk disk;
+    private final Shelf shelf;
+    private final Missing missing;
+    private final boolean diskWasEmpty;
+    private boolean lost;
+    private boolean reachedTip;
+    private boolean behind;
+    private long tipHeight;
+    /** The latest expiry of anything that this node can have signed before it started. */
+    private long oldPromisesEndMillis = Long.MAX_VALUE;
+
+    private Stock stock = Stock.INCOMPLETE;
+
+    Standing(Identity identity, Host host, Disk disk, Shelf shelf, Missing missing) {
+        this.identity = identity;
+        this.host = host;
+        this.disk = disk;
+        this.shelf = shelf;
+        this.missing = missing;
+        diskWasEmpty = !FirstRecord.isOn(disk, identity.genesis(), identity.self());
+        lost = diskWasEmpty || disk.get(Table.LOSS.first()) != null;
+    }
+
+    /**
+     * Syncs before anything else happens. That records a loss ahead of any other write, and makes durable the pieces
+     * that an earlier life wrote but did not live to sync, which this one will sign for.
+     */
+    void start(Runnable synced) {
+        Writes writes = diskWasEmpty ? FirstRecord.of(identity.genesis(), identity.self()) : new Writes();
+        if (diskWasEmpty) {
+            recordLoss(writes);
+        }
+        disk.sync(writes, synced);
+    }
+
+    boolean isLost() {
+        return lost;
+    }
+
+    boolean maySign() {
+        return reachedTip && !behind && missing.owed().size() == 0;
+    }
+
+    void recordLoss(Writes writes) {
+        host.monitor().count("losses", 1);
+        lost = true;
+        stock = Stock.INCOMPLETE;
+        writes.put(Table.LOSS.first(), new byte[0]);
+    }
+
+    void review(ChainFollower follower) {
+        long followedMillis = shelf.followed().timeMillis();
+        if (!reachedTip && follower.hasReachedTip()) {
+            reachedTip = true;
+            oldPromisesEndMillis = followedMillis
+                    + Admission.MAX_LEAD_MILLIS
+                    + identity.genesis().timing().batchLifetimeMillis();
+        }
+        tipHeight = follower.tip().height();
+        behind = follower.tip().timeMillis() - followedMillis > Admission.MAX_LEAD_MILLIS;
+        if (missing.gaps().size() > MAX_GAPS_WHILE_READY || behind) {
+            stock = Stock.INCOMPLETE;
+        }
+        if (stock == Stock.INCOMPLETE && maySign() && missing.size() == 0 && !mayOweMore()) {
+            complete();
+        }
+    }
+
+    NodeStatus status() {
+        long height = shelf.followed().height();
+        if (!reachedTip || behind) {
+            String detail = height < tipHeight
+                    ? "following the chain to height " + tipHeight
+                    : "waiting for a quorum of orderers to name the tip";
+            return new NodeStatus(NodeStatus.State.CATCHING_UP, height, detail);
+        }
+        if (missing.owed().size() > 0) {
+            String detail = "rebuilding " + missing.owed().size() + " pieces that it signed for and lost";
+            return new NodeStatus(NodeStatus.State.CATCHING_UP, height, detail);
+        }
+        if (stock == Stock.COMPLETE) {
+            return NodeStatus.ready(height);
+        }
+        String detail = missing.size() == 0 && mayOweMore()
+                ? "following the chain until nothing that it signed before its loss can be ordered"
+                : "rebuilding " + missing.size() + " pieces that it lacks";
+        return new NodeStatus(NodeStatus.State.REFILLING, height, detail);
+    }
+
+    /** A disperser may be holding back a certificate with this node's signature from before the loss. */
+    private boolean mayOweMore() {
+        return lost && shelf.followed().timeMillis() <= oldPromisesEndMillis;
+    }
+
+    /** An operator wipes the next node on the strength of "ready", so it must be true after a power cut too. */
+    private void complete() {
+        lost = false;
+        stock = Stock.SYNCING;
+        disk.sync(new Writes().delete(Table.LOSS.first()), () -> {
+            if (stock == Stock.SYNCING) {
+                stock = Stock.COMPLETE;
+            }
+        });
+    }
+}

@@ -1,0 +1,122 @@
+package granary.storage;
+
+import granary.protocol.chain.Segment;
+import granary.protocol.evidence.EvidenceLocker;
+import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.ChainMessage;
+import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.message.ExecutionMessage.Progress;
+import granary.protocol.message.ExecutionMessage.Voided;
+import granary.protocol.message.Message;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.message.OperatorMessage.EvidenceRequest;
+import granary.protocol.message.StorageMessage.Deferred;
+import granary.protocol.message.StorageMessage.Healing;
+import granary.protocol.message.StorageMessage.PieceRequest;
+import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.Store;
+import granary.protocol.message.StorageMessage.Stored;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Host;
+import granary.protocol.port.Identity;
+import granary.protocol.port.NodeMachine;
+import granary.protocol.verify.Fault;
+
+/** A storage node. This class only joins the parts, and hands each message to the one that it is for. */
+public final class StorageNode implements NodeMachine {
+    private final Host host;
+    private final Standing standing;
+    private final Bookkeeper bookkeeper;
+    private final BackPressure pressure;
+    private final Quotas quotas;
+    private final Holder holder;
+    private final Disperser disperser;
+    private final PieceServer server;
+    private final Healer healer;
+    private final Scrubber scrubber;
+    private final EvidenceLocker evidence;
+
+    public StorageNode(Identity identity, Host host, Disk disk) {
+        this.host = host;
+        var shelf = new Shelf(identity.genesis(), disk);
+        var missing = new Missing(disk);
+        var cache = new PieceCache();
+        evidence = new EvidenceLocker(disk);
+        standing = new Standing(identity, host, disk, shelf, missing);
+        bookkeeper = new Bookkeeper(identity, host, disk, shelf, missing, standing, this::onFollowed);
+        pressure = new BackPressure(identity.genesis(), shelf);
+        quotas = new Quotas(identity.genesis(), host.clock(), shelf, pressure);
+        holder = new Holder(identity, host, new Admission(identity, standing, shelf, quotas), standing, shelf, cache);
+        disperser = new Disperser(identity, host, standing, shelf, quotas);
+        server = new PieceServer(identity.genesis(), host, disk, cache);
+        healer = new Healer(identity, host, missing, evidence, bookkeeper::review);
+        scrubber = new Scrubber(identity, host, disk);
+    }
+
+    @Override
+    public void start() {
+        standing.start(() -> {
+            bookkeeper.start();
+            healer.healMore();
+            scrubber.start();
+        });
+    }
+
+    @Override
+    public void receive(Peer sender, Message message) {
+        switch (message) {
+            case PieceRequest request -> server.onRequest(sender, request);
+            case EvidenceRequest request -> {
+                if (host.network().hasRoom(sender)) {
+                    host.network().send(sender, evidence.answer(request));
+                }
+            }
+            case Submit submit when sender instanceof ClientId client -> disperser.onSubmit(client, submit);
+            default -> {
+                if (sender instanceof NodeId node) {
+                    receiveFromNode(node, message);
+                } else {
+                    host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void connected(Peer peer) {
+        if (peer instanceof NodeId node && node.layer() == Layer.ORDERING) {
+            disperser.remind(node);
+        }
+    }
+
+    @Override
+    public NodeStatus status() {
+        return standing.status();
+    }
+
+    private void receiveFromNode(NodeId sender, Message message) {
+        switch (message) {
+            case Store store when isOf(Layer.STORAGE, sender) -> holder.onPiece(sender, store);
+            case Stored stored when isOf(Layer.STORAGE, sender) -> disperser.onStored(sender, stored);
+            case Deferred deferred when isOf(Layer.STORAGE, sender) -> disperser.onDeferred(sender, deferred);
+            case Pieces pieces when isOf(Layer.STORAGE, sender) -> healer.onPieces(sender, pieces);
+            case Healing _ when isOf(Layer.STORAGE, sender) -> healer.onHealing(sender);
+            case ChainMessage chain when isOf(Layer.ORDERING, sender) -> bookkeeper.receive(sender, chain);
+            case Progress progress when isOf(Layer.EXECUTION, sender) -> pressure.report(sender, progress);
+            case Voided voided when isOf(Layer.EXECUTION, sender) -> quotas.onVoided(sender, voided.disperser());
+            default -> host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
+        }
+    }
+
+    private void onFollowed(Segment segment) {
+        disperser.onFollowed(segment);
+        healer.healMore();
+    }
+
+    private static boolean isOf(Layer layer, Peer peer) {
+        return peer instanceof NodeId node && node.layer() == layer;
+    }
+}

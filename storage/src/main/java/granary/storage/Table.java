@@ -1,0 +1,54 @@
+package granary.storage;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Hash;
+import granary.protocol.port.DiskDamagedException;
+import java.util.Arrays;
+import java.util.function.Function;
+
+/**
+ * What a storage node keeps on disk, by the first byte of the key. Pieces come first and in order of time, so what is
+ * being written is always one narrow range of keys, and a log-structured store never has to rewrite old pieces.
+ */
+enum Table {
+    /** {@link BatchKey} to {@link Holding}. */
+    PIECES(1),
+    /** {@link BatchKey} to what the {@link Shelf} knows of a batch that the chain has not yet passed. */
+    CURRENT(2),
+    /** A {@link Backlog} of pieces that this node signed for and lacks. */
+    OWED(3),
+    /** A {@link Backlog} of the other pieces that it lacks. */
+    GAPS(4),
+    /** One record: the header of the last block followed. */
+    FOLLOWED(5),
+    /** One record, there from when a loss is noticed until it is made good. */
+    LOSS(6),
+    /** One record: where the {@link Scrubber} goes on. */
+    SCRUBBED(7);
+
+    private final int prefix;
+
+    Table(int prefix) {
+        this.prefix = prefix;
+    }
+
+    /** The lowest key of the table, and the key of a table with one record. */
+    byte[] first() {
+        return new byte[] {(byte) prefix};
+    }
+
+    byte[] end() {
+        return new byte[] {(byte) (prefix + 1)};
+    }
+
+    byte[] key(Encodable rest) {
+        return new Writer(1 + Long.BYTES + Hash.BYTES).u8(prefix).put(rest).toArray();
+    }
+
+    static <T> T decodeKey(Bytes key, Function<Reader, T> read) {
+        return DiskDamagedException.decodeStored(Arrays.copyOfRange(key.array(), 1, key.length()), read);
+    }
+}

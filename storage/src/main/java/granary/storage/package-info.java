@@ -1,0 +1,53 @@
+/**
+ * The storage layer: it keeps transaction data, and certifies that the data can be had again. Figures are for 60 nodes.
+ *
+ * <h2>The protocol</h2>
+ *
+ * <ol>
+ *   <li>Any node may disperse. Its {@code Intake} checks members' transactions, members taking turns. Its
+ *       {@code Disperser} cuts a batch, codes it into 60 pieces of which any 20 rebuild it, and signs the header.
+ *   <li>Each node's {@code Holder} takes its piece if {@code Admission} and the {@code Quotas} allow, puts it on the
+ *       {@code Shelf}, and signs once it is synced.
+ *   <li>With 40 signatures the {@code Dispersal} has a certificate. It sends that to the orderers and executors, and
+ *       reminds the orderers until the batch is ordered or has expired.
+ *   <li>The {@code PieceServer} hands pieces to executors, healers and members. Never to an orderer.
+ *   <li>The {@code Bookkeeper} follows the finalized chain. A piece that the chain names stays for good, and one whose
+ *       expiry it passes is deleted. The {@code Healer} rebuilds those that are {@code Missing}, and the
+ *       {@code Scrubber} reads them all again.
+ *   <li>{@code Standing} says whether the node may sign, and whether it is ready.
+ * </ol>
+ *
+ * <h2>Whom it distrusts</h2>
+ *
+ * <ul>
+ *   <li><b>Clients:</b> form, signatures and time are checked before a transaction enters a batch, and each member has a
+ *       bounded queue.
+ *   <li><b>Dispersers:</b> the link, the header's signature, this node's own index, the piece against the root, the
+ *       times, the quotas. One piece cannot show that a batch is well coded, so a certificate promises only that every
+ *       reader gets the same thing, which may be the verdict "void".
+ *   <li><b>Holders:</b> each signature is checked before it enters a certificate, and each piece before it is used. One
+ *       holder's "deferred" delays only that holder's piece.
+ *   <li><b>Ordering:</b> nothing is deleted or healed without a finalization and an unbroken chain of hashes, and a
+ *       certificate is checked again before the node believes that it has lost something.
+ *   <li><b>Execution:</b> lag is read at ranks that the faulty cannot reach alone, and a report of a void batch counts
+ *       only from five.
+ *   <li><b>Its own clock and disk:</b> only the chain's time decides what is kept, and an empty disk is always a loss.
+ * </ul>
+ *
+ * <h2>Invariants</h2>
+ *
+ * <ol>
+ *   <li>A piece is durable before its signature leaves.
+ *   <li>A piece is deleted only when the chain, followed without gaps, has passed its expiry without naming it.
+ *   <li>For each batch ordered up to the last block followed, the disk has either its piece, or the 20 pieces that prove
+ *       it wrongly coded, or a note to heal it. Each write keeps this true, so any crash does.
+ *   <li>A node signs nothing until it has reached the tip in this life, nor while it owes a piece that it signed for.
+ *   <li>A node that has lost its disk is not ready until it has every piece, durably, and has followed the chain past
+ *       the expiry of anything that it can have signed before.
+ *   <li>Serving waits for nothing, and healing needs only serving, so no number of recovering nodes can deadlock.
+ * </ol>
+ */
+@NullMarked
+package granary.storage;
+
+import org.jspecify.annotations.NullMarked;
