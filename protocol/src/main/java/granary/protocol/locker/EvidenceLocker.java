@@ -1,7 +1,8 @@
-package granary.protocol.evidence;
+package granary.protocol.locker;
 
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.Writer;
+import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OperatorMessage;
