@@ -17,6 +17,7 @@ import granary.runtime.monitor.Figures;
 import granary.runtime.monitor.ThrottledLog;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -78,7 +79,7 @@ public final class NodeHost implements AutoCloseable {
      * promises, so nothing that starts a node may call it.
      */
     public static void createData(Genesis genesis, NodeId node, Path dataDir) {
-        try (DataFolder folder = DataFolder.hold(dataDir, node.layer())) {
+        try (DataFolder folder = hold(dataDir, node)) {
             if (!folder.isEmpty()) {
                 throw new SetupException("the data folder " + dataDir + " is not empty");
             }
@@ -109,15 +110,26 @@ public final class NodeHost implements AutoCloseable {
             Function<DataFolder, Store> opener,
             BiFunction<Host, Disk, NodeMachine> factory,
             Consumer<Throwable> onFailure) {
-        DataFolder folder = DataFolder.hold(dataDir, identity.self().layer());
+        DataFolder folder = hold(dataDir, identity.self());
         var host = new NodeHost(identity, folder, opener, factory, onFailure);
         try {
             host.slot.links().listen(identity.self());
             host.beginLife();
             return host;
+        } catch (IOException e) {
+            host.close();
+            throw new SetupException(String.valueOf(e.getMessage()), e);
         } catch (RuntimeException e) {
             host.close();
             throw e;
+        }
+    }
+
+    private static DataFolder hold(Path dataDir, NodeId node) {
+        try {
+            return DataFolder.hold(dataDir, node.layer());
+        } catch (DiskFailedException e) {
+            throw new SetupException(String.valueOf(e.getMessage()), e);
         }
     }
 

@@ -1,7 +1,6 @@
 package granary.runtime.disk;
 
 import granary.protocol.genesis.Layer;
-import granary.runtime.SetupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -36,11 +35,11 @@ public final class DataFolder implements AutoCloseable {
             Path path = Files.createDirectories(folder).toRealPath();
             FileChannel lock = HELD.add(path) ? tryLock(path) : null;
             if (lock == null) {
-                throw new SetupException("the data folder " + folder + " is in use by another node");
+                throw new DiskFailedException("the data folder " + folder + " is in use by another node");
             }
             return new DataFolder(path, layer, lock);
         } catch (IOException e) {
-            throw new SetupException("cannot use the data folder " + folder + ": " + e, e);
+            throw new DiskFailedException("cannot use the data folder " + folder + ": " + e, e);
         }
     }
 

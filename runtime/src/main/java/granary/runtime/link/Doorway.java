@@ -3,9 +3,9 @@ package granary.runtime.link;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Seat;
-import granary.runtime.SetupException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Collections;
@@ -26,13 +26,13 @@ final class Doorway {
     private final Channel socket;
 
     /** Blocks until the port is ours. */
-    Doorway(Links links, NodeId self, Seat seat) {
+    Doorway(Links links, NodeId self, Seat seat) throws IOException {
         this.links = links;
         ChannelFuture binding = Transport.listening(links.loop(), this::accept)
                 .bind(new InetSocketAddress(seat.host(), seat.port()))
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
-            throw new SetupException(
+            throw new IOException(
                     "%s cannot listen on %s:%d. Is the port in use, perhaps by this very node? (%s)"
                             .formatted(
                                     self,

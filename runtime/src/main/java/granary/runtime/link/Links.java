@@ -14,6 +14,7 @@ import granary.protocol.wire.Wire;
 import granary.runtime.monitor.ThrottledLog;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -67,7 +68,7 @@ public final class Links implements Network {
     }
 
     /** Takes the node's port, or says why not. Callers wait at the door until {@link #open}. Not for the event loop. */
-    public void listen(NodeId self) {
+    public void listen(NodeId self) throws IOException {
         admission = Admission.of(self);
         doorway = new Doorway(this, self, genesis.seat(self));
     }
