@@ -1,11 +1,11 @@
 package granary.storage;
 
 import granary.protocol.chain.Segment;
-import granary.protocol.evidence.EvidenceLocker;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.locker.EvidenceLocker;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.ExecutionMessage.Progress;
