@@ -1,16 +1,59 @@
 package granary.protocol.message;
 
 import granary.protocol.chain.Block;
+import granary.protocol.chain.Segment;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Signed;
+import java.util.List;
 
 /** Simplex, among the orderers. */
 public sealed interface OrderingMessage extends Message {
     /** The leader's block, with the leader's vote to notarize it. */
     record Proposal(Block block, Signed<Vote> vote) implements OrderingMessage {}
 
+    /** The sender's own vote. Another node's is never counted, and is passed on only to expose an equivocation. */
     record Cast(Signed<Vote> vote) implements OrderingMessage {}
 
     record Certified(VoteCertificate certificate) implements OrderingMessage {}
+
+    /**
+     * Asks for the certificates of a few views, from {@code throughView} down, and for the highest certificate and the
+     * highest finalization. None is wanted at or below {@code afterView}.
+     */
+    record CertificatesRequest(long afterView, long throughView) implements OrderingMessage {}
+
+    /** Asks for a block that is not yet final, or only just. */
+    record BlockRequest(Hash digest) implements OrderingMessage {}
+
+    record BlockBody(Block block) implements OrderingMessage {}
+
+    /** Asks for final blocks between these heights. If they do not all fit, the highest come first. */
+    record HistoryRequest(long fromHeight, long throughHeight) implements OrderingMessage {}
+
+    record History(Segment segment) implements OrderingMessage {}
+
+    /** From a node that has just started, with a nonce that is new to this life of it. */
+    record StartRequest(long nonce) implements OrderingMessage {}
+
+    /**
+     * What a peer knows that bears on whether the node may sign.
+     *
+     * @param intact whether the sender has lost nothing, or has since passed its fence. Only then does it count toward
+     *     another node's fence
+     * @param certificates the sender's highest certificate and highest finalization, if it has any
+     * @param yourVotes the latest vote of each kind that the sender holds from the node that asked
+     */
+    record StartAnswer(long nonce, boolean intact, List<VoteCertificate> certificates, List<Signed<Vote>> yourVotes)
+            implements OrderingMessage {
+        public StartAnswer {
+            certificates = List.copyOf(certificates);
+            yourVotes = List.copyOf(yourVotes);
+            MalformedException.require(
+                    certificates.size() <= 2 && yourVotes.size() <= Vote.Choice.values().length,
+                    "an answer to a start check shows too much");
+        }
+    }
 }

@@ -40,17 +40,28 @@ public final class OrderingVerifier {
 
     /** Checks that the segment continues the chain from {@code previous}, and is final. Not its certificates. */
     public Verdict<Segment> segment(BlockHeader previous, Segment segment) {
+        return segment.blocks().getFirst().header().follows(previous)
+                ? segment(segment)
+                : new Rejected<>(Fault.BROKEN_CHAIN);
+    }
+
+    /** Checks that the segment is a stretch of the final chain, wherever it begins. */
+    public Verdict<Segment> segment(Segment segment) {
         var headers = new ArrayList<BlockHeader>();
         segment.blocks().forEach(block -> headers.add(block.header()));
         headers.addAll(segment.bridge());
-        BlockHeader last = previous;
-        for (BlockHeader header : headers) {
+        BlockHeader last = headers.getFirst();
+        for (BlockHeader header : headers.subList(1, headers.size())) {
             if (!header.follows(last)) {
                 return new Rejected<>(Fault.BROKEN_CHAIN);
             }
             last = header;
         }
         return Verified.unless(faultInFinality(last.digest(), segment.finalization()), segment);
+    }
+
+    public static Verified<VoteCertificate> finalizationOf(Verified<Segment> segment) {
+        return new Verified<>(segment.value().finalization());
     }
 
     @Nullable

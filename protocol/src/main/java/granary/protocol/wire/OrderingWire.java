@@ -1,15 +1,26 @@
 package granary.protocol.wire;
 
 import static granary.protocol.wire.Fields.pack;
+import static granary.protocol.wire.Fields.packAll;
 import static granary.protocol.wire.Fields.unpack;
+import static granary.protocol.wire.Fields.unpackAll;
 
 import granary.protocol.chain.Block;
+import granary.protocol.chain.Segment;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
+import granary.protocol.crypto.Hash;
 import granary.protocol.message.OrderingMessage;
+import granary.protocol.message.OrderingMessage.BlockBody;
+import granary.protocol.message.OrderingMessage.BlockRequest;
 import granary.protocol.message.OrderingMessage.Cast;
+import granary.protocol.message.OrderingMessage.CertificatesRequest;
 import granary.protocol.message.OrderingMessage.Certified;
+import granary.protocol.message.OrderingMessage.History;
+import granary.protocol.message.OrderingMessage.HistoryRequest;
 import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.message.OrderingMessage.StartAnswer;
+import granary.protocol.message.OrderingMessage.StartRequest;
 import granary.protocol.wire.generated.OrderingProto.Ordering;
 
 final class OrderingWire {
@@ -23,6 +34,24 @@ final class OrderingWire {
                         Ordering.Proposal.newBuilder().setBlock(pack(block)).setVote(pack(vote)));
             case Cast(var vote) -> out.setCast(pack(vote));
             case Certified(var certificate) -> out.setCertified(pack(certificate));
+            case CertificatesRequest(long afterView, long throughView) ->
+                out.setCertificatesRequest(Ordering.CertificatesRequest.newBuilder()
+                        .setAfterView(afterView)
+                        .setThroughView(throughView));
+            case BlockRequest(var digest) -> out.setBlockRequest(pack(digest));
+            case BlockBody(var block) -> out.setBlockBody(pack(block));
+            case HistoryRequest(long fromHeight, long throughHeight) ->
+                out.setHistoryRequest(Ordering.HistoryRequest.newBuilder()
+                        .setFromHeight(fromHeight)
+                        .setThroughHeight(throughHeight));
+            case History(var segment) -> out.setHistory(pack(segment));
+            case StartRequest(long nonce) -> out.setStartRequest(nonce);
+            case StartAnswer(long nonce, boolean intact, var certificates, var yourVotes) ->
+                out.setStartAnswer(Ordering.StartAnswer.newBuilder()
+                        .setNonce(nonce)
+                        .setIntact(intact)
+                        .addAllCertificates(packAll(certificates))
+                        .addAllYourVotes(packAll(yourVotes)));
         };
     }
 
@@ -34,7 +63,28 @@ final class OrderingWire {
                         unpack(in.getProposal().getVote(), Vote::readSigned));
             case CAST -> new Cast(unpack(in.getCast(), Vote::readSigned));
             case CERTIFIED -> new Certified(unpack(in.getCertified(), VoteCertificate::read));
+            case CERTIFICATES_REQUEST ->
+                new CertificatesRequest(
+                        in.getCertificatesRequest().getAfterView(),
+                        in.getCertificatesRequest().getThroughView());
+            case BLOCK_REQUEST -> new BlockRequest(unpack(in.getBlockRequest(), Hash::read));
+            case BLOCK_BODY -> new BlockBody(unpack(in.getBlockBody(), Block::read));
+            case HISTORY_REQUEST ->
+                new HistoryRequest(
+                        in.getHistoryRequest().getFromHeight(),
+                        in.getHistoryRequest().getThroughHeight());
+            case HISTORY -> new History(unpack(in.getHistory(), Segment::read));
+            case START_REQUEST -> new StartRequest(in.getStartRequest());
+            case START_ANSWER -> decode(in.getStartAnswer());
             case KIND_NOT_SET -> throw Fields.unknownKind();
         };
+    }
+
+    private static StartAnswer decode(Ordering.StartAnswer in) {
+        return new StartAnswer(
+                in.getNonce(),
+                in.getIntact(),
+                unpackAll(in.getCertificatesList(), VoteCertificate::read),
+                unpackAll(in.getYourVotesList(), Vote::readSigned));
     }
 }

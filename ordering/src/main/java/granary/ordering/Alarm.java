@@ -1,0 +1,40 @@
+package granary.ordering;
+
+import granary.protocol.port.Clock;
+
+/** The one timer behind all deadlines. A rule asks whether its time has come, and is looked at again when it has. */
+final class Alarm {
+    private final Clock clock;
+    private final Runnable wake;
+    private Clock.Timer timer = Clock.Timer.NONE;
+    private long setForMillis = Long.MAX_VALUE;
+
+    Alarm(Clock clock, Runnable wake) {
+        this.clock = clock;
+        this.wake = wake;
+    }
+
+    long nowMillis() {
+        return clock.steadyMillis();
+    }
+
+    boolean hasCome(long steadyMillis) {
+        long nowMillis = nowMillis();
+        if (steadyMillis <= nowMillis) {
+            return true;
+        }
+        wakeBy(steadyMillis);
+        return false;
+    }
+
+    void wakeBy(long steadyMillis) {
+        if (steadyMillis < setForMillis) {
+            timer.cancel();
+            setForMillis = steadyMillis;
+            timer = clock.after(Math.max(0, steadyMillis - nowMillis()), () -> {
+                setForMillis = Long.MAX_VALUE;
+                wake.run();
+            });
+        }
+    }
+}

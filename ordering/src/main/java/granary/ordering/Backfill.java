@@ -1,0 +1,104 @@
+package granary.ordering;
+
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.OrderingMessage;
+import granary.protocol.message.OrderingMessage.HistoryRequest;
+import granary.protocol.port.Host;
+import granary.protocol.port.Identity;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Asks peers for what this node lacks. Certificates are not relayed to everybody: each node makes its own from the
+ * votes, and one that could not asks for them here. The rules say afresh each time what they want, so a request ends as
+ * soon as anything at all has made it needless.
+ */
+final class Backfill {
+    private static final int MAX_ASKED_AT_ONCE = 8;
+
+    /** History comes a megabyte at a time, so few are asked and they get longer. */
+    private static final int MAX_ASKED_FOR_HISTORY = 2;
+
+    private final Host host;
+    private final Alarm alarm;
+    private final Timeouts timeouts;
+    private final List<NodeId> peers;
+    private final BitSet owesHistory = new BitSet();
+    private Map<OrderingMessage, Attempts> pursued = new LinkedHashMap<>();
+    private Map<OrderingMessage, Attempts> wanted = new LinkedHashMap<>();
+
+    private static final class Attempts {
+        int made;
+        long nextMillis;
+
+        Attempts(long firstMillis) {
+            nextMillis = firstMillis;
+        }
+    }
+
+    Backfill(Identity identity, Host host, Alarm alarm, Timeouts timeouts) {
+        this.host = host;
+        this.alarm = alarm;
+        this.timeouts = timeouts;
+        peers = identity.genesis().ordering().nodesExcept(identity.self());
+    }
+
+    /** Waits a little first, since what is missing is usually on its way. */
+    void want(OrderingMessage request, Collection<NodeId> likelyHolders) {
+        pursue(request, likelyHolders, timeouts.inFlightMillis());
+    }
+
+    void wantNow(OrderingMessage request, Collection<NodeId> likelyHolders) {
+        pursue(request, likelyHolders, 0);
+    }
+
+    /** Drops every request that was not wanted since the last call. */
+    void forgetTheRest() {
+        pursued = wanted;
+        wanted = new LinkedHashMap<>();
+    }
+
+    boolean isPursuing(OrderingMessage request) {
+        return pursued.containsKey(request);
+    }
+
+    /** Each request for history may be answered once, which bounds what a peer can make us hold and check. */
+    boolean acceptsHistoryFrom(NodeId peer) {
+        boolean asked = owesHistory.get(peer.index());
+        owesHistory.clear(peer.index());
+        return asked;
+    }
+
+    private void pursue(OrderingMessage request, Collection<NodeId> likelyHolders, long delayMillis) {
+        Attempts attempts = wanted.computeIfAbsent(
+                request, _ -> pursued.getOrDefault(request, new Attempts(alarm.nowMillis() + delayMillis)));
+        if (!alarm.hasCome(attempts.nextMillis)) {
+            return;
+        }
+        // The likely holders may be the liars, so every other attempt goes to anybody, and to twice as many.
+        boolean history = request instanceof HistoryRequest;
+        boolean toAnybody = likelyHolders.isEmpty() || attempts.made % 2 == 1;
+        int count = Math.min(1 << Math.min(attempts.made, 8), history ? MAX_ASKED_FOR_HISTORY : MAX_ASKED_AT_ONCE);
+        List<NodeId> asked = draw(toAnybody ? peers : likelyHolders, count);
+        if (history) {
+            asked.forEach(peer -> owesHistory.set(peer.index()));
+        }
+        host.network().sendToAll(asked, request);
+        host.monitor().count("backfill.requests", asked.size());
+        attempts.made++;
+        attempts.nextMillis = alarm.nowMillis() + (history ? timeouts.fullMillis() : timeouts.shortMillis());
+        alarm.wakeBy(attempts.nextMillis);
+    }
+
+    private List<NodeId> draw(Collection<NodeId> candidates, int count) {
+        var linked = new ArrayList<>(
+                candidates.stream().filter(host.network()::isConnected).toList());
+        Collections.shuffle(linked, host.random());
+        return linked.subList(0, Math.min(count, linked.size()));
+    }
+}

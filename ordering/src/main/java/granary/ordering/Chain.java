@@ -1,0 +1,202 @@
+package granary.ordering;
+
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Segment;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Writes;
+import granary.protocol.verify.Verified;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every final block that this node has. The head always has a finalization of its own.
+ *
+ * <p>A node that is far behind jumps to the tip and leaves a gap, which is then filled from the top down. So the recent
+ * blocks, which it needs in order to vote, come first, however long the history is.
+ *
+ * <p>Nothing here is synced: a block is final whether or not this node remembers it.
+ */
+final class Chain {
+    private final Disk disk;
+    private final long batchLifetimeMillis;
+    private final RecentBlocks recent = new RecentBlocks();
+    private final NavigableMap<Long, Gap> gaps = new TreeMap<>();
+
+    /** The ordered batches that have not expired. The others cannot be ordered again in any case. */
+    private final Set<Hash> ordered = new HashSet<>();
+
+    private final Queue<BatchHeader> orderedByExpiry =
+            new PriorityQueue<>(Comparator.comparingLong(BatchHeader::expiryMillis));
+    private BlockHeader head;
+    private Hash headDigest;
+    private @Nullable VoteCertificate headFinalization;
+    private long writtenHeight;
+
+    /** Heights that are missing. Every block among them is older than {@code beforeMillis}. */
+    record Gap(long fromHeight, long throughHeight, long beforeMillis) implements Encodable {
+        static Gap below(Block block, long fromHeight) {
+            return new Gap(fromHeight, block.height() - 1, block.header().timeMillis());
+        }
+
+        static Gap read(Reader in) {
+            return new Gap(in.i64(), in.i64(), in.i64());
+        }
+
+        long blocks() {
+            return throughHeight - fromHeight + 1;
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.i64(fromHeight).i64(throughHeight).i64(beforeMillis);
+        }
+    }
+
+    Chain(Genesis genesis, Disk disk) {
+        this.disk = disk;
+        batchLifetimeMillis = genesis.timing().batchLifetimeMillis();
+        Table.GAPS.all(disk, Gap::read).forEach(gap -> gaps.put(gap.fromHeight(), gap));
+        Block block = Table.FINAL_BLOCKS.lastBelow(disk, Long.MAX_VALUE, Block::read);
+        head = block == null ? BlockHeader.first(genesis) : block.header();
+        headDigest = head.digest();
+        headFinalization = onDisk().finalization(head.height());
+        writtenHeight = head.height();
+        while (block != null && block.header().timeMillis() > head.timeMillis() - batchLifetimeMillis) {
+            rememberBatches(block);
+            block = Table.FINAL_BLOCKS.lastBelow(disk, block.height(), Block::read);
+        }
+    }
+
+    BlockHeader head() {
+        return head;
+    }
+
+    Hash headDigest() {
+        return headDigest;
+    }
+
+    @Nullable
+    VoteCertificate headFinalization() {
+        return headFinalization;
+    }
+
+    RecentBlocks recent() {
+        return recent;
+    }
+
+    FinalBlocks onDisk() {
+        return new FinalBlocks.OnDisk(disk);
+    }
+
+    /** The highest head that {@link #onDisk} is sure to show. */
+    long writtenHeight() {
+        return writtenHeight;
+    }
+
+    Optional<Gap> highestGap() {
+        return Optional.ofNullable(gaps.lastEntry()).map(Map.Entry::getValue);
+    }
+
+    long missingBlocks() {
+        return gaps.values().stream().mapToLong(Gap::blocks).sum();
+    }
+
+    /** Whether no gap could hide a batch that has not expired. Until then {@link #hasOrdered} may be wrong. */
+    boolean knowsLiveBatches() {
+        return highestGap()
+                .map(gap -> gap.beforeMillis() <= head.timeMillis() - batchLifetimeMillis)
+                .orElse(true);
+    }
+
+    boolean hasOrdered(Hash batch) {
+        return ordered.contains(batch);
+    }
+
+    /** Adds consecutive blocks above the head, the last of which the finalization names. */
+    void extend(List<Block> blocks, VoteCertificate finalization) {
+        var writes = new Writes();
+        Block first = blocks.getFirst();
+        if (first.height() > head.height() + 1) {
+            open(Gap.below(first, head.height() + 1), writes);
+        } else if (!first.header().follows(head)) {
+            throw new IllegalStateException("two blocks of height " + head.height() + " were finalized");
+        }
+        head = blocks.getLast().header();
+        headDigest = head.digest();
+        headFinalization = finalization;
+        recent.add(blocks, finalization);
+        long height = head.height();
+        store(blocks, writes.put(Table.FINALIZATIONS.key(height), finalization.encode()));
+        disk.write(writes, () -> writtenHeight = Math.max(writtenHeight, height));
+    }
+
+    /** Whether the segment holds the top block of the highest gap. */
+    boolean canFillWith(Segment segment) {
+        return highestGap()
+                .filter(gap -> segment.blocks().getFirst().height() <= gap.throughHeight()
+                        && segment.last().height() >= gap.throughHeight())
+                .isPresent();
+    }
+
+    void fill(Verified<Segment> verified) {
+        Segment segment = verified.value();
+        Gap gap = gaps.pollLastEntry().getValue();
+        List<Block> blocks = segment.blocks().stream()
+                .filter(block -> block.height() >= gap.fromHeight() && block.height() <= gap.throughHeight())
+                .toList();
+        var writes = new Writes().delete(Table.GAPS.key(gap.fromHeight()));
+        if (blocks.getFirst().height() > gap.fromHeight()) {
+            open(Gap.below(blocks.getFirst(), gap.fromHeight()), writes);
+        }
+        // Kept so that this stretch can be served in turn, without a bridge all the way to the head.
+        long finalizedHeight = segment.last().height() + segment.bridge().size();
+        if (finalizedHeight < head.height()) {
+            writes.put(
+                    Table.FINALIZATIONS.key(finalizedHeight),
+                    segment.finalization().encode());
+        }
+        store(blocks, writes);
+        disk.write(writes, () -> {});
+    }
+
+    private void open(Gap gap, Writes writes) {
+        gaps.put(gap.fromHeight(), gap);
+        writes.put(Table.GAPS.key(gap.fromHeight()), gap.encode());
+    }
+
+    private void store(List<Block> blocks, Writes writes) {
+        for (Block block : blocks) {
+            writes.put(Table.FINAL_BLOCKS.key(block.height()), block.encode());
+            rememberBatches(block);
+        }
+        while (!orderedByExpiry.isEmpty() && orderedByExpiry.element().expiryMillis() <= head.timeMillis()) {
+            ordered.remove(orderedByExpiry.remove().id());
+        }
+    }
+
+    private void rememberBatches(Block block) {
+        for (AvailabilityCertificate certificate : block.certificates()) {
+            if (certificate.header().expiryMillis() > head.timeMillis() && ordered.add(certificate.batch())) {
+                orderedByExpiry.add(certificate.header());
+            }
+        }
+    }
+}

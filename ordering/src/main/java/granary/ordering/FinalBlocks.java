@@ -1,0 +1,100 @@
+package granary.ordering;
+
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Segment;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.crypto.Signature;
+import granary.protocol.port.Disk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Final blocks by height, and the segments that can be cut from them. Not every block has a finalization of its own. */
+interface FinalBlocks {
+    int MAX_SEGMENT_BYTES = 1 << 20;
+
+    /** With the blocks, this many headers still fit in one message. */
+    int MAX_BRIDGE_HEADERS = 20_000;
+
+    @Nullable
+    Block block(long height);
+
+    @Nullable
+    VoteCertificate finalization(long height);
+
+    /** What has been written. It may be read from a task. */
+    record OnDisk(Disk disk) implements FinalBlocks {
+        @Override
+        public @Nullable Block block(long height) {
+            return Table.FINAL_BLOCKS.get(disk, height, Block::read);
+        }
+
+        @Override
+        public @Nullable VoteCertificate finalization(long height) {
+            return Table.FINALIZATIONS.get(disk, height, VoteCertificate::read);
+        }
+    }
+
+    /** As many blocks as fit, from this height up. It ends on one with a finalization of its own, if any has one. */
+    default Optional<Segment> segmentFrom(long height) {
+        List<Block> blocks = run(height, 1, Long.MAX_VALUE);
+        for (int count = blocks.size(); count > 0; count--) {
+            VoteCertificate finalization = finalization(height + count - 1);
+            if (finalization != null) {
+                return Optional.of(new Segment(blocks.subList(0, count), List.of(), finalization));
+            }
+        }
+        return proven(blocks);
+    }
+
+    /** As many blocks as fit, from {@code throughHeight} down. */
+    default Optional<Segment> segmentThrough(long fromHeight, long throughHeight) {
+        return proven(run(throughHeight, -1, throughHeight - fromHeight + 1).reversed());
+    }
+
+    /** Close to the encoded size, without encoding. */
+    static int bytesOf(Block block) {
+        int bytes = 128;
+        for (AvailabilityCertificate certificate : block.certificates()) {
+            bytes += 128 + certificate.holders().count() * (2 + Signature.BYTES);
+        }
+        return bytes;
+    }
+
+    private List<Block> run(long firstHeight, int step, long maxCount) {
+        var blocks = new ArrayList<Block>();
+        int bytes = 0;
+        while (bytes < MAX_SEGMENT_BYTES && blocks.size() < maxCount) {
+            Block block = block(firstHeight + (long) step * blocks.size());
+            if (block == null) {
+                break;
+            }
+            blocks.add(block);
+            bytes += bytesOf(block);
+        }
+        return blocks;
+    }
+
+    /** Bridges the blocks to the nearest finalization at or above the last of them. */
+    private Optional<Segment> proven(List<Block> blocks) {
+        if (blocks.isEmpty()) {
+            return Optional.empty();
+        }
+        var bridge = new ArrayList<BlockHeader>();
+        for (long height = blocks.getLast().height(); bridge.size() <= MAX_BRIDGE_HEADERS; height++) {
+            VoteCertificate finalization = finalization(height);
+            if (finalization != null) {
+                return Optional.of(new Segment(blocks, bridge, finalization));
+            }
+            Block next = block(height + 1);
+            if (next == null) {
+                break;
+            }
+            bridge.add(next.header());
+        }
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,157 @@
+package granary.ordering;
+
+import granary.protocol.chain.Vote;
+import granary.protocol.chain.Vote.Choice;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Signed;
+import granary.protocol.port.Disk;
+import granary.protocol.port.FirstRecord;
+import granary.protocol.port.Identity;
+import granary.protocol.port.Writes;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * The only place where an orderer signs. A vote is on disk before it leaves, never conflicts with one that is, and is
+ * never cast in a view whose votes may be gone: at or below the fence, or the watermark.
+ *
+ * <p>The block that a vote is for and the certificate that opened its view were written earlier, so the vote's sync
+ * covers them too.
+ */
+final class Guard {
+    private final Identity identity;
+    private final Disk disk;
+    private final Certificates certificates;
+    private final NavigableMap<Long, List<Signed<Vote>>> votesByView = new TreeMap<>();
+    private final Set<Vote> syncing = new HashSet<>();
+    private long fence;
+    private long watermark;
+    private boolean open;
+
+    Guard(Identity identity, Disk disk, Certificates certificates) {
+        this.identity = identity;
+        this.disk = disk;
+        this.certificates = certificates;
+        fence = Table.FENCE.number(disk);
+        watermark = Table.WATERMARK.number(disk);
+        Table.VOTES.all(disk, Vote::readSigned).forEach(this::remember);
+    }
+
+    /** The record that keeps a node from signing, in this life and any later one, until it has a new fence. */
+    static Writes loss(Genesis genesis, NodeId node) {
+        return Table.LOSS.putNumber(FirstRecord.of(genesis, node), 1);
+    }
+
+    /** Also true of a disk that is empty, since creating a node writes its first record. */
+    boolean findsLossOnDisk() {
+        return !FirstRecord.isOn(disk, identity.genesis(), identity.self()) || Table.LOSS.number(disk) != 0;
+    }
+
+    void recordLoss() {
+        open = false;
+        disk.sync(loss(identity.genesis(), identity.self()), () -> {});
+    }
+
+    /**
+     * Replaces any record of a loss with a fence through this view, or the old fence if that is higher. The sync also
+     * covers votes that the last life wrote and did not live to sync, which are about to be sent.
+     */
+    void raiseFence(long view, Runnable durable) {
+        fence = Math.max(fence, view);
+        disk.sync(Table.FENCE.putNumber(new Writes(), fence).delete(Table.LOSS.key()), durable);
+    }
+
+    void open() {
+        open = true;
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    long fence() {
+        return fence;
+    }
+
+    /** Never ahead of the certificates: a peer's fence rests on that. */
+    boolean maySignIn(long view) {
+        return open && view > floor() && view <= certificates.currentView();
+    }
+
+    /** Whether the vote is new, and safe to sign. */
+    boolean allows(Vote vote) {
+        return maySignIn(vote.view())
+                && votesIn(vote.view()).stream()
+                        .map(Signed::statement)
+                        .noneMatch(cast -> cast.equals(vote) || cast.conflictsWith(vote));
+    }
+
+    /** Does nothing unless {@link #allows} says so. */
+    void cast(Vote vote, Consumer<Signed<Vote>> durable) {
+        if (allows(vote)) {
+            Signed<Vote> signed = identity.signed(vote);
+            remember(signed);
+            syncing.add(vote);
+            disk.sync(new Writes().put(key(vote), signed.encode()), () -> {
+                syncing.remove(vote);
+                durable.accept(signed);
+            });
+        }
+    }
+
+    boolean hasCast(Choice choice, long view) {
+        return votesIn(view).stream().anyMatch(vote -> vote.statement().choice() == choice);
+    }
+
+    /** What may be sent again, from this view on. Resending never signs. */
+    List<Signed<Vote>> storedFrom(long view) {
+        return votesByView.tailMap(view, true).values().stream()
+                .flatMap(List::stream)
+                .filter(vote -> open && !syncing.contains(vote.statement()))
+                .toList();
+    }
+
+    /** Whether this node's signature on the vote would prove that its disk has gone back in time. */
+    boolean wouldHaveKept(Vote vote) {
+        return vote.view() > floor()
+                && votesIn(vote.view()).stream()
+                        .noneMatch(cast -> cast.statement().equals(vote));
+    }
+
+    /** Not while closed: the start check must compare what peers show with the votes as they were found. */
+    void pruneThrough(long view) {
+        if (open && view > watermark) {
+            watermark = view;
+            Writes writes = Table.WATERMARK.putNumber(new Writes(), watermark);
+            Map<Long, List<Signed<Vote>>> settled = votesByView.headMap(view, true);
+            settled.values().forEach(votes -> votes.forEach(vote -> writes.delete(key(vote.statement()))));
+            settled.clear();
+            disk.write(writes, () -> {});
+        }
+    }
+
+    private long floor() {
+        return Math.max(fence, watermark);
+    }
+
+    private List<Signed<Vote>> votesIn(long view) {
+        return votesByView.getOrDefault(view, List.of());
+    }
+
+    private void remember(Signed<Vote> vote) {
+        votesByView
+                .computeIfAbsent(vote.statement().view(), _ -> new ArrayList<>())
+                .add(vote);
+    }
+
+    private static byte[] key(Vote vote) {
+        return Table.VOTES.key(vote.view(), vote);
+    }
+}

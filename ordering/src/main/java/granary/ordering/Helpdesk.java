@@ -1,0 +1,62 @@
+package granary.ordering;
+
+import granary.protocol.chain.Block;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.OrderingMessage.BlockBody;
+import granary.protocol.message.OrderingMessage.BlockRequest;
+import granary.protocol.message.OrderingMessage.CertificatesRequest;
+import granary.protocol.message.OrderingMessage.Certified;
+import granary.protocol.port.Host;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Answers another orderer's back-fill, from memory. Requests beyond its budget are dropped, and it asks again. */
+final class Helpdesk {
+    private static final int MAX_CERTIFICATES = 32;
+    private static final int CERTIFICATE_BYTES = 2048;
+
+    private final Host host;
+    private final Certificates certificates;
+    private final PendingBlocks pending;
+    private final Chain chain;
+    private final Budget budget;
+
+    Helpdesk(Host host, BlockTree tree) {
+        this.host = host;
+        certificates = tree.certificates();
+        pending = tree.pending();
+        chain = tree.chain();
+        budget = new Budget(host.clock());
+    }
+
+    void onCertificatesRequest(NodeId peer, CertificatesRequest request) {
+        if (mayServe(peer)) {
+            Stream<VoteCertificate> asked = certificates
+                    .downFrom(request.throughView())
+                    .takeWhile(certificate -> certificate.view() > certificates.finalizedView())
+                    .limit(MAX_CERTIFICATES);
+            List<VoteCertificate> answer = Stream.concat(certificates.highest().stream(), asked)
+                    .filter(certificate -> certificate.view() > request.afterView())
+                    .distinct()
+                    .toList();
+            answer.forEach(certificate -> host.network().send(peer, new Certified(certificate)));
+            budget.charge(peer, (long) answer.size() * CERTIFICATE_BYTES);
+        }
+    }
+
+    void onBlockRequest(NodeId peer, BlockRequest request) {
+        if (mayServe(peer)) {
+            Optional<Block> found = Optional.ofNullable(pending.get(request.digest()))
+                    .or(() -> chain.recent().find(request.digest()));
+            found.ifPresent(block -> host.network().send(peer, new BlockBody(block)));
+            budget.charge(peer, found.map(FinalBlocks::bytesOf).orElse(0));
+        }
+    }
+
+    private boolean mayServe(NodeId peer) {
+        return host.network().hasRoom(peer)
+                && budget.allowedFromMillis(peer) <= host.clock().steadyMillis();
+    }
+}

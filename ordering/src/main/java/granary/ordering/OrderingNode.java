@@ -1,0 +1,94 @@
+package granary.ordering;
+
+import granary.protocol.follow.ExecutionLag;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.locker.EvidenceLocker;
+import granary.protocol.message.ChainMessage.BlocksRequest;
+import granary.protocol.message.ChainMessage.TipRequest;
+import granary.protocol.message.ExecutionMessage.Progress;
+import granary.protocol.message.Message;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.message.OperatorMessage.EvidenceRequest;
+import granary.protocol.message.OrderingMessage;
+import granary.protocol.message.StorageMessage.Available;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Host;
+import granary.protocol.port.Identity;
+import granary.protocol.port.NodeMachine;
+import granary.protocol.port.Writes;
+import granary.protocol.verify.Fault;
+
+/** An orderer: the layer's entry point, which hands each message to the part that it is for. */
+public final class OrderingNode implements NodeMachine {
+    private final Host host;
+    private final ExecutionLag lag;
+    private final EvidenceLocker locker;
+    private final ChainServer server;
+    private final Simplex simplex;
+
+    public OrderingNode(Identity identity, Host host, Disk disk) {
+        this.host = host;
+        var tree = BlockTree.on(disk, identity.genesis());
+        lag = new ExecutionLag(identity.genesis());
+        locker = new EvidenceLocker(disk);
+        server = new ChainServer(host, tree.chain());
+        simplex = new Simplex(identity, host, disk, tree, lag, locker, server);
+    }
+
+    /**
+     * For an operator who has restored a backup: written to the stopped node's disk, this makes it fence itself at its next
+     * start, whether or not a peer can show it a lost vote. Forced on more than f nodes at once, it halts ordering.
+     */
+    public static Writes forceFence(Genesis genesis, NodeId node) {
+        return Guard.loss(genesis, node);
+    }
+
+    @Override
+    public void start() {
+        simplex.start();
+    }
+
+    @Override
+    public NodeStatus status() {
+        return simplex.status();
+    }
+
+    @Override
+    public void receive(Peer sender, Message message) {
+        switch (message) {
+            case OrderingMessage ordering
+            when sender instanceof NodeId node && node.layer() == Layer.ORDERING -> simplex.receive(node, ordering);
+            case Available(var certificate)
+            when sender instanceof NodeId node && node.layer() != Layer.EXECUTION ->
+                simplex.onAvailable(node, certificate);
+            case Progress progress
+            when sender instanceof NodeId node && node.layer() == Layer.EXECUTION -> lag.report(node, progress);
+            case BlocksRequest request -> server.onBlocksRequest(sender, request);
+            case TipRequest request -> {
+                if (simplex.hasCaughtUp()) {
+                    server.onTipRequest(sender, request);
+                }
+            }
+            case EvidenceRequest request -> host.network().send(sender, locker.answer(request));
+            default -> host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
+        }
+    }
+
+    @Override
+    public void connected(Peer peer) {
+        if (peer instanceof NodeId node && node.layer() == Layer.ORDERING) {
+            simplex.onConnected(node);
+        }
+    }
+
+    @Override
+    public void disconnected(Peer peer) {
+        server.forget(peer);
+        if (peer instanceof NodeId node && node.layer() == Layer.ORDERING) {
+            simplex.step();
+        }
+    }
+}

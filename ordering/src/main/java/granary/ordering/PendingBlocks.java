@@ -1,0 +1,51 @@
+package granary.ordering;
+
+import granary.protocol.chain.Block;
+import granary.protocol.crypto.Hash;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Writes;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Blocks that may yet become final: a leader's first proposal in each view, and those that a certificate made us fetch.
+ * Each is written when it comes, so that it is on disk with any vote for it or for a descendant.
+ */
+final class PendingBlocks {
+    private final Disk disk;
+    private final Map<Hash, Block> byDigest = new LinkedHashMap<>();
+
+    PendingBlocks(Disk disk) {
+        this.disk = disk;
+        Table.PENDING_BLOCKS.all(disk, Block::read).forEach(block -> byDigest.put(block.digest(), block));
+    }
+
+    @Nullable
+    Block get(Hash digest) {
+        return byDigest.get(digest);
+    }
+
+    void hold(Block block) {
+        Hash digest = block.digest();
+        if (byDigest.putIfAbsent(digest, block) == null) {
+            disk.write(new Writes().put(key(digest, block), block.encode()), () -> {});
+        }
+    }
+
+    void pruneThrough(long view) {
+        var writes = new Writes();
+        for (var entries = byDigest.entrySet().iterator(); entries.hasNext(); ) {
+            Map.Entry<Hash, Block> entry = entries.next();
+            if (entry.getValue().header().view() <= view) {
+                writes.delete(key(entry.getKey(), entry.getValue()));
+                entries.remove();
+            }
+        }
+        disk.write(writes, () -> {});
+    }
+
+    private static byte[] key(Hash digest, Block block) {
+        return Table.PENDING_BLOCKS.key(block.header().view(), digest);
+    }
+}

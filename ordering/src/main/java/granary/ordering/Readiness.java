@@ -1,0 +1,94 @@
+package granary.ordering;
+
+import granary.protocol.message.NodeStatus;
+import granary.protocol.message.NodeStatus.State;
+import granary.protocol.port.Clock;
+import java.util.Optional;
+
+/** Whether this node has caught up, and what it tells its operator of that. */
+final class Readiness {
+    /** A finalization often comes a moment before its block. */
+    private static final long BEHIND_MILLIS = 1000;
+
+    /** Even an idle ledger turns a view each second. */
+    private static final long STALLED_MILLIS = 5000;
+
+    private final Clock clock;
+    private final StartCheck startCheck;
+    private final Guard guard;
+    private final Chain chain;
+    private final Certificates certificates;
+    private long finalizedViewAtStart = Long.MAX_VALUE;
+    private long behindSinceMillis = Round.NEVER;
+    private long view;
+    private long viewEnteredMillis;
+
+    Readiness(Clock clock, StartCheck startCheck, Guard guard, BlockTree tree) {
+        this.clock = clock;
+        this.startCheck = startCheck;
+        this.guard = guard;
+        chain = tree.chain();
+        certificates = tree.certificates();
+    }
+
+    void update() {
+        long nowMillis = clock.steadyMillis();
+        if (startCheck.stage() != StartCheck.Stage.PASSED) {
+            finalizedViewAtStart = Long.MAX_VALUE;
+        } else if (finalizedViewAtStart == Long.MAX_VALUE) {
+            finalizedViewAtStart = certificates.finalizedView();
+        }
+        boolean behind = chain.head().view() < certificates.finalizedView();
+        behindSinceMillis = behind ? Math.min(behindSinceMillis, nowMillis) : Round.NEVER;
+        if (view != certificates.currentView()) {
+            view = certificates.currentView();
+            viewEnteredMillis = nowMillis;
+        }
+    }
+
+    /** It has passed the start check, and holds the tip that the check showed it, with the batches that are still live. */
+    boolean hasCaughtUp() {
+        return startCheck.stage() == StartCheck.Stage.PASSED
+                && chain.head().view() >= finalizedViewAtStart
+                && chain.knowsLiveBatches();
+    }
+
+    NodeStatus status() {
+        long height = chain.head().height();
+        return whyCatchingUp()
+                .map(detail -> new NodeStatus(State.CATCHING_UP, height, detail))
+                .or(() -> whyRefilling().map(detail -> new NodeStatus(State.REFILLING, height, detail)))
+                .orElse(NodeStatus.ready(height));
+    }
+
+    private Optional<String> whyCatchingUp() {
+        long nowMillis = clock.steadyMillis();
+        int missing = startCheck.answersMissing();
+        if (startCheck.stage() == StartCheck.Stage.LOST) {
+            return Optional.of("its disk was lost or is old; it needs answers from " + missing
+                    + " more orderers that have lost nothing");
+        }
+        if (startCheck.stage() != StartCheck.Stage.PASSED) {
+            return Optional.of("checking its disk; it needs answers from " + Math.max(0, missing) + " more orderers");
+        }
+        if (!guard.isOpen() || !chain.knowsLiveBatches() || nowMillis - BEHIND_MILLIS > behindSinceMillis) {
+            return Optional.of("fetching the recent blocks, up to view " + certificates.finalizedView());
+        }
+        if (view <= guard.fence()) {
+            return Optional.of("fenced: in view " + view + ", and signs nothing through view " + guard.fence());
+        }
+        return nowMillis - viewEnteredMillis > STALLED_MILLIS
+                ? Optional.of("it cannot reach a quorum of orderers, and is still in view " + view)
+                : Optional.empty();
+    }
+
+    /** Below its fence it may have held the last copy of a notarized block, so only a finalization past it will do. */
+    private Optional<String> whyRefilling() {
+        if (chain.missingBlocks() > 0) {
+            return Optional.of(chain.missingBlocks() + " older blocks are still missing");
+        }
+        return chain.head().view() < guard.fence()
+                ? Optional.of("waiting for a final block at or above its fence, view " + guard.fence())
+                : Optional.empty();
+    }
+}

@@ -1,0 +1,151 @@
+package granary.ordering;
+
+import granary.protocol.chain.Vote;
+import granary.protocol.chain.Vote.Choice;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Signed;
+import granary.protocol.port.Host;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verified;
+import granary.protocol.verify.Verifier;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Counts votes in the views around the current one. Each orderer has one vote of each kind in a view, however often it
+ * is sent. Signatures are checked only once enough votes agree, and only as many as the certificate needs.
+ */
+final class Tally {
+    private final Verifier verifier;
+    private final Host host;
+    private final Checks checks;
+    private final Certificates certificates;
+    private final Consumer<Verified<VoteCertificate>> certified;
+    private final Consumer<Verified<Evidence>> caught;
+    private final NavigableMap<Long, Ballots> byView = new TreeMap<>();
+
+    private static final class Ballots {
+        final Map<Integer, List<Signed<Vote>>> byVoter = new HashMap<>();
+        final Map<Vote, Count> counts = new HashMap<>();
+        final BitSet convicted = new BitSet();
+    }
+
+    private static final class Count {
+        final List<Signed<Vote>> unchecked = new ArrayList<>();
+        final List<Verified<Signed<Vote>>> checked = new ArrayList<>();
+        boolean checking;
+    }
+
+    Tally(
+            Verifier verifier,
+            Host host,
+            Checks checks,
+            Certificates certificates,
+            Consumer<Verified<VoteCertificate>> certified,
+            Consumer<Verified<Evidence>> caught) {
+        this.verifier = verifier;
+        this.host = host;
+        this.checks = checks;
+        this.certificates = certificates;
+        this.certified = certified;
+        this.caught = caught;
+    }
+
+    /** Takes a vote from the voter's own link, so that nobody can use up another's place. Says whether it was counted. */
+    boolean add(Signed<Vote> signed) {
+        Vote vote = signed.statement();
+        if (!Rounds.isNear(vote.view(), certificates.currentView())) {
+            return false;
+        }
+        Ballots ballots = byView.computeIfAbsent(vote.view(), _ -> new Ballots());
+        compare(NodeId.ordering(signed.signer()), signed);
+        List<Signed<Vote>> earlier = ballots.byVoter.computeIfAbsent(signed.signer(), _ -> new ArrayList<>());
+        if (earlier.stream().anyMatch(other -> other.statement().choice() == vote.choice())) {
+            return false;
+        }
+        earlier.add(signed);
+        Count count = ballots.counts.computeIfAbsent(vote, _ -> new Count());
+        count.unchecked.add(signed);
+        certifyIfEnough(vote, count);
+        return true;
+    }
+
+    /** Looks for an equivocation in a vote that came by any route. */
+    void compare(NodeId witness, Signed<Vote> vote) {
+        Ballots ballots = byView.get(vote.statement().view());
+        if (ballots != null) {
+            for (Signed<Vote> earlier : ballots.byVoter.getOrDefault(vote.signer(), List.of())) {
+                if (earlier.statement().conflictsWith(vote.statement())) {
+                    accuse(witness, new Evidence.ConflictingVotes(earlier, vote), ballots);
+                }
+            }
+        }
+    }
+
+    boolean hasEquivocated(NodeId voter, long view) {
+        Ballots ballots = byView.get(view);
+        return ballots != null && ballots.convicted.get(voter.index());
+    }
+
+    boolean hasNullified(NodeId voter, long view) {
+        Ballots ballots = byView.get(view);
+        return ballots != null
+                && ballots.byVoter.getOrDefault(voter.index(), List.of()).stream()
+                        .anyMatch(vote -> vote.statement().choice() == Choice.NULLIFY);
+    }
+
+    void prune() {
+        byView.headMap(certificates.currentView() - Rounds.WINDOW_VIEWS).clear();
+    }
+
+    private void certifyIfEnough(Vote vote, Count count) {
+        int needed = verifier.genesis().ordering().quorum() - count.checked.size();
+        if (count.checking || count.unchecked.size() < needed || !certificates.lacks(vote)) {
+            return;
+        }
+        List<Signed<Vote>> votes = List.copyOf(count.unchecked.subList(0, needed));
+        count.unchecked.subList(0, needed).clear();
+        count.checking = true;
+        host.workers().run(() -> votes.stream().map(verifier.ordering()::vote).toList(), verdicts -> {
+            count.checking = false;
+            for (int i = 0; i < votes.size(); i++) {
+                switch (verdicts.get(i)) {
+                    case Verified<Signed<Vote>> verified -> count.checked.add(verified);
+                    case Rejected<Signed<Vote>>(Fault fault) ->
+                        host.monitor().blame(NodeId.ordering(votes.get(i).signer()), fault);
+                }
+            }
+            verifier.ordering()
+                    .gather(vote, count.checked)
+                    .ifPresentOrElse(certified, () -> certifyIfEnough(vote, count));
+        });
+    }
+
+    private void accuse(NodeId witness, Evidence evidence, Ballots ballots) {
+        NodeId accused = evidence.accused();
+        checks.submit(
+                witness,
+                new Checks.Check<>(
+                        accused,
+                        () -> !ballots.convicted.get(accused.index()),
+                        () -> verifier.evidence(evidence),
+                        verdict -> {
+                            if (verdict instanceof Verified<Evidence> verified) {
+                                ballots.convicted.set(accused.index());
+                                host.monitor().blame(accused, Fault.EQUIVOCATION);
+                                caught.accept(verified);
+                            } else if (witness.equals(accused)) {
+                                host.monitor().blame(accused, Fault.BAD_SIGNATURE);
+                            }
+                        }));
+    }
+}

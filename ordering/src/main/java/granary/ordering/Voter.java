@@ -1,0 +1,119 @@
+package granary.ordering;
+
+import granary.protocol.chain.Block;
+import granary.protocol.chain.Vote;
+import granary.protocol.chain.Vote.Choice;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.verify.Fault;
+import java.util.List;
+
+/** Simplex's rules for voting. Each is looked at again whenever something has changed, and acts at most once in a view. */
+final class Voter {
+    /** It does not back off, so however long a quorum was away, its return is noticed this soon. */
+    private static final long RESEND_MILLIS = 500;
+
+    private final NodeId self;
+    private final Alarm alarm;
+    private final Guard guard;
+    private final BlockTree tree;
+    private final Admission admission;
+    private final Pace pace;
+    private final LeaderWatch watch;
+    private final Backfill backfill;
+    private final Outbox outbox;
+
+    Voter(
+            NodeId self,
+            Alarm alarm,
+            Guard guard,
+            BlockTree tree,
+            Admission admission,
+            Pace pace,
+            LeaderWatch watch,
+            Backfill backfill,
+            Outbox outbox) {
+        this.self = self;
+        this.alarm = alarm;
+        this.guard = guard;
+        this.tree = tree;
+        this.admission = admission;
+        this.pace = pace;
+        this.watch = watch;
+        this.backfill = backfill;
+        this.outbox = outbox;
+    }
+
+    void step(Round round, Ancestry tip) {
+        finalizeWhatIsNotarized();
+        if (guard.maySignIn(round.view)) {
+            if (!guard.hasCast(Choice.NOTARIZE, round.view)) {
+                proposeIfDue(round, tip);
+                notarizeIfValid(round);
+            }
+            nullifyIfHopeless(round, tip);
+            resendIfStuck(round);
+        }
+    }
+
+    /** The guard refuses if we nullified that view. Having voted to notarize is not required. */
+    private void finalizeWhatIsNotarized() {
+        tree.certificates()
+                .highestOpenNotarization()
+                .ifPresent(notarization -> cast(
+                        Vote.toFinalize(notarization.view(), notarization.vote().block())));
+    }
+
+    private void proposeIfDue(Round round, Ancestry tip) {
+        if (round.leader.equals(self)
+                && !guard.hasCast(Choice.NULLIFY, round.view)
+                && tree.chain().knowsLiveBatches()
+                && tip instanceof Ancestry.Known known
+                && alarm.hasCome(pace.dueFromUs(known))) {
+            Block block = pace.nextBlock(known, round.view);
+            tree.pending().hold(block);
+            cast(Vote.toNotarize(round.view, block.digest()));
+        }
+    }
+
+    /** Also after we have nullified the view, so that a timer that was too short costs as little as it can. */
+    private void notarizeIfValid(Round round) {
+        Proposal proposal = round.proposal;
+        if (proposal == null || round.proposalIsBad) {
+            return;
+        }
+        switch (tree.under(proposal.block().header())) {
+            case Ancestry.Known ancestry -> {
+                if (admission.approves(round, proposal.block(), ancestry)) {
+                    cast(proposal.vote().statement());
+                }
+            }
+            case Ancestry.Missing(var request) -> backfill.want(request, List.of(round.leader));
+            case Ancestry.Impossible _ -> admission.reject(round, Fault.BAD_PROPOSAL);
+        }
+    }
+
+    private void nullifyIfHopeless(Round round, Ancestry tip) {
+        Vote nullify = Vote.toNullify(round.view);
+        if (guard.allows(nullify) && watch.givesUpOn(round, tip)) {
+            cast(nullify);
+        }
+    }
+
+    private void resendIfStuck(Round round) {
+        if (!guard.hasCast(Choice.NULLIFY, round.view)) {
+            return;
+        }
+        if (round.resentMillis == Round.NEVER) {
+            round.resentMillis = alarm.nowMillis();
+        } else if (alarm.hasCome(round.resentMillis + RESEND_MILLIS)) {
+            round.resentMillis = alarm.nowMillis();
+            outbox.resendToAll();
+        }
+        alarm.wakeBy(round.resentMillis + RESEND_MILLIS);
+    }
+
+    private void cast(Vote vote) {
+        guard.cast(vote, outbox::release);
+    }
+}
