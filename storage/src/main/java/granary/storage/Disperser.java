@@ -74,11 +74,9 @@ final class Disperser {
         }
         var submission = new Submission(
                 host.network(), client, submit.request(), host.clock().steadyMillis());
-        if (isBusy() || !intake.hasRoomFor(client.member())) {
+        if (isBusy() || !intake.offer(client.member(), submission.split(transactions))) {
             host.monitor().count("submits_busy", 1);
             submission.fail(Intake.BUSY_WAIT_MILLIS);
-        } else {
-            intake.add(client.member(), submission.split(transactions));
         }
     }
 

@@ -10,6 +10,7 @@ import granary.protocol.evidence.Evidence;
 import granary.protocol.follow.PieceFetcher;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.locker.EvidenceLocker;
+import granary.protocol.message.StorageMessage.Healing;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Rebuilds the pieces that this node lacks from other nodes' pieces, starting with those that it signed for. */
 final class Healer {
     private static final int MAX_BATCHES = 128;
+    private static final int BULK_PIECES = 64;
     private static final long MAX_BYTES = 8 << 20;
     /** A certificate costs more to check than most batches do to heal, so it is checked only if its pieces do not come. */
     private static final long DOUBT_MILLIS = 5000;
@@ -43,6 +45,7 @@ final class Healer {
     private final Map<Hash, Repair> repairs = new HashMap<>();
     private long bytesInRepair;
     private boolean resting;
+    private long nextAnnouncementMillis = Long.MIN_VALUE;
 
     Healer(Identity identity, Host host, Missing missing, EvidenceLocker locker, Runnable healed) {
         this.identity = identity;
@@ -51,7 +54,7 @@ final class Healer {
         this.locker = locker;
         this.healed = healed;
         fetcher = new PieceFetcher(identity.verifier(), host);
-        pace = new HealingPace(identity, host);
+        pace = new HealingPace(identity.genesis().storage(), host.clock());
     }
 
     void onPieces(NodeId sender, Pieces pieces) {
@@ -84,10 +87,19 @@ final class Healer {
     private boolean repairNextOf(Backlog backlog) {
         Backlog.Item item = backlog.take();
         if (item != null) {
-            pace.charge(item.certificate().header(), missing.size());
+            pace.charge(item.certificate().header().length());
+            announce();
             new Repair(backlog, item).start();
         }
         return item != null;
+    }
+
+    private void announce() {
+        long nowMillis = host.clock().steadyMillis();
+        if (missing.size() > BULK_PIECES && nowMillis >= nextAnnouncementMillis) {
+            nextAnnouncementMillis = nowMillis + HealingPace.ANNOUNCE_MILLIS;
+            host.network().sendToAll(identity.genesis().storage().nodesExcept(identity.self()), new Healing());
+        }
     }
 
     /**

@@ -27,7 +27,7 @@ final class Intake {
     static final int BUSY_WAIT_MILLIS = 250;
 
     private static final long MAX_BYTES_EACH = 4 << 20;
-    /** Beyond this, only members with less than an equal share of it may add more. */
+    /** Beyond this, a member may add only up to an equal share of it. */
     private static final long CROWDED_BYTES = 16 << 20;
     /** By then the client has long sent it elsewhere. */
     private static final long MAX_WAIT_MILLIS = 3000;
@@ -50,16 +50,19 @@ final class Intake {
         this.grew = grew;
     }
 
-    boolean hasRoomFor(int member) {
-        long limit = unchecked.totalWeight() < CROWDED_BYTES
-                ? MAX_BYTES_EACH
-                : CROWDED_BYTES / identity.genesis().members().size();
-        return unchecked.weightOf(member) < limit;
-    }
-
-    void add(int member, List<Parcel> parcels) {
-        parcels.forEach(parcel -> unchecked.add(member, parcel));
-        checkMore();
+    /** Takes all of a request's parcels, or none if the member has too much waiting. */
+    boolean offer(int member, List<Parcel> parcels) {
+        long waitingBytes = unchecked.weightOf(member);
+        long offeredBytes = parcels.stream().mapToLong(Parcel::memoryBytes).sum();
+        boolean hasRoom = unchecked.totalWeight() < CROWDED_BYTES
+                ? waitingBytes < MAX_BYTES_EACH
+                : waitingBytes + offeredBytes
+                        <= CROWDED_BYTES / identity.genesis().members().size();
+        if (hasRoom) {
+            parcels.forEach(parcel -> unchecked.add(member, parcel));
+            checkMore();
+        }
+        return hasRoom;
     }
 
     boolean isEmpty() {

@@ -10,7 +10,7 @@ import java.util.List;
  * One rate that all dispersers share.
  *
  * <p>Each preferred disperser has a claim on one share, and one more share is for the rest. Claims that are not being
- * used are split evenly among the other dispersers in use, and anybody may take what nobody is using. All of that is
+ * used are split evenly among the other dispersers in use, and what nobody is using is split among those who want more. All of that is
  * worked out from the last second's batches, which every holder sees alike. A pool for whoever came first would admit
  * different batches at different holders, and certify none.
  */
@@ -36,7 +36,11 @@ final class SharedBudget {
     long waitMillis(int disperser, long totalPerSecond) {
         long nowMillis = clock.steadyMillis();
         Account account = accounts.get(disperser);
-        return account.allowance.waitMillis(rateOf(account, totalPerSecond, nowMillis), nowMillis);
+        long waitMillis = account.allowance.waitMillis(rateOf(account, totalPerSecond, nowMillis), nowMillis);
+        if (waitMillis > 0) {
+            account.hungryUntilMillis = nowMillis + 2 * WINDOW_MILLIS;
+        }
+        return waitMillis;
     }
 
     void spend(int disperser, long amount) {
@@ -45,25 +49,32 @@ final class SharedBudget {
 
     private long rateOf(Account account, long totalPerSecond, long nowMillis) {
         long claim = totalPerSecond / shares;
-        long unused = totalPerSecond;
+        long ownClaim = account.preferred ? claim : 0;
         long unclaimed = totalPerSecond;
+        long spare = totalPerSecond - ownClaim;
         int sharingUnclaimed = 1;
+        int sharingSpare = 1;
         for (Account other : accounts) {
-            long used = other.equals(account) ? 0 : other.usedPerSecond(nowMillis);
-            unused -= used;
-            if (other.preferred) {
-                unclaimed -= Math.min(used, claim);
-            } else if (used > 0) {
-                sharingUnclaimed++;
+            boolean hungry = other.hungryUntilMillis > nowMillis;
+            long used = other.usedPerSecond(nowMillis);
+            if (!other.equals(account) && (hungry || used > 0)) {
+                long claimed = other.preferred ? (hungry ? claim : Math.min(used, claim)) : 0;
+                unclaimed -= claimed;
+                spare -= hungry ? claimed : used;
+                sharingUnclaimed += other.preferred ? 0 : 1;
+                sharingSpare += hungry ? 1 : 0;
             }
         }
         long assured = account.preferred ? claim : unclaimed / sharingUnclaimed;
-        return Math.clamp(Math.max(assured, unused), floorPerSecond, ceilingPerSecond);
+        return Math.clamp(Math.max(assured, ownClaim + spare / sharingSpare), floorPerSecond, ceilingPerSecond);
     }
 
     private final class Account {
         private final boolean preferred;
         private final Allowance allowance = new Allowance(WINDOW_MILLIS, clock.steadyMillis());
+        /** It has lately been made to wait, so it would use more than it does. */
+        private long hungryUntilMillis = Long.MIN_VALUE;
+
         private long window;
         private long usedInWindow;
         private long usedInWindowBefore;

@@ -31,12 +31,13 @@ final class Standing {
     private final Shelf shelf;
     private final Missing missing;
     private final boolean diskWasEmpty;
+    private final long startedMillis;
     private boolean lost;
     private boolean reachedTip;
     private boolean behind;
     private long tipHeight;
-    /** The latest expiry of anything that this node can have signed before it started. */
-    private long oldPromisesEndMillis = Long.MAX_VALUE;
+    /** The chain's time when this life first reached the tip. */
+    private long firstTipMillis;
 
     private Stock stock = Stock.INCOMPLETE;
 
@@ -46,6 +47,7 @@ final class Standing {
         this.disk = disk;
         this.shelf = shelf;
         this.missing = missing;
+        startedMillis = host.clock().steadyMillis();
         diskWasEmpty = !FirstRecord.isOn(disk, identity.genesis(), identity.self());
         lost = diskWasEmpty || disk.get(Table.LOSS.first()) != null;
     }
@@ -81,9 +83,7 @@ final class Standing {
         long followedMillis = shelf.followed().timeMillis();
         if (!reachedTip && follower.hasReachedTip()) {
             reachedTip = true;
-            oldPromisesEndMillis = followedMillis
-                    + Admission.MAX_LEAD_MILLIS
-                    + identity.genesis().timing().batchLifetimeMillis();
+            firstTipMillis = followedMillis;
         }
         tipHeight = follower.tip().height();
         behind = follower.tip().timeMillis() - followedMillis > Admission.MAX_LEAD_MILLIS;
@@ -118,7 +118,20 @@ final class Standing {
 
     /** A disperser may be holding back a certificate with this node's signature from before the loss. */
     private boolean mayOweMore() {
-        return lost && shelf.followed().timeMillis() <= oldPromisesEndMillis;
+        return lost && shelf.followed().timeMillis() <= oldPromisesEndMillis();
+    }
+
+    /**
+     * The latest expiry of anything that this node can have signed before it started. The tip covers for a clock that is
+     * slow, and the clock for a tip that is older than a block that the last life had seen. The clock is read anew each
+     * time, so that setting it right ends the wait.
+     */
+    private long oldPromisesEndMillis() {
+        long uptimeMillis = host.clock().steadyMillis() - startedMillis;
+        long restartMillis = Math.max(firstTipMillis, host.clock().wallMillis() - uptimeMillis);
+        return restartMillis
+                + Admission.MAX_LEAD_MILLIS
+                + identity.genesis().timing().batchLifetimeMillis();
     }
 
     /** An operator wipes the next node on the strength of "ready", so it must be true after a power cut too. */

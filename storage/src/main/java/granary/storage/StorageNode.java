@@ -37,14 +37,15 @@ public final class StorageNode implements NodeMachine {
     private final PieceServer server;
     private final Healer healer;
     private final Scrubber scrubber;
-    private final EvidenceLocker evidence;
+    private final EvidenceDesk evidence;
 
     public StorageNode(Identity identity, Host host, Disk disk) {
         this.host = host;
         var shelf = new Shelf(identity.genesis(), disk);
         var missing = new Missing(disk);
         var cache = new PieceCache();
-        evidence = new EvidenceLocker(disk);
+        var locker = new EvidenceLocker(disk);
+        evidence = new EvidenceDesk(host, locker);
         standing = new Standing(identity, host, disk, shelf, missing);
         bookkeeper = new Bookkeeper(identity, host, disk, shelf, missing, standing, this::onFollowed);
         pressure = new BackPressure(identity.genesis(), shelf);
@@ -52,7 +53,7 @@ public final class StorageNode implements NodeMachine {
         holder = new Holder(identity, host, new Admission(identity, standing, shelf, quotas), standing, shelf, cache);
         disperser = new Disperser(identity, host, standing, shelf, quotas);
         server = new PieceServer(identity.genesis(), host, disk, cache);
-        healer = new Healer(identity, host, missing, evidence, bookkeeper::review);
+        healer = new Healer(identity, host, missing, locker, bookkeeper::review);
         scrubber = new Scrubber(identity, host, disk);
     }
 
@@ -69,11 +70,7 @@ public final class StorageNode implements NodeMachine {
     public void receive(Peer sender, Message message) {
         switch (message) {
             case PieceRequest request -> server.onRequest(sender, request);
-            case EvidenceRequest request -> {
-                if (host.network().hasRoom(sender)) {
-                    host.network().send(sender, evidence.answer(request));
-                }
-            }
+            case EvidenceRequest request when sender instanceof ClientId client -> evidence.onRequest(client, request);
             case Submit submit when sender instanceof ClientId client -> disperser.onSubmit(client, submit);
             default -> {
                 if (sender instanceof NodeId node) {

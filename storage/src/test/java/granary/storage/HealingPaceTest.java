@@ -1,0 +1,47 @@
+package granary.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.genesis.NodeId;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HealingPaceTest {
+    private static final long DAY_BYTES = 60_000_000_000L;
+    private static final long HALF_HOUR_SECONDS = 1800;
+    private static final int SECONDS = 10;
+
+    private final Fixture clock = new Fixture();
+    private final HealingPace pace = new HealingPace(Fixture.GENESIS.storage(), clock);
+
+    /** 17,400 bytes is a day cut into 40 batches a second. */
+    @ParameterizedTest
+    @ValueSource(ints = {17_400, 500_000, BatchHeader.MAX_LENGTH})
+    void aNodeAloneMayHealADayInHalfAnHour(int batchBytes) {
+        assertThat(bytesPerSecond(batchBytes, 0)).isBetween(DAY_BYTES / HALF_HOUR_SECONDS, 50_000_000L);
+    }
+
+    @Test
+    void twentyTogetherReadAboutAsMuchAsTwoUntilTheOthersFallSilent() {
+        assertThat(20 * bytesPerSecond(100_000, 19)).isBetween(90_000_000L, 100_000_000L);
+
+        clock.advance(3000);
+        assertThat(bytesPerSecond(100_000, 0)).isGreaterThan(45_000_000);
+    }
+
+    private long bytesPerSecond(int batchBytes, int otherHealers) {
+        long bytes = 0;
+        for (int step = 0; step < SECONDS * 100; step++) {
+            IntStream.range(0, otherHealers).mapToObj(NodeId::storage).forEach(pace::onHealing);
+            while (pace.waitMillis() == 0) {
+                pace.charge(batchBytes);
+                bytes += batchBytes;
+            }
+            clock.advance(10);
+        }
+        return bytes / SECONDS;
+    }
+}

@@ -1,0 +1,142 @@
+package granary.testbed.scenario.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Segment;
+import granary.protocol.chain.Vote;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.genesis.Layer;
+import granary.protocol.message.ChainMessage.Blocks;
+import granary.testbed.sim.Puppet;
+import granary.testbed.sim.SimNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a piece may be deleted: by the finalized chain's time, and by nothing else. */
+class ExpiryTest {
+    private final StorageLayer layer = new StorageLayer(StorageLayer.SMALL, 0);
+    private final SimNode holder = layer.node(1);
+    private final HandCut batch = HandCut.of(layer, 0);
+
+    @Test
+    void aPieceThatWasNeverOrderedIsDeletedAlsoAcrossARestart() {
+        batch.certify(layer.honest());
+        holder.cutPower();
+        holder.start();
+        assertThat(layer.hasOnDisk(holder, batch.pieceOf(holder))).isTrue();
+
+        layer.outlive(batch.header(), layer.honest());
+
+        assertThat(keepsPieceOf(batch)).isFalse();
+    }
+
+    @Test
+    void theSameBytesUnderAnotherHeaderExpireWithoutTakingTheOrderedPiece() {
+        BatchHeader header = batch.header();
+        HandCut sameRoot = HandCut.of(layer, 0, batch.coded(), header.cutMillis() + 1, header.expiryMillis());
+        sameRoot.certify(layer.honest());
+        batch.order(layer.honest());
+
+        layer.outlive(header, layer.honest());
+
+        assertThat(keepsPieceOf(batch)).isTrue();
+        assertThat(keepsPieceOf(sameRoot)).isFalse();
+    }
+
+    @Test
+    void aCertificateOrderedInItsLastMillisecondFindsItsPiecesWhateverTheClocksSay() {
+        layer.chain.setRunning(false);
+        AvailabilityCertificate certificate = batch.certify(layer.honest());
+        holder.setClockSkew(86_400_000);
+        layer.chain.append(batch.header().expiryMillis() - 1, List.of());
+        layer.world.runFor(5 * layer.lifetimeMillis());
+
+        layer.chain.append(batch.header().expiryMillis(), List.of(certificate));
+        layer.chain.setRunning(true);
+        layer.outlive(batch.header(), layer.honest());
+
+        assertThat(keepsPieceOf(batch)).isTrue();
+        assertThat(holder.monitor().figure("pieces_healed")).isZero();
+    }
+
+    @Test
+    void aCertificateInABlockOutsideItsLifetimeCountsForNothing() {
+        AvailabilityCertificate certificate = batch.certify(layer.honest());
+        layer.outlive(batch.header(), layer.honest());
+
+        layer.chain.append(layer.chain.tip().timeMillis() + 1, List.of(certificate));
+        layer.settle(layer.honest());
+
+        assertThat(holder.isReady()).isTrue();
+        assertThat(holder.monitor().figure("losses")).isZero();
+    }
+
+    @Test
+    void aPowerCutThatUndoesFollowingLosesNoOrderedPiece() {
+        batch.order(layer.honest());
+        layer.outlive(batch.header(), layer.honest());
+        assertThat(holder.disk().hasUnsyncedWrites()).isTrue();
+
+        holder.cutPower();
+        holder.start();
+        layer.settle(layer.honest());
+
+        assertThat(keepsPieceOf(batch)).isTrue();
+        assertThat(holder.monitor().figure("losses")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPieceThatComesAfterItsBatchWasOrderedIsNotTakenForUnordered(boolean restart) {
+        batch.order(List.of(layer.node(2), layer.node(3)), 0);
+        layer.settle(layer.honest());
+        if (restart) {
+            assertThat(keepsPieceOf(batch)).isTrue();
+        }
+
+        batch.sendTo(List.of(holder));
+        layer.outlive(batch.header(), layer.honest());
+
+        assertThat(keepsPieceOf(batch)).isTrue();
+    }
+
+    @Test
+    void aPieceThatComesAfterTheChainPassedItsExpiryIsNotKept() {
+        layer.outlive(batch.header(), layer.honest());
+
+        assertThat(batch.isSignedBy(holder)).isFalse();
+        assertThat(keepsPieceOf(batch)).isFalse();
+    }
+
+    @Test
+    void blocksWithoutATrueFinalizationDeleteNothing() {
+        layer.chain.setRunning(false);
+        batch.certify(layer.honest());
+        layer.world.runFor(1000);
+        BlockHeader tip = layer.chain.tip();
+        Block block = Block.after(tip, tip.view() + 1, batch.header().expiryMillis() + 1, List.of());
+        Vote vote = Vote.toFinalize(block.header().view(), block.digest());
+        var oneShort = new VoteCertificate(vote, layer.world.keys().signedBy(Layer.ORDERING, 2, vote));
+
+        for (Puppet orderer : layer.chain.orderers()) {
+            orderer.send(holder.id(), new Blocks(new Segment(List.of(block), List.of(), oneShort)));
+        }
+        layer.await(() -> !holder.monitor().blames().isEmpty());
+
+        assertThat(holder.height()).isEqualTo(tip.height());
+        assertThat(keepsPieceOf(batch)).isTrue();
+    }
+
+    /** Asks after a restart, so that the answer comes from the disk. */
+    private boolean keepsPieceOf(HandCut cut) {
+        holder.restart();
+        layer.await(holder::isReady);
+        return layer.servesOwnPiece(holder, cut.header());
+    }
+}

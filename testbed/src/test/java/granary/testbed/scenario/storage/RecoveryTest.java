@@ -1,0 +1,298 @@
+package granary.testbed.scenario.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.batch.Piece;
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signatures;
+import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.Layer;
+import granary.protocol.message.ChainMessage.Blocks;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.message.OperatorMessage.EvidenceItem;
+import granary.protocol.message.OperatorMessage.EvidenceRequest;
+import granary.protocol.message.StorageMessage.PieceRequest;
+import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Writes;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
+import granary.testbed.sim.Links;
+import granary.testbed.sim.Puppet;
+import granary.testbed.sim.SimDisk;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.Weather;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveryTest {
+    private static final int[] TWENTY = IntStream.range(0, 20).toArray();
+
+    @Test
+    void aBareTwentyPiecesCanBeReadAndAreSoonFortyAgain() {
+        var layer = new StorageLayer(StorageLayer.FULL, TWENTY);
+        List<SimNode> signers = layer.honest().subList(0, 20);
+        HandCut batch = HandCut.of(layer, 0);
+        AvailabilityCertificate certificate = batch.certify(signers, TWENTY);
+        assertThat(layer.read(certificate).holds()).isTrue();
+
+        layer.chain.see(certificate);
+        layer.await(() -> layer.chain.hasOrdered(certificate.batch()));
+        layer.settle(layer.honest());
+        signers.forEach(SimNode::crash);
+
+        assertThat(layer.read(certificate).holds()).isTrue();
+    }
+
+    @Test
+    void aWronglyCodedBatchIsVoidFromAnyPiecesAndStaysProvableAfterEveryDiskIsWiped() {
+        var layer = new StorageLayer(StorageLayer.MEDIUM, 0);
+        HandCut batch = HandCut.wronglyCoded(layer, 0);
+        AvailabilityCertificate certificate = batch.order(layer.honest());
+        var voided = new Rejected<List<Transaction>>(Fault.BAD_CODING);
+
+        for (int first = 0; first < 8; first++) {
+            List<SimNode> others = new ArrayList<>(layer.honest());
+            others.subList(first, first + 4).clear();
+            Links.Rule cut = layer.world.links().isolate(others);
+            assertThat(layer.read(certificate)).isEqualTo(voided);
+            cut.lift();
+        }
+        wipeInTurn(layer, 3);
+
+        assertThat(layer.read(certificate)).isEqualTo(voided);
+        assertThat(layer.piecesAt(layer.node(5), batch.header())).hasSize(4);
+        layer.client(0).send(layer.ranked(5), new EvidenceRequest(1, 0));
+        layer.await(() -> !layer.client(0).received(EvidenceItem.class).isEmpty());
+        Evidence evidence =
+                layer.client(0).received(EvidenceItem.class).getFirst().evidence();
+        assertThat(layer.world
+                        .keys()
+                        .verifier()
+                        .evidence(evidence)
+                        .orThrow()
+                        .value()
+                        .accused())
+                .isEqualTo(layer.ranked(0));
+    }
+
+    @Test
+    void wipingEveryNodeAThirdAtATimeLosesNothing() {
+        var layer = new StorageLayer(StorageLayer.FULL);
+        List<AvailabilityCertificate> history = List.of(layer.order(0), layer.order(1), layer.order(2));
+        layer.settle(layer.honest());
+
+        wipeInTurn(layer, 20);
+
+        for (AvailabilityCertificate certificate : history) {
+            assertThat(layer.honest()).allMatch(node -> layer.servesOwnPiece(node, certificate.header()));
+        }
+    }
+
+    @Test
+    void theWholeLayerComesBackFromAPowerCut() {
+        var layer = new StorageLayer(StorageLayer.MEDIUM);
+        AvailabilityCertificate ordered = layer.order(0);
+        AvailabilityCertificate certified = layer.certify(1);
+
+        layer.honest().forEach(SimNode::cutPower);
+        layer.world.runFor(2 * layer.lifetimeMillis());
+        layer.honest().forEach(SimNode::start);
+        layer.awaitReady(layer.honest());
+
+        assertThat(List.of(ordered, certified, layer.order(2)))
+                .allMatch(batch -> layer.read(batch).holds());
+        assertThat(layer.honest()).allMatch(node -> node.monitor().figure("losses") == 0);
+    }
+
+    @Test
+    void aNodeSignsNothingUntilItHasReachedTheTip() {
+        var layer = new StorageLayer(StorageLayer.SMALL, 0);
+        SimNode node = layer.node(1);
+        node.crash();
+        layer.world.runFor(1000);
+        Links.Rule noBlocks = layer.world
+                .links()
+                .drop(envelope ->
+                        envelope.carries(Blocks.class) && envelope.to().equals(node));
+        node.start();
+        layer.world.runFor(500);
+
+        assertThat(HandCut.of(layer, 0).isSignedBy(node)).isFalse();
+        assertThat(layer.takesTransfer(1)).isFalse();
+        assertThat(node.status().state()).isEqualTo(NodeStatus.State.CATCHING_UP);
+
+        noBlocks.lift();
+        layer.await(node::isReady);
+        assertThat(HandCut.of(layer, 0).isSignedBy(node)).isTrue();
+    }
+
+    @Test
+    void aNodeThatWasMerelyDownSignsBeforeItHasHealedButIsNotReady() {
+        var layer = new StorageLayer(StorageLayer.MEDIUM, 0);
+        SimNode node = layer.node(5);
+        node.crash();
+        AvailabilityCertificate missed = layer.order(1);
+        Links.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
+        node.start();
+        layer.world.runFor(1000);
+
+        assertThat(HandCut.of(layer, 0).isSignedBy(node)).isTrue();
+        assertThat(node.status().state()).isEqualTo(NodeStatus.State.REFILLING);
+
+        noPieces.lift();
+        layer.await(node::isReady);
+        node.cutPower();
+        node.start();
+        assertThat(layer.servesOwnPiece(node, missed.header())).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeWithAnOldOrEmptyDiskSignsNothingUntilItHasMadeGoodItsPromises(boolean empty) {
+        var layer = new StorageLayer(StorageLayer.SMALL, 0);
+        SimNode node = layer.node(1);
+        SimDisk.Copy older = empty ? SimDisk.Copy.EMPTY : node.disk().copy();
+        AvailabilityCertificate promised = HandCut.of(layer, 0).order(layer.honest());
+        Links.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
+        node.rollBack(older);
+        layer.world.runFor(15_000);
+
+        assertThat(HandCut.of(layer, 0).isSignedBy(node)).isFalse();
+        assertThat(node.status().state()).isEqualTo(NodeStatus.State.CATCHING_UP);
+
+        noPieces.lift();
+        layer.await(node::isReady);
+        assertThat(layer.servesOwnPiece(node, promised.header())).isTrue();
+        assertThat(HandCut.of(layer, 0).isSignedBy(node)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWipedNodeIsNotReadyWhileAHeldBackCertificateCanStillBeOrdered(boolean restartMeanwhile) {
+        var layer = new StorageLayer(StorageLayer.SMALL, 0);
+        SimNode node = layer.node(1);
+        long cutMillis = layer.world.wallMillis() + 4000;
+        HandCut batch =
+                HandCut.of(layer, 0, HandCut.of(layer, 0).coded(), cutMillis, cutMillis + layer.lifetimeMillis());
+        AvailabilityCertificate heldBack = batch.certify(layer.honest());
+        node.wipe();
+        if (restartMeanwhile) {
+            layer.world.runFor(1000);
+            node.cutPower();
+            node.start();
+        }
+
+        long expiryMillis = batch.header().expiryMillis();
+        layer.await(() -> node.isReady() || layer.world.wallMillis() > expiryMillis - 500);
+        assertThat(node.status().state()).isEqualTo(NodeStatus.State.REFILLING);
+        layer.chain.append(expiryMillis, List.of(heldBack));
+        layer.await(node::isReady);
+
+        assertThat(layer.hasOnDisk(node, batch.pieceOf(node))).isTrue();
+    }
+
+    @Test
+    void aWipedNodeWithASlowClockWaitsByTheChain() {
+        var layer = new StorageLayer(StorageLayer.SMALL);
+        SimNode node = layer.node(1);
+        node.setClockSkew(-3_600_000);
+        node.wipe();
+
+        assertThat(layer.world.reaches(node::isReady, layer.lifetimeMillis() + 4000))
+                .isFalse();
+        layer.await(node::isReady);
+    }
+
+    @Test
+    void aWipedNodeThatIsShownAnOldTipWaitsByItsClock() {
+        var layer = new StorageLayer(StorageLayer.SMALL);
+        SimNode node = layer.node(1);
+        layer.chain.setRunning(false);
+        layer.world.runFor(20_000);
+        node.wipe();
+        layer.world.runFor(1000);
+        layer.chain.setRunning(true);
+
+        assertThat(layer.world.reaches(node::isReady, layer.lifetimeMillis() + 3000))
+                .isFalse();
+        layer.await(node::isReady);
+    }
+
+    @Test
+    void aForgedCertificateInTheChainMakesNoNodeBelieveInALossOrWaitForEver() {
+        var layer = new StorageLayer(StorageLayer.SMALL, 0);
+        HandCut never = HandCut.of(layer, 0);
+        Signatures wrong = layer.world.keys().quorum(Layer.STORAGE, AvailabilityCertificate.held(Hash.ZERO));
+        layer.chain.append(
+                layer.world.wallMillis() + 1, List.of(new AvailabilityCertificate(never.signedHeader(), wrong)));
+        layer.world.runFor(1000);
+
+        assertThat(layer.honest()).allMatch(node -> HandCut.of(layer, 0).isSignedBy(node));
+        layer.settle(layer.honest());
+        assertThat(layer.honest()).allMatch(node -> node.monitor().figure("false_certificates") == 1);
+    }
+
+    @Test
+    void healingOutlastsPowerCutsLossAndLyingPeers() {
+        var layer = new StorageLayer(StorageLayer.MEDIUM, 10, 11);
+        Puppet liar = layer.liar(11);
+        List<Piece> junk = HandCut.of(layer, 11).coded().pieces();
+        liar.on(PieceRequest.class, (sender, request) -> liar.send(sender, new Pieces(request.batch(), junk)));
+        IntStream.range(0, 200).forEach(i -> layer.certify(i % 4));
+        layer.world.runFor(1000);
+        SimNode node = layer.node(6);
+        layer.world.setWeather(Weather.ROUGH);
+
+        node.wipe();
+        for (int cut = 0; cut < 10; cut++) {
+            layer.world.runFor(layer.world.random().nextInt(700));
+            node.crash();
+            node.start();
+        }
+        layer.await(node::isReady);
+        layer.world.setWeather(Weather.CALM);
+
+        assertThat(layer.chain.certificates())
+                .hasSize(200)
+                .allMatch(batch -> layer.servesOwnPiece(node, batch.header()));
+    }
+
+    @Test
+    void scrubbingFindsAPieceThatChangedOnDiskUnnoticed() {
+        var layer = new StorageLayer(StorageLayer.SMALL, 0);
+        SimNode node = layer.node(1);
+        HandCut batch = HandCut.of(layer, 0);
+        batch.order(layer.honest());
+        Disk.Entry largest = Collections.max(
+                node.disk().copy().entries(),
+                Comparator.comparingInt(entry -> entry.value().length()));
+        byte[] altered = largest.value().array().clone();
+        altered[altered.length / 2] ^= 1;
+        node.markFaulty();
+        node.disk().tamper(new Writes().put(largest.key().array(), altered));
+        assertThat(layer.hasOnDisk(node, batch.pieceOf(node))).isFalse();
+
+        layer.world.runUntil(() -> !node.isReady(), 20 * layer.lifetimeMillis());
+        layer.await(node::isReady);
+
+        assertThat(layer.hasOnDisk(node, batch.pieceOf(node))).isTrue();
+    }
+
+    private static void wipeInTurn(StorageLayer layer, int atOnce) {
+        List<SimNode> nodes = layer.honest();
+        for (int first = 0; first < nodes.size(); first += atOnce) {
+            List<SimNode> group = nodes.subList(first, Math.min(first + atOnce, nodes.size()));
+            group.forEach(SimNode::wipe);
+            layer.awaitReady(group);
+        }
+    }
+}
