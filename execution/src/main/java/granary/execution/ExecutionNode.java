@@ -1,26 +1,280 @@
 package granary.execution;
 
+import granary.execution.archive.Archive;
+import granary.execution.attest.Attestor;
+import granary.execution.catchup.Learner;
+import granary.execution.ledger.Head;
+import granary.execution.ledger.SealedHead;
+import granary.execution.serve.OperatorDesk;
+import granary.execution.supply.BlockSupply;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Segment;
+import granary.protocol.follow.ChainFollower;
+import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.OpeningAccounts;
 import granary.protocol.genesis.Peer;
+import granary.protocol.locker.EvidenceLocker;
+import granary.protocol.message.ChainMessage;
+import granary.protocol.message.ClientMessage;
+import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
+import granary.protocol.message.OperatorMessage;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
 import granary.protocol.port.NodeMachine;
+import granary.protocol.state.Attestation;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Verified;
+import granary.protocol.verify.Verifier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One executor. */
+/** One executor: it routes messages to its parts, and starts, replaces or halts the ledger that they work on. */
 public final class ExecutionNode implements NodeMachine {
-    public ExecutionNode(Identity identity, Host host, Disk disk, OpeningAccounts opening) {}
+    private static final Logger LOG = LoggerFactory.getLogger(ExecutionNode.class);
+    private static final long TICK_MILLIS = 250;
+
+    private final Host host;
+    private final OpeningAccounts opening;
+    private final Archive archive;
+    private final ChainFollower follower;
+    private final BlockSupply supply;
+    private final Attestor attestor;
+    private final Learner learner;
+    private final OperatorDesk operators;
+    private final Replica.Surroundings surroundings;
+    private final Reports reports;
+
+    /** Null while a ledger is being loaded, and once the node has halted. */
+    private @Nullable Replica replica;
+
+    private @Nullable String haltedBecause;
+    private long lastHeight;
+
+    public ExecutionNode(Identity identity, Host host, Disk disk, OpeningAccounts opening) {
+        this(identity, host, disk, opening, ExecutionTuning.STANDARD);
+    }
+
+    public ExecutionNode(Identity identity, Host host, Disk disk, OpeningAccounts opening, ExecutionTuning tuning) {
+        this.host = host;
+        this.opening = opening;
+        Verifier verifier = identity.verifier();
+        Genesis genesis = identity.genesis();
+        var locker = new EvidenceLocker(disk);
+        var events = new Events();
+        archive = new Archive(identity, host, disk);
+        follower = new ChainFollower(
+                verifier, host, ChainFollower.Pace.LIVE, BlockHeader.first(genesis), this::onFinalized);
+        supply = new BlockSupply(verifier, host, locker, events);
+        attestor = new Attestor(identity, host, locker, events);
+        learner = new Learner(identity, host, archive, tuning.snapshots(), events);
+        operators = new OperatorDesk(genesis, host, archive, locker);
+        surroundings = new Replica.Surroundings(identity, host, tuning, archive, follower, supply, attestor);
+        reports = new Reports(genesis, host);
+    }
 
     @Override
-    public void start() {}
+    public void start() {
+        follower.hold();
+        follower.start();
+        load();
+        host.clock().every(TICK_MILLIS, () -> withReplica(this::tick));
+    }
 
     @Override
-    public void receive(Peer sender, Message message) {}
+    public void receive(Peer sender, Message message) {
+        switch (sender) {
+            case ClientId client -> fromClient(client, message);
+            case NodeId node when node.layer() == Layer.EXECUTION -> fromExecutor(node, message);
+            case NodeId node when node.layer() == Layer.STORAGE -> fromStorage(node, message);
+            case NodeId node when message instanceof ChainMessage chain -> follower.receive(node, chain);
+            case NodeId node -> host.monitor().blame(node, Fault.UNEXPECTED_MESSAGE);
+        }
+    }
+
+    @Override
+    public void connected(Peer peer) {
+        if (peer instanceof NodeId node && node.layer() != Layer.EXECUTION) {
+            withReplica(current -> reports.greet(node, current.height()));
+        }
+    }
+
+    @Override
+    public void disconnected(Peer peer) {
+        if (peer instanceof ClientId client) {
+            withReplica(current -> current.clients().disconnected(client));
+        }
+    }
 
     @Override
     public NodeStatus status() {
-        return new NodeStatus(NodeStatus.State.CATCHING_UP, 0, "");
+        if (haltedBecause != null) {
+            return new NodeStatus(NodeStatus.State.HALTED, lastHeight, haltedBecause);
+        }
+        if (replica == null) {
+            return new NodeStatus(NodeStatus.State.CATCHING_UP, lastHeight, "loading its accounts and id window");
+        }
+        long height = replica.height();
+        if (!replica.isAtTip()) {
+            return new NodeStatus(
+                    NodeStatus.State.CATCHING_UP,
+                    height,
+                    learner.describeSnapshot().orElse(describeReplay(height)));
+        }
+        return archive.gap().isClosed()
+                ? NodeStatus.ready(height)
+                : new NodeStatus(
+                        NodeStatus.State.REFILLING,
+                        height,
+                        "lacks the results of " + archive.gap().blocks() + " older blocks");
+    }
+
+    private String describeReplay(long height) {
+        long tipHeight = follower.tip().height();
+        return tipHeight > height
+                ? "running blocks up to height " + tipHeight
+                : "waiting to hear the tip from a quorum of orderers";
+    }
+
+    private void fromClient(ClientId client, Message message) {
+        switch (message) {
+            case ClientMessage.Watch watch ->
+                withReplica(current -> current.clients().watch(client, watch));
+            case ClientMessage.Read read ->
+                withReplica(current -> current.clients().read(client, read));
+            case OperatorMessage.RootsRequest request -> operators.roots(client, request);
+            case OperatorMessage.EvidenceRequest request -> operators.evidence(client, request);
+            default -> host.monitor().blame(client, Fault.UNEXPECTED_MESSAGE);
+        }
+    }
+
+    private void fromExecutor(NodeId peer, Message message) {
+        switch (message) {
+            case ExecutionMessage.Attested(var attestation) -> withReplica(_ -> attestor.receive(peer, attestation));
+            case ExecutionMessage.AttestationRequest(long height) -> attestor.resend(peer, height);
+            case ExecutionMessage.ChunkRequest request ->
+                withReplica(current -> current.teacher().receive(peer, request));
+            case ExecutionMessage.Chunk chunk -> learner.receive(peer, chunk);
+            default -> host.monitor().blame(peer, Fault.UNEXPECTED_MESSAGE);
+        }
+    }
+
+    private void fromStorage(NodeId peer, Message message) {
+        switch (message) {
+            case StorageMessage.Available(var certificate) -> {
+                if (replica != null && replica.isAtTip()) {
+                    supply.announce(peer, certificate);
+                }
+            }
+            case StorageMessage.Pieces pieces -> supply.receive(peer, pieces);
+            default -> host.monitor().blame(peer, Fault.UNEXPECTED_MESSAGE);
+        }
+    }
+
+    private void onFinalized(Verified<Segment> segment) {
+        supply.add(segment);
+        if (supply.isFull()) {
+            follower.hold();
+        }
+        withReplica(Replica::advance);
+    }
+
+    private void tick(Replica current) {
+        reports.tick(current.height());
+        attestor.tick();
+        learner.tick();
+        withReplica(survivor -> survivor.tick(learner.wantsReplayPaused()));
+    }
+
+    private void load() {
+        archive.restore(opening, restored -> {
+            Head head = restored.ledger().head();
+            replica = new Replica(surroundings, restored);
+            follower.jumpTo(head.header());
+            follower.resume();
+            if (head.height() > 0) {
+                attestor.attest(
+                        head,
+                        restored.checkpoint().finalization(),
+                        follower.tip().height());
+            }
+        });
+    }
+
+    private void closeReplica() {
+        withReplica(current -> {
+            lastHeight = current.height();
+            current.close();
+        });
+        replica = null;
+        follower.hold();
+        supply.clear();
+        attestor.reset();
+    }
+
+    private void withReplica(Consumer<Replica> action) {
+        if (replica != null) {
+            action.accept(replica);
+        }
+    }
+
+    /** What the parts may ask of the node. */
+    private final class Events implements BlockSupply.Listener, Attestor.Listener, Learner.Pupil {
+        @Override
+        public void batchChecked() {
+            withReplica(Replica::advance);
+        }
+
+        @Override
+        public void foundVoidBatch(NodeId disperser) {
+            if (replica != null && replica.isAtTip()) {
+                reports.voided(disperser);
+            }
+        }
+
+        @Override
+        public void sealed(SealedHead sealed) {
+            withReplica(current -> current.sealed(sealed));
+        }
+
+        @Override
+        public void outvoted(Attestation theirs) {
+            haltedBecause =
+                    "a quorum of executors signed another root at height %d; stop this node, empty its data folder, and start it again"
+                            .formatted(theirs.height());
+            host.monitor().count("alarm.outvoted", 1);
+            LOG.error("Halted: {}. Their state root is {}.", haltedBecause, theirs.stateRoot());
+            learner.stop();
+            closeReplica();
+        }
+
+        @Override
+        public long height() {
+            return replica == null ? lastHeight : replica.height();
+        }
+
+        @Override
+        public long tipHeight() {
+            return follower.tip().height();
+        }
+
+        @Override
+        public int peersKeepingUp() {
+            return attestor.peersKeepingUp();
+        }
+
+        @Override
+        public void restartAfter(Consumer<Runnable> change) {
+            closeReplica();
+            change.accept(ExecutionNode.this::load);
+        }
     }
 }

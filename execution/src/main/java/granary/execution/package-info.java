@@ -1,4 +1,44 @@
-/** The layer that runs ordered batches and signs state roots. */
+/**
+ * The layer that runs ordered batches and signs state roots.
+ *
+ * <h2>Protocol</h2>
+ *
+ * <ol>
+ *   <li>{@code supply} takes the finalized chain from ordering, and each batch that it names from storage. Batches are
+ *       fetched and checked in parallel, often while they are still being ordered.
+ *   <li>{@code ledger} applies each block's transactions in order, on one thread, and gives results and a state root.
+ *   <li>{@code attest} signs every height and passes the signature round. Matching signatures from more than a third,
+ *       with the block's finalization, make a seal.
+ *   <li>{@code serve} hands clients their results and balances, with proofs that hang from a seal.
+ *   <li>{@code archive} keeps results and checkpoints on disk, and {@code catchup} gets them from peers when the node
+ *       is far behind or its disk is empty.
+ * </ol>
+ *
+ * <h2>Whom it distrusts</h2>
+ *
+ * <ul>
+ *   <li><b>Ordering:</b> it checks the finalization, the hash chain, and every availability certificate again, against
+ *       the block's time too. A batch that fails is skipped with an alarm, never waited for.
+ *   <li><b>Storage:</b> it checks each piece, the re-encoding, and every transaction's signature. A batch that fails is
+ *       void: it runs as empty, and is kept as evidence.
+ *   <li><b>Other executors:</b> it takes a snapshot and old results only under a seal. It never adopts their root in
+ *       place of its own, and never waits for them.
+ *   <li><b>Clients:</b> what they can make it hold or do is bounded for each member.
+ *   <li><b>Itself:</b> when a quorum signs another root, it halts.
+ * </ul>
+ *
+ * <h2>Invariants</h2>
+ *
+ * <ul>
+ *   <li>Results and roots depend on genesis and the finalized chain alone: not on clocks, tuning, the order in which
+ *       tasks end, or where ids lie in memory.
+ *   <li>A body has at most one result, and an origin's id is used by at most one body, for ever.
+ *   <li>No block runs unless the id window holds every result that could bear on it.
+ *   <li>An id leaves memory only once its window has closed and the index on disk has it.
+ *   <li>An absence is signed only past the end of the id's window, and only with the results of all of it.
+ *   <li>Nothing is answered unless the node is at the tip, and no read below its floor.
+ * </ul>
+ */
 @NullMarked
 package granary.execution;
 

@@ -79,8 +79,13 @@ public final class Accounts {
                 new Reader(Arrays.copyOfRange(pageOf(number), offset(number), offset(number) + Account.BYTES)));
     }
 
+    /** False from a running block's first change until that block ends. Nothing can be proven meanwhile. */
+    public boolean isCommitted() {
+        return overwritten.position() == 0;
+    }
+
     public ProvenAccounts prove(AccountRange range) {
-        requireBetweenBlocks();
+        requireCommitted();
         int size = range.size(count);
         if (size == 0) {
             return new ProvenAccounts(range, List.of(), MerklePath.EMPTY);
@@ -92,7 +97,7 @@ public final class Accounts {
     }
 
     public PageCopy copyOfPage(int page) {
-        requireBetweenBlocks();
+        requireCommitted();
         return new PageCopy(page, pages[page].clone(), tree.copyOfLevel(AccountRange.MAX_LEVEL));
     }
 
@@ -103,7 +108,7 @@ public final class Accounts {
 
     /** The present states of these accounts, which come in rising order. */
     public AccountStates states(int[] numbers) {
-        requireBetweenBlocks();
+        requireCommitted();
         var out = ByteBuffer.allocate(numbers.length * AccountStates.ITEM_BYTES);
         for (int number : numbers) {
             putState(out, number);
@@ -112,7 +117,7 @@ public final class Accounts {
     }
 
     Hash root() {
-        requireBetweenBlocks();
+        requireCommitted();
         return tree.root();
     }
 
@@ -145,7 +150,7 @@ public final class Accounts {
 
     /** Ends a block: rehashes what it changed, and returns what it overwrote. */
     Undo commit() {
-        if (overwritten.position() == 0) {
+        if (isCommitted()) {
             return Undo.NOTHING;
         }
         var undo = new Undo(sortedOverwritten(), Bytes.wrap(tree.copyOfLevel(AccountRange.MAX_LEVEL)));
@@ -224,8 +229,8 @@ public final class Accounts {
         return pages[number / PAGE_SIZE];
     }
 
-    private void requireBetweenBlocks() {
-        if (overwritten.position() != 0) {
+    private void requireCommitted() {
+        if (!isCommitted()) {
             throw new IllegalStateException("the accounts were asked for a state in the middle of a block");
         }
     }

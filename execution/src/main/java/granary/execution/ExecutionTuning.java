@@ -1,0 +1,25 @@
+package granary.execution;
+
+import granary.execution.archive.Checkpointer;
+import granary.execution.catchup.Learner;
+
+/**
+ * Sizes and periods that each executor may choose for itself. None of them affects an outcome.
+ *
+ * @param sliceTransactions how many are applied before other events get a turn
+ * @param recentBlocks how many blocks' results can be proven without the disk
+ * @param tipLagBlocks further behind than this, the node stops answering clients
+ */
+public record ExecutionTuning(
+        int sliceTransactions,
+        int recentBlocks,
+        int tipLagBlocks,
+        Checkpointer.Period checkpoints,
+        Learner.Limits snapshots) {
+    public static final ExecutionTuning STANDARD =
+            new ExecutionTuning(4096, 256, 128, new Checkpointer.Period(64, 200_000), new Learner.Limits(512, 15_000));
+
+    /** So small that a simulated minute meets slices, checkpoints, the disk and snapshots. */
+    public static final ExecutionTuning BRISK =
+            new ExecutionTuning(3, 4, 16, new Checkpointer.Period(5, 50), new Learner.Limits(20, 4000));
+}

@@ -1,0 +1,146 @@
+package granary.execution.archive;
+
+import granary.execution.ledger.AccountStates;
+import granary.execution.ledger.Ledger;
+import granary.execution.ledger.RanBlock;
+import granary.execution.ledger.SealedHead;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.OpeningAccounts;
+import granary.protocol.genesis.Signed;
+import granary.protocol.port.Disk;
+import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.FirstRecord;
+import granary.protocol.port.Host;
+import granary.protocol.port.Identity;
+import granary.protocol.port.Writes;
+import granary.protocol.state.Attestation;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The executor's disk: the one place that writes to it, and that knows which blocks it holds. */
+public final class Archive {
+    /** A ledger as its checkpoint left it. */
+    public record Restored(Ledger ledger, Checkpoint checkpoint) {}
+
+    private final Disk disk;
+    private final Genesis genesis;
+    private final Host host;
+    private final StoredBlocks blocks;
+    private final IdIndex index;
+    private Gap gap;
+    private long checkpointHeight;
+
+    /** An executor has promised nothing that its disk must remember, so an empty one is simply a ledger at height 0. */
+    public Archive(Identity identity, Host host, Disk disk) {
+        this.disk = disk;
+        this.host = host;
+        genesis = identity.genesis();
+        if (!FirstRecord.isOn(disk, genesis, identity.self())) {
+            disk.write(FirstRecord.of(genesis, identity.self()), () -> {});
+        }
+        blocks = new StoredBlocks(disk);
+        index = new IdIndex(disk, blocks, genesis.timing(), indexSeed());
+        byte[] storedGap = disk.get(Table.GAP.key());
+        gap = storedGap == null ? Gap.NONE : DiskDamagedException.decodeStored(storedGap, Gap::read);
+    }
+
+    public StoredBlocks blocks() {
+        return blocks;
+    }
+
+    public IdIndex index() {
+        return index;
+    }
+
+    public Gap gap() {
+        return gap;
+    }
+
+    /** Builds the ledger of the latest checkpoint, in a task. */
+    public void restore(OpeningAccounts opening, Consumer<Restored> done) {
+        var restorer =
+                new Restorer(disk, blocks, genesis, opening, host.random().nextLong());
+        host.workers().runInBackground(restorer::restore, restored -> {
+            checkpointHeight = restored.ledger().head().height();
+            done.accept(restored);
+        });
+    }
+
+    public void append(RanBlock block, Signed<Attestation> attestation, Runnable written) {
+        var writes = new Writes().put(Table.ATTESTATION.key(block.height()), attestation.encode());
+        StoredBlocks.putRecord(writes, block.record(), block.completed());
+        StoredBlocks.putResults(writes, block.results());
+        disk.write(writes, written);
+    }
+
+    /** Runs a task in the background, once it is sure to find everything that has been appended. */
+    public <T> void consult(Supplier<T> task, Consumer<T> done) {
+        disk.write(new Writes(), () -> host.workers().runInBackground(task, done));
+    }
+
+    /** Writes checked records or results that came from a peer. They count as held only once the gap says so. */
+    public void store(Writes fetched, Runnable written) {
+        disk.write(fetched, written);
+    }
+
+    public void narrowGap(Gap narrower) {
+        gap = narrower;
+        disk.write(new Writes().put(Table.GAP.key(), narrower.encode()), () -> {});
+    }
+
+    /** Clears away earlier attempts, and returns the gap that this snapshot leaves before any of it is filled. */
+    public Gap beginSnapshot(long height) {
+        disk.write(
+                new Writes().deleteRange(Table.DELTA.key(checkpointHeight + 1), Table.DELTA.key(Long.MAX_VALUE)),
+                () -> {});
+        return new Gap(gap.isClosed() ? checkpointHeight : gap.heldThrough(), height + 1);
+    }
+
+    public void storeSnapshotPage(long height, int page, AccountStates states, Runnable written) {
+        disk.write(
+                new Writes().put(Table.DELTA.key(height, page), states.packed().array()), written);
+    }
+
+    /** Makes a snapshot whose pages and id window are stored the checkpoint, in one write. */
+    public void adoptSnapshot(SealedHead snapshot, int pages, Gap left, Runnable durable) {
+        var checkpoint =
+                new Checkpoint(snapshot.head(), snapshot.seal().finalization(), Deltas.whole(snapshot.height(), pages));
+        gap = left;
+        var writes = new Writes()
+                .deleteRange(Table.DELTA.key(0), Table.DELTA.key(snapshot.height()))
+                .put(Table.CHECKPOINT.key(), checkpoint.encode())
+                .put(Table.GAP.key(), left.encode());
+        disk.sync(writes, durable);
+    }
+
+    /** Goes back to height 0. */
+    public void dropCheckpoint(Runnable durable) {
+        gap = Gap.NONE;
+        var writes = new Writes()
+                .deleteRange(Table.DELTA.key(0), Table.DELTA.key(Long.MAX_VALUE))
+                .delete(Table.CHECKPOINT.key())
+                .delete(Table.GAP.key());
+        disk.sync(writes, durable);
+    }
+
+    void commit(Checkpoint checkpoint, Writes contents, Runnable durable) {
+        checkpointHeight = checkpoint.head().height();
+        disk.sync(contents.put(Table.CHECKPOINT.key(), checkpoint.encode()), durable);
+    }
+
+    private long indexSeed() {
+        byte[] stored = disk.get(Table.INDEX_SEED.key());
+        if (stored != null) {
+            return DiskDamagedException.decodeStored(stored, Reader::i64);
+        }
+        if (disk.get(Table.CHECKPOINT.key()) != null) {
+            throw new DiskDamagedException("the seed of the id index is missing");
+        }
+        long seed = host.random().nextLong();
+        disk.write(
+                new Writes().put(Table.INDEX_SEED.key(), new Writer().i64(seed).toArray()), () -> {});
+        return seed;
+    }
+}

@@ -1,0 +1,45 @@
+package granary.execution.archive;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+
+/**
+ * Which stored lists of accounts' states make up a checkpoint: those from {@code first} up to {@code next}, laid over the
+ * opening accounts in order.
+ *
+ * @param generation the height of the snapshot that they descend from, or 0. A snapshot on its way in writes beside the
+ *     checkpoint that it may replace, never over it
+ * @param sweepFirst the delta with which the present sweep began
+ * @param sweepCursor the account that the sweep has reached
+ */
+record Deltas(long generation, long first, long next, long sweepFirst, int sweepCursor) implements Encodable {
+    static final Deltas NONE = whole(0, 0);
+
+    /** Deltas that together hold every account, with no sweep begun. */
+    static Deltas whole(long generation, long count) {
+        return new Deltas(generation, 0, count, count, 0);
+    }
+
+    static Deltas read(Reader in) {
+        return new Deltas(in.i64(), in.i64(), in.i64(), in.i64(), in.i32());
+    }
+
+    byte[] key(long sequence) {
+        return Table.DELTA.key(generation, sequence);
+    }
+
+    Deltas sweptTo(int cursor, long newNext) {
+        return new Deltas(generation, first, newNext, sweepFirst, cursor);
+    }
+
+    /** A sweep that has ended wrote every account again, so nothing older than its start is needed. */
+    Deltas sweepEnded(long newNext) {
+        return new Deltas(generation, sweepFirst, newNext, newNext, 0);
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.i64(generation).i64(first).i64(next).i64(sweepFirst).i32(sweepCursor);
+    }
+}

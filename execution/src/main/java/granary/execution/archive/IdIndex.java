@@ -1,0 +1,113 @@
+package granary.execution.archive;
+
+import granary.execution.ledger.PackedResults;
+import granary.execution.ledger.Place;
+import granary.execution.ledger.Scatter;
+import granary.execution.ledger.Trace;
+import granary.protocol.codec.Writer;
+import granary.protocol.genesis.Timing;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Writes;
+import granary.protocol.state.Result;
+import granary.protocol.transaction.TransactionKey;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Finds the result of a transaction whose id the window has forgotten. Tasks may use it.
+ *
+ * <p>An item is twelve bytes: a fingerprint and a place. Items are packed into runs, one for each bin and checkpoint, and
+ * a bin is a second of id time cut 64 ways by a hash that members cannot aim. An item is only a hint that is checked
+ * against the stored result, so repeated items and colliding fingerprints do no harm.
+ */
+public final class IdIndex {
+    private static final long BIN_MILLIS = 1024;
+    private static final int SHARD_BITS = 6;
+    private static final int RUNS_PER_SCAN = 64;
+
+    private final Disk disk;
+    private final StoredBlocks blocks;
+    private final Timing timing;
+    private final Scatter scatter;
+
+    IdIndex(Disk disk, StoredBlocks blocks, Timing timing, long seed) {
+        this.disk = disk;
+        this.blocks = blocks;
+        this.timing = timing;
+        scatter = new Scatter(seed);
+    }
+
+    /** Indexes all the results of some consecutive blocks. */
+    public void put(Writes writes, List<PackedResults> consecutive) {
+        var runs = new TreeMap<Long, Writer>();
+        for (PackedResults results : consecutive) {
+            results.forEach((result, place) -> {
+                // As in the window: many strangers' bodies under one id must not share a fingerprint.
+                long hash = result.outcome().usesId() ? scatter.ofId(result.key()) : scatter.ofBody(result.key());
+                runs.computeIfAbsent(bin(result.key(), hash), _ -> new Writer())
+                        .i32((int) hash)
+                        .i64(place.pack());
+            });
+        }
+        runs.forEach((bin, run) -> writes.put(
+                Table.INDEX.key(
+                        bin,
+                        consecutive.getFirst().height(),
+                        consecutive.getLast().height()),
+                run.toArray()));
+    }
+
+    /**
+     * What ran under an id that closed before a checkpoint at or below {@code ranHeight}. Empty if we cannot say, because
+     * a part of its window lies in the gap.
+     */
+    public Optional<Trace> trace(TransactionKey key, Gap gap, long ranHeight) {
+        var candidates = new TreeSet<Long>();
+        collect(key, scatter.ofId(key), candidates);
+        collect(key, scatter.ofBody(key), candidates);
+        Trace trace = Trace.NONE;
+        for (long packed : candidates) {
+            Place place = Place.unpack(packed);
+            if (place.height() <= ranHeight && gap.endsBefore(place.height())) {
+                Result result = blocks.results(blocks.record(place.height())).get(place.position());
+                if (result.key().equals(key)) {
+                    return Optional.of(new Trace.Ran(place));
+                }
+                if (result.key().sharesIdWith(key) && result.outcome().usesId()) {
+                    trace = new Trace.IdUsed(place);
+                }
+            }
+        }
+        boolean holdsWholeWindow = gap.isClosed()
+                || blocks.record(gap.heldFrom()).timeMillis() <= key.id().opensMillis(timing);
+        return holdsWholeWindow ? Optional.of(trace) : Optional.empty();
+    }
+
+    private void collect(TransactionKey key, long hash, Set<Long> places) {
+        long bin = bin(key, hash);
+        byte[] from = Table.INDEX.key(bin);
+        List<Disk.Entry> runs;
+        do {
+            runs = disk.scan(from, Table.INDEX.key(bin + 1), RUNS_PER_SCAN);
+            for (Disk.Entry run : runs) {
+                for (ByteBuffer items = ByteBuffer.wrap(run.value().array()); items.hasRemaining(); ) {
+                    int fingerprint = items.getInt();
+                    long place = items.getLong();
+                    if (fingerprint == (int) hash) {
+                        places.add(place);
+                    }
+                }
+                from = Arrays.copyOf(run.key().array(), run.key().length() + 1);
+            }
+        } while (runs.size() == RUNS_PER_SCAN);
+    }
+
+    private static long bin(TransactionKey key, long hash) {
+        return (key.id().timeMillis() / BIN_MILLIS) << SHARD_BITS | hash >>> (Long.SIZE - SHARD_BITS);
+    }
+}

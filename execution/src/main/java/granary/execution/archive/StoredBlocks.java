@@ -1,0 +1,97 @@
+package granary.execution.archive;
+
+import granary.execution.ledger.Frontier;
+import granary.execution.ledger.PackedResults;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Signed;
+import granary.protocol.port.Disk;
+import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.Writes;
+import granary.protocol.state.Attestation;
+import granary.protocol.state.BlockRecord;
+import granary.protocol.state.Result;
+import java.util.List;
+
+/** Past blocks on disk. It holds no state, so tasks may use it. Asking for what should be there and is not is damage. */
+public final class StoredBlocks {
+    private final Disk disk;
+
+    StoredBlocks(Disk disk) {
+        this.disk = disk;
+    }
+
+    public static void putRecord(Writes writes, BlockRecord record, List<Hash> completed) {
+        writes.put(Table.RECORD.key(record.height()), record.encode());
+        for (int level = 0; level < completed.size(); level++) {
+            writes.put(
+                    Table.SUBTREE.key(record.height(), level),
+                    completed.get(level).encode());
+        }
+    }
+
+    /** With these, later blocks can be proven although the blocks under the frontier are missing. */
+    public static void putPeaks(Writes writes, Frontier frontier) {
+        for (Frontier.Subtree peak : Frontier.peaksOf(frontier.size())) {
+            writes.put(
+                    Table.SUBTREE.key(peak.lastHeight(), peak.level()),
+                    frontier.peak(peak.level()).encode());
+        }
+    }
+
+    public static void putResults(Writes writes, PackedResults results) {
+        if (results.count() > 0) {
+            writes.put(Table.RESULTS.key(results.height()), results.bytes().array());
+        }
+    }
+
+    public BlockRecord record(long height) {
+        return DiskDamagedException.decodeStored(require(Table.RECORD.key(height)), BlockRecord::read);
+    }
+
+    public List<BlockRecord> records(long first, long last) {
+        int count = Math.toIntExact(last - first + 1);
+        List<Disk.Entry> stored = disk.scan(Table.RECORD.key(first), Table.RECORD.key(last + 1), count);
+        if (stored.size() != count) {
+            throw new DiskDamagedException("a record is missing between heights " + first + " and " + last);
+        }
+        return stored.stream()
+                .map(entry -> DiskDamagedException.decodeStored(entry.value().array(), BlockRecord::read))
+                .toList();
+    }
+
+    public PackedResults results(BlockRecord record) {
+        byte[] stored = record.results() == 0 ? new byte[0] : require(Table.RESULTS.key(record.height()));
+        if (stored.length != record.results() * Result.BYTES) {
+            throw new DiskDamagedException("the results of height " + record.height() + " have the wrong length");
+        }
+        return new PackedResults(record.height(), Bytes.wrap(stored));
+    }
+
+    public Hash subtree(Frontier.Subtree subtree) {
+        return DiskDamagedException.decodeStored(
+                require(Table.SUBTREE.key(subtree.lastHeight(), subtree.level())), Hash::read);
+    }
+
+    public Frontier frontier(long size) {
+        return new Frontier(
+                size, Frontier.peaksOf(size).stream().map(this::subtree).toList());
+    }
+
+    /** What this node signed itself, from that height up. */
+    public List<Signed<Attestation>> attestations(long fromHeight, int limit) {
+        return disk
+                .scan(Table.ATTESTATION.key(Math.max(0, fromHeight)), Table.ATTESTATION.key(Long.MAX_VALUE), limit)
+                .stream()
+                .map(entry -> DiskDamagedException.decodeStored(entry.value().array(), Attestation::readSigned))
+                .toList();
+    }
+
+    byte[] require(byte[] key) {
+        byte[] stored = disk.get(key);
+        if (stored == null) {
+            throw new DiskDamagedException("a stored record is missing from table " + key[0]);
+        }
+        return stored;
+    }
+}

@@ -1,0 +1,34 @@
+package granary.execution.archive;
+
+import java.nio.ByteBuffer;
+
+/** The first byte of each key. The numbers that follow it are never negative, so keys sort as their numbers do. */
+enum Table {
+    CHECKPOINT(1),
+    GAP(2),
+    INDEX_SEED(3),
+    /** By generation, then sequence. */
+    DELTA(4),
+    /** By height, as are the next two. */
+    RECORD(5),
+    RESULTS(6),
+    ATTESTATION(7),
+    /** By last height, then level. */
+    SUBTREE(8),
+    /** By bin, then the first and last heights that the run covers. */
+    INDEX(9);
+
+    private final byte tag;
+
+    Table(int tag) {
+        this.tag = (byte) tag;
+    }
+
+    byte[] key(long... numbers) {
+        ByteBuffer key = ByteBuffer.allocate(1 + numbers.length * Long.BYTES).put(tag);
+        for (long number : numbers) {
+            key.putLong(number);
+        }
+        return key.array();
+    }
+}

@@ -1,0 +1,228 @@
+package granary.execution.catchup;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.ExecutionMessage.Chunk;
+import granary.protocol.message.ExecutionMessage.ChunkRequest;
+import granary.protocol.message.Wanted;
+import granary.protocol.port.Host;
+import granary.protocol.port.Identity;
+import granary.protocol.verify.Fault;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Gets chunks from whichever executors will serve them. A chunk that is late is asked of another peer as well, so one
+ * that stalls costs a second and then only occupies its own two places. The caller bounds how many it wants at once.
+ */
+final class ChunkFetcher {
+    private static final int REQUESTS_PER_PEER = 2;
+    private static final long HEDGE_MILLIS = 1000;
+    private static final long TIMEOUT_MILLIS = 8000;
+    private static final long REST_AFTER_REFUSAL_MILLIS = 500;
+    private static final long REST_AFTER_LIE_MILLIS = 30_000;
+
+    /** Another executor, as a learner sees it. */
+    private static final class Source {
+        final NodeId node;
+        int requests;
+        long restUntilMillis = Long.MIN_VALUE;
+        boolean refusedLast;
+
+        Source(NodeId node) {
+            this.node = node;
+        }
+    }
+
+    private static final class Job {
+        final Wanted wanted;
+
+        /** Checks an answer in a task, and returns what to do with it on the machine's thread. */
+        final Function<byte[], Runnable> check;
+
+        /** Those whose answer is awaited, or is being checked. */
+        final List<Source> asked = new ArrayList<>();
+
+        long askedMillis;
+        boolean settled;
+
+        Job(Wanted wanted, Function<byte[], Runnable> check) {
+            this.wanted = wanted;
+            this.check = check;
+        }
+    }
+
+    private record Request(Job job, Source source, long sentMillis, SortedMap<Integer, Bytes> parts) {}
+
+    private final Host host;
+    private final List<Source> sources;
+    private final List<Job> jobs = new ArrayList<>();
+    private final Map<Long, Request> requests = new LinkedHashMap<>();
+    private long nextRequest;
+    private long progressMillis;
+    private int nextSource;
+    private int round;
+
+    ChunkFetcher(Identity identity, Host host) {
+        this.host = host;
+        sources = identity.genesis().execution().nodesExcept(identity.self()).stream()
+                .map(Source::new)
+                .toList();
+        // An answer to a request of an earlier life must not be taken for a lie about one of this life.
+        nextRequest = host.random().nextLong();
+    }
+
+    /** Keeps asking until an answer passes the check, which runs as a task and throws {@link MalformedException}. */
+    <T> void fetch(Wanted wanted, Function<byte[], T> check, Consumer<T> done) {
+        jobs.add(job(wanted, check, done));
+        dispatch();
+    }
+
+    /** Asks every peer once, and passes on each answer that passes the check. */
+    <T> void survey(Wanted wanted, Function<byte[], T> check, Consumer<T> done) {
+        sources.forEach(source -> ask(job(wanted, check, done), source));
+    }
+
+    /** No callback of any earlier fetch or survey will come. */
+    void reset() {
+        round++;
+        jobs.clear();
+        requests.clear();
+        sources.forEach(source -> source.requests = 0);
+        progressMillis = host.clock().steadyMillis();
+    }
+
+    /** The event, unless there has been a reset by the time it comes. */
+    Runnable unlessReset(Runnable event) {
+        int begun = round;
+        return () -> {
+            if (round == begun) {
+                event.run();
+            }
+        };
+    }
+
+    long millisWithoutProgress() {
+        return host.clock().steadyMillis() - progressMillis;
+    }
+
+    /** How many peers said, when last asked, that they do not hold what we want. */
+    long refusers() {
+        return sources.stream().filter(source -> source.refusedLast).count();
+    }
+
+    void receive(NodeId sender, Chunk chunk) {
+        Request request = requests.get(chunk.request());
+        if (request == null || !request.source.node.equals(sender)) {
+            return;
+        }
+        request.source.refusedLast = chunk.parts() == 0;
+        request.parts.put(chunk.part(), chunk.bytes());
+        if (request.parts.size() < chunk.parts()) {
+            return;
+        }
+        requests.remove(chunk.request());
+        if (chunk.parts() == 0 || request.job.settled) {
+            end(request, chunk.parts() == 0 ? REST_AFTER_REFUSAL_MILLIS : 0);
+            dispatch();
+        } else {
+            int begun = round;
+            host.workers().runInBackground(() -> check(request), accept -> {
+                if (round == begun) {
+                    onChecked(request, accept);
+                }
+            });
+        }
+    }
+
+    void tick() {
+        long nowMillis = host.clock().steadyMillis();
+        for (Iterator<Request> all = requests.values().iterator(); all.hasNext(); ) {
+            Request request = all.next();
+            if (nowMillis - request.sentMillis > TIMEOUT_MILLIS) {
+                all.remove();
+                host.monitor().count("snapshot.stalled_requests", 1);
+                end(request, TIMEOUT_MILLIS);
+            }
+        }
+        dispatch();
+    }
+
+    private static <T> Job job(Wanted wanted, Function<byte[], T> check, Consumer<T> done) {
+        return new Job(wanted, answer -> {
+            T checked = check.apply(answer);
+            return () -> done.accept(checked);
+        });
+    }
+
+    /** Runs as a task. */
+    private static Optional<Runnable> check(Request request) {
+        var answer = ByteBuffer.allocate(
+                request.parts.values().stream().mapToInt(Bytes::length).sum());
+        request.parts.values().forEach(part -> answer.put(part.array()));
+        try {
+            return Optional.of(request.job.check.apply(answer.array()));
+        } catch (MalformedException e) {
+            return Optional.empty();
+        }
+    }
+
+    private void onChecked(Request request, Optional<Runnable> accept) {
+        end(request, accept.isPresent() ? 0 : REST_AFTER_LIE_MILLIS);
+        if (accept.isEmpty()) {
+            host.monitor().blame(request.source.node, Fault.BAD_SNAPSHOT);
+        } else if (!request.job.settled) {
+            request.job.settled = true;
+            jobs.remove(request.job);
+            progressMillis = host.clock().steadyMillis();
+            accept.get().run();
+        }
+        dispatch();
+    }
+
+    private void end(Request request, long restMillis) {
+        Source source = request.source;
+        source.requests--;
+        source.restUntilMillis = Math.max(source.restUntilMillis, host.clock().steadyMillis() + restMillis);
+        request.job.asked.remove(source);
+    }
+
+    private void dispatch() {
+        long nowMillis = host.clock().steadyMillis();
+        for (Job job : jobs) {
+            if (job.asked.isEmpty() || nowMillis - job.askedMillis >= HEDGE_MILLIS) {
+                freeSource(job, nowMillis).ifPresent(source -> ask(job, source));
+            }
+        }
+    }
+
+    private Optional<Source> freeSource(Job job, long nowMillis) {
+        for (int tried = 0; tried < sources.size(); tried++) {
+            nextSource = (nextSource + 1) % sources.size();
+            Source source = sources.get(nextSource);
+            boolean free = source.requests < REQUESTS_PER_PEER && source.restUntilMillis <= nowMillis;
+            if (free && !job.asked.contains(source) && host.network().isConnected(source.node)) {
+                return Optional.of(source);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private void ask(Job job, Source source) {
+        job.asked.add(source);
+        job.askedMillis = host.clock().steadyMillis();
+        source.requests++;
+        requests.put(nextRequest, new Request(job, source, job.askedMillis, new TreeMap<>()));
+        host.network().send(source.node, new ChunkRequest(nextRequest++, job.wanted));
+    }
+}

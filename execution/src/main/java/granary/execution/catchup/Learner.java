@@ -1,0 +1,213 @@
+package granary.execution.catchup;
+
+import granary.execution.archive.Archive;
+import granary.execution.ledger.Frontier;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.ExecutionMessage.Chunk;
+import granary.protocol.message.Wanted;
+import granary.protocol.port.Host;
+import granary.protocol.port.Identity;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Decides, at any time in a node's life, whether to take a snapshot or to fill in older results, and sees it through. */
+public final class Learner {
+    private static final long SURVEY_MILLIS = 2000;
+
+    /** The node that is learning. */
+    public interface Pupil {
+        long height();
+
+        long tipHeight();
+
+        int peersKeepingUp();
+
+        /** Stops the ledger, makes a change to the checkpoint that calls back when durable, and starts from that. */
+        void restartAfter(Consumer<Runnable> change);
+    }
+
+    /**
+     * When to take a snapshot, and when to give one up.
+     *
+     * @param lagBlocks further behind than this, a snapshot is quicker than a replay
+     * @param stallMillis a snapshot is given up when no peer has served any of it for this long
+     */
+    public record Limits(int lagBlocks, long stallMillis) {}
+
+    private sealed interface Phase {}
+
+    private record Idle() implements Phase {}
+
+    private record Surveying(long startedMillis, List<SnapshotDownload.Offer> offers) implements Phase {}
+
+    private record Downloading(SnapshotDownload download) implements Phase {}
+
+    /** A snapshot has been adopted, and we have yet to see how far the chain moved meanwhile. */
+    private record Landed() implements Phase {}
+
+    private record Refilling() implements Phase {}
+
+    private final Identity identity;
+    private final Host host;
+    private final Archive archive;
+    private final Limits limits;
+    private final Pupil pupil;
+    private final Committee executors;
+    private final ChunkFetcher fetcher;
+    private Phase phase = new Idle();
+
+    /** A snapshot takes time, and leaves us that far behind. Taking another for that reason could go on for ever. */
+    private long graceBlocks;
+
+    /** No snapshot is taken below this height, because only a replay can recover the results there. */
+    private long mustReplayThrough;
+
+    private boolean letDown;
+
+    public Learner(Identity identity, Host host, Archive archive, Limits limits, Pupil pupil) {
+        this.identity = identity;
+        this.host = host;
+        this.archive = archive;
+        this.limits = limits;
+        this.pupil = pupil;
+        executors = identity.genesis().execution();
+        fetcher = new ChunkFetcher(identity, host);
+    }
+
+    public void receive(NodeId sender, Chunk chunk) {
+        fetcher.receive(sender, chunk);
+    }
+
+    /**
+     * Replaying during a snapshot is wasted work if the snapshot arrives. But once one has failed we do both, so that a
+     * liar's empty offers cannot keep us standing.
+     */
+    public boolean wantsReplayPaused() {
+        return phase instanceof Downloading && !letDown;
+    }
+
+    public Optional<String> describeSnapshot() {
+        return phase instanceof Downloading(SnapshotDownload download)
+                ? Optional.of(download.describe())
+                : Optional.empty();
+    }
+
+    public void stop() {
+        enter(new Idle());
+    }
+
+    /** Only while a ledger is running. */
+    public void tick() {
+        fetcher.tick();
+        if (lagBlocks() <= limits.lagBlocks / 2) {
+            graceBlocks = 0;
+            letDown = false;
+        }
+        switch (phase) {
+            case Idle() -> chooseWork();
+            case Surveying survey -> considerOffers(survey);
+            case Downloading _ -> {
+                if (fetcher.millisWithoutProgress() > limits.stallMillis) {
+                    host.monitor().count("snapshot.abandoned", 1);
+                    letDown = true;
+                    stop();
+                }
+            }
+            case Landed() -> {
+                graceBlocks = 2 * lagBlocks();
+                stop();
+            }
+            case Refilling() -> reconsiderRefilling();
+        }
+    }
+
+    private void chooseWork() {
+        if (isFarBehind()) {
+            var survey = new Surveying(host.clock().steadyMillis(), new ArrayList<>());
+            enter(survey);
+            fetcher.survey(
+                    new Wanted.Head(),
+                    answer -> SnapshotDownload.Offer.check(identity.verifier(), answer),
+                    survey.offers::add);
+        } else if (!archive.gap().isClosed()) {
+            enter(new Refilling());
+            refill(archive.blocks().frontier(archive.gap().heldFrom() - 1));
+        }
+    }
+
+    /** A liar can offer an old seal, but not a false one. So we hear more than f, if we can, and take the highest. */
+    private void considerOffers(Surveying survey) {
+        if (survey.offers.size() > executors.faults()
+                || host.clock().steadyMillis() - survey.startedMillis > SURVEY_MILLIS) {
+            survey.offers.stream()
+                    .max(Comparator.comparingLong(offer -> offer.sealed().height()))
+                    .filter(offer -> offer.sealed().height() - pupil.height() > limits.lagBlocks / 2)
+                    .ifPresentOrElse(this::download, this::stop);
+        }
+    }
+
+    private void download(SnapshotDownload.Offer offer) {
+        var download = new SnapshotDownload(identity.verifier(), archive, fetcher, offer);
+        enter(new Downloading(download));
+        download.start(() -> {
+            if (download.height() > pupil.height()) {
+                host.monitor().count("snapshot.adopted", 1);
+                enter(new Landed());
+                pupil.restartAfter(download::adopt);
+            } else {
+                stop();
+            }
+        });
+    }
+
+    private void refill(Frontier trusted) {
+        new Backfill(archive, fetcher).fillStretch(archive.gap(), trusted, progress -> {
+            archive.narrowGap(progress.gap());
+            if (progress.gap().isClosed()) {
+                stop();
+            } else {
+                refill(progress.trusted());
+            }
+        });
+    }
+
+    private void reconsiderRefilling() {
+        if (isFarBehind()) {
+            stop();
+        } else if (nobodyHoldsTheGap()) {
+            host.monitor().count("replays_from_genesis", 1);
+            mustReplayThrough = archive.gap().heldFrom();
+            stop();
+            pupil.restartAfter(archive::dropCheckpoint);
+        }
+    }
+
+    /**
+     * If every executor was wiped before the last had refilled, the old results exist only as batches in storage.
+     * Replaying them takes this node out of service, so nodes take turns, and go only while the rest can spare them.
+     */
+    private boolean nobodyHoldsTheGap() {
+        int enough = executors.size() - executors.faults();
+        return fetcher.millisWithoutProgress()
+                        > limits.stallMillis * (3 + identity.self().index())
+                && fetcher.refusers() >= enough - 1
+                && pupil.peersKeepingUp() >= enough;
+    }
+
+    private boolean isFarBehind() {
+        return lagBlocks() > limits.lagBlocks + graceBlocks && pupil.height() >= mustReplayThrough;
+    }
+
+    private long lagBlocks() {
+        return pupil.tipHeight() - pupil.height();
+    }
+
+    private void enter(Phase next) {
+        fetcher.reset();
+        phase = next;
+    }
+}

@@ -1,0 +1,182 @@
+package granary.execution.catchup;
+
+import granary.execution.archive.Archive;
+import granary.execution.archive.StoredBlocks;
+import granary.execution.ledger.Ledger;
+import granary.execution.ledger.PageCopy;
+import granary.execution.ledger.RanBlock;
+import granary.execution.ledger.SealedHead;
+import granary.execution.ledger.Undo;
+import granary.execution.limit.Quota;
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.Writer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.ExecutionMessage.Chunk;
+import granary.protocol.message.ExecutionMessage.ChunkRequest;
+import granary.protocol.message.Wanted;
+import granary.protocol.port.Host;
+import granary.protocol.state.BlockRecord;
+import granary.protocol.state.Result;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Serves learners from one ledger. They have their own queue and budget, so they cannot slow the running of blocks. */
+public final class Teacher {
+    private static final int QUEUED_PER_LEARNER = 8;
+    private static final int MAX_TASKS = 2;
+    private static final long BYTES_PER_TICK = 12 << 20;
+    private static final int MAX_ANSWER_BYTES = Chunk.MAX_PARTS * Chunk.MAX_PART_BYTES;
+
+    /** What a request costs of the budget, however small its answer. */
+    private static final int LEAST_BYTES_CHARGED = 32 << 10;
+
+    private record Queued(NodeId learner, ChunkRequest request) {}
+
+    private final Host host;
+    private final Archive archive;
+    private final Ledger ledger;
+    private final UndoLog undoLog = new UndoLog();
+    private final Quota queued;
+    private final Deque<Queued> queue = new ArrayDeque<>();
+    private @Nullable SealedHead sealed;
+    private long budgetBytes = BYTES_PER_TICK;
+    private int tasks;
+    private boolean closed;
+
+    public Teacher(Genesis genesis, Host host, Archive archive, Ledger ledger) {
+        this.host = host;
+        this.archive = archive;
+        this.ledger = ledger;
+        queued = new Quota(genesis.execution().size(), QUEUED_PER_LEARNER, QUEUED_PER_LEARNER, 0);
+    }
+
+    public void receive(NodeId learner, ChunkRequest request) {
+        if (queued.admits(learner.index(), 1)) {
+            queued.charge(learner.index(), 1);
+            queue.add(new Queued(learner, request));
+            serve();
+        }
+    }
+
+    public void ran(RanBlock block) {
+        undoLog.add(block.undo());
+        serve();
+    }
+
+    public void sealed(SealedHead latest) {
+        sealed = latest;
+    }
+
+    public void tick() {
+        budgetBytes = BYTES_PER_TICK;
+        serve();
+    }
+
+    public void close() {
+        closed = true;
+    }
+
+    private void serve() {
+        for (int left = queue.size(); left > 0 && canStartTask(); left--) {
+            Queued next = queue.remove();
+            if (host.network().isConnected(next.learner) && !host.network().hasRoom(next.learner)) {
+                queue.add(next);
+            } else {
+                queued.charge(next.learner.index(), -1);
+                start(next.learner, next.request);
+            }
+        }
+    }
+
+    private boolean canStartTask() {
+        return !closed
+                && tasks < MAX_TASKS
+                && budgetBytes > 0
+                && ledger.accounts().isCommitted();
+    }
+
+    private void start(NodeId learner, ChunkRequest request) {
+        Supplier<byte[]> task = taskFor(request.wanted());
+        if (task == null) {
+            host.network().send(learner, Chunk.refusal(request.request()));
+            return;
+        }
+        tasks++;
+        archive.consult(() -> split(request.request(), task.get()), parts -> {
+            tasks--;
+            long bytes = parts.stream().mapToLong(part -> part.bytes().length()).sum();
+            budgetBytes -= Math.max(LEAST_BYTES_CHARGED, bytes);
+            host.monitor().count("snapshot.served_bytes", bytes);
+            parts.forEach(part -> host.network().send(learner, part));
+            serve();
+        });
+    }
+
+    /** Null if we do not hold what is wanted. */
+    private @Nullable Supplier<byte[]> taskFor(Wanted wanted) {
+        StoredBlocks blocks = archive.blocks();
+        return switch (wanted) {
+            case Wanted.Head() -> sealed == null ? null : sealed::encode;
+            case Wanted.Accounts(long height, int page) ->
+                windBack(page, ledger.head().height() - height);
+            case Wanted.Records(long first, long last) ->
+                holds(first, last)
+                        ? () -> new Writer()
+                                .put(blocks.frontier(first - 1))
+                                .each(blocks.records(first, last))
+                                .toArray()
+                        : null;
+            case Wanted.Results(long first, long last) ->
+                holds(first, last) ? () -> results(blocks, first, last) : null;
+        };
+    }
+
+    private @Nullable Supplier<byte[]> windBack(int page, long blocks) {
+        if (page >= ledger.accounts().pages() || !undoLog.reachesBack(blocks)) {
+            return null;
+        }
+        PageCopy copy = ledger.accounts().copyOfPage(page);
+        List<Undo> undos = undoLog.last(blocks);
+        return () -> {
+            undos.forEach(copy::undo);
+            return copy.prove().encode();
+        };
+    }
+
+    private boolean holds(long first, long last) {
+        return last <= ledger.head().height() && !archive.gap().touches(first, last);
+    }
+
+    /** Any one block's results fit in an answer. A learner that asks for more than fit gets none. */
+    private static byte[] results(StoredBlocks blocks, long first, long last) {
+        List<BlockRecord> records = blocks.records(first, last);
+        long bytes = records.stream().mapToLong(BlockRecord::results).sum() * Result.BYTES;
+        if (bytes > MAX_ANSWER_BYTES) {
+            return new byte[0];
+        }
+        var out = ByteBuffer.allocate((int) bytes);
+        records.forEach(record -> out.put(blocks.results(record).bytes().array()));
+        return out.array();
+    }
+
+    private static List<Chunk> split(long request, byte[] answer) {
+        int parts = Math.ceilDiv(answer.length, Chunk.MAX_PART_BYTES);
+        if (parts == 0) {
+            return List.of(Chunk.refusal(request));
+        }
+        return IntStream.range(0, parts)
+                .mapToObj(part -> {
+                    int from = part * Chunk.MAX_PART_BYTES;
+                    int to = Math.min(answer.length, from + Chunk.MAX_PART_BYTES);
+                    return new Chunk(request, part, parts, Bytes.wrap(Arrays.copyOfRange(answer, from, to)));
+                })
+                .toList();
+    }
+}

@@ -1,0 +1,56 @@
+package granary.execution.serve;
+
+import granary.execution.archive.Archive;
+import granary.execution.ledger.RanBlock;
+import granary.execution.ledger.SealedHead;
+import granary.protocol.genesis.ClientId;
+import granary.protocol.message.ClientMessage;
+import granary.protocol.port.Host;
+import granary.protocol.port.Identity;
+
+/** Watches and reads on one ledger. It takes requests at any time, and answers them only while it is open. */
+public final class ClientDesk {
+    private final Vantage vantage;
+    private final Watches watches;
+    private final Reads reads;
+
+    public ClientDesk(Identity identity, Host host, Archive archive, Archive.Restored restored, int recentBlocks) {
+        vantage = new Vantage(restored.ledger(), restored.checkpoint().finalization() != null, recentBlocks);
+        watches = new Watches(identity, host, archive, vantage);
+        reads = new Reads(identity.genesis(), host, vantage);
+    }
+
+    public void setOpen(boolean open) {
+        vantage.setOpen(open);
+    }
+
+    public void watch(ClientId client, ClientMessage.Watch watch) {
+        watches.watch(client, watch.keys());
+    }
+
+    public void read(ClientId client, ClientMessage.Read read) {
+        reads.read(client, read);
+    }
+
+    public void disconnected(ClientId client) {
+        watches.disconnected(client);
+    }
+
+    public void ran(RanBlock block, boolean finalizedItself) {
+        vantage.ran(block, finalizedItself);
+        watches.ran(block);
+        reads.advanceWaiting();
+    }
+
+    public void sealed(SealedHead sealed) {
+        vantage.setSealed(sealed);
+        watches.sealed();
+        reads.sealed(sealed);
+    }
+
+    /** Renews each member's allowance, and tries again where a link had no room. */
+    public void tick() {
+        watches.tick();
+        reads.tick();
+    }
+}

@@ -1,0 +1,129 @@
+package granary.execution.serve;
+
+import granary.execution.ledger.Accounts;
+import granary.execution.ledger.Ledger;
+import granary.execution.ledger.SealedHead;
+import granary.execution.limit.Allowance;
+import granary.execution.limit.Quota;
+import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.message.ClientMessage;
+import granary.protocol.port.Host;
+import granary.protocol.state.ProvenAccounts;
+import granary.protocol.verify.Fault;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Answers reads. The ledger does not wait for seals, so a read is proven at the present height and held until that
+ * height is sealed. If the seals pass it by, it is proven again.
+ */
+final class Reads {
+    private static final int READS_PER_MEMBER = 2048;
+    private static final int HELD_ACCOUNTS_PER_MEMBER = 4 * Accounts.PAGE_SIZE;
+    private static final int ACCOUNTS_PER_MEMBER_PER_TICK = 64 * Accounts.PAGE_SIZE;
+
+    /** A path to the root weighs about as much as this many accounts. */
+    private static final int PATH_WEIGHT = 8;
+
+    /** By then the reader has asked somebody else. */
+    private static final long PATIENCE_MILLIS = 10_000;
+
+    private record Pending(ClientId client, ClientMessage.Read read, long deadlineMillis) {
+        int weight() {
+            return (1 << read.range().level()) + PATH_WEIGHT;
+        }
+    }
+
+    private record Held(Pending pending, long height, ProvenAccounts proven) {}
+
+    private final Host host;
+    private final Vantage vantage;
+    private final Quota reads;
+    private final Quota heldAccounts;
+    private final Allowance accountsPerTick;
+    private final Deque<Pending> waiting = new ArrayDeque<>();
+
+    /** In rising order of height. */
+    private final Deque<Held> held = new ArrayDeque<>();
+
+    Reads(Genesis genesis, Host host, Vantage vantage) {
+        this.host = host;
+        this.vantage = vantage;
+        int members = genesis.members().size();
+        reads = new Quota(members, READS_PER_MEMBER, READS_PER_MEMBER, 0);
+        heldAccounts = new Quota(
+                members, HELD_ACCOUNTS_PER_MEMBER, 8L * HELD_ACCOUNTS_PER_MEMBER, 16L * HELD_ACCOUNTS_PER_MEMBER);
+        accountsPerTick = new Allowance(members, ACCOUNTS_PER_MEMBER_PER_TICK);
+    }
+
+    void read(ClientId client, ClientMessage.Read read) {
+        if (!reads.admits(client.member(), 1)) {
+            host.monitor().blame(client, Fault.OVER_QUOTA);
+            return;
+        }
+        reads.charge(client.member(), 1);
+        advance(new Pending(client, read, host.clock().steadyMillis() + PATIENCE_MILLIS));
+    }
+
+    void sealed(SealedHead sealed) {
+        while (!held.isEmpty() && held.getFirst().height <= sealed.height()) {
+            Held next = held.remove();
+            heldAccounts.charge(next.pending.client.member(), -next.pending.weight());
+            if (next.height == sealed.height() && vantage.isOpen()) {
+                answer(next.pending, sealed, next.proven);
+            } else {
+                waiting.add(next.pending);
+            }
+        }
+        advanceWaiting();
+    }
+
+    void tick() {
+        accountsPerTick.refill();
+        advanceWaiting();
+    }
+
+    void advanceWaiting() {
+        for (int count = waiting.size(); count > 0; count--) {
+            advance(waiting.remove());
+        }
+    }
+
+    private void advance(Pending pending) {
+        int member = pending.client.member();
+        if (host.clock().steadyMillis() > pending.deadlineMillis
+                || !host.network().isConnected(pending.client)) {
+            reads.charge(member, -1);
+            return;
+        }
+        if (!canProve(pending) || !accountsPerTick.spend(member, pending.weight())) {
+            waiting.add(pending);
+            return;
+        }
+        long height = vantage.ledger().head().height();
+        ProvenAccounts proven = vantage.ledger().accounts().prove(pending.read.range());
+        SealedHead sealed = vantage.sealed();
+        if (sealed != null && sealed.height() == height) {
+            answer(pending, sealed, proven);
+        } else {
+            heldAccounts.charge(member, pending.weight());
+            held.add(new Held(pending, height, proven));
+        }
+    }
+
+    private boolean canProve(Pending pending) {
+        Ledger ledger = vantage.ledger();
+        return vantage.isOpen()
+                && vantage.isSealable()
+                && ledger.accounts().isCommitted()
+                && ledger.head().height() >= pending.read.floorHeight()
+                && heldAccounts.admits(pending.client.member(), pending.weight())
+                && host.network().hasRoom(pending.client);
+    }
+
+    private void answer(Pending pending, SealedHead sealed, ProvenAccounts proven) {
+        reads.charge(pending.client.member(), -1);
+        host.network().send(pending.client, new ClientMessage.Accounts(pending.read.request(), sealed.seal(), proven));
+    }
+}

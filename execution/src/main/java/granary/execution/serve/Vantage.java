@@ -1,0 +1,100 @@
+package granary.execution.serve;
+
+import static java.util.Objects.requireNonNull;
+
+import granary.execution.ledger.Frontier;
+import granary.execution.ledger.Ledger;
+import granary.execution.ledger.RanBlock;
+import granary.execution.ledger.ResultTree;
+import granary.execution.ledger.SealedHead;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerklePath;
+import granary.protocol.message.ClientMessage;
+import granary.protocol.state.BlockRecord;
+import granary.protocol.state.ProvenBlock;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What answers are made from: the ledger, its latest seal, and its last few blocks. */
+final class Vantage {
+    private static final int MAX_RECENT_RESULTS = 400_000;
+
+    private record Recent(BlockRecord record, ResultTree tree, Frontier before, List<Hash> completed) {}
+
+    private final Ledger ledger;
+    private final int maxRecentBlocks;
+    private final NavigableMap<Long, Recent> recent = new TreeMap<>();
+    private long recentResults;
+    private Frontier history;
+    private boolean sealable;
+    private boolean open;
+    private @Nullable SealedHead sealed;
+
+    Vantage(Ledger ledger, boolean sealable, int maxRecentBlocks) {
+        this.ledger = ledger;
+        this.sealable = sealable;
+        this.maxRecentBlocks = maxRecentBlocks;
+        history = ledger.head().history();
+    }
+
+    Ledger ledger() {
+        return ledger;
+    }
+
+    /** Whether we may answer at all: we are at the tip, and nobody has outvoted us. */
+    boolean isOpen() {
+        return open;
+    }
+
+    /** Whether we hold a finalization of the very block that the ledger stands at. */
+    boolean isSealable() {
+        return sealable;
+    }
+
+    @Nullable
+    SealedHead sealed() {
+        return sealed;
+    }
+
+    void setOpen(boolean open) {
+        this.open = open;
+    }
+
+    void setSealed(SealedHead sealed) {
+        this.sealed = sealed;
+    }
+
+    void ran(RanBlock block, boolean finalizedItself) {
+        sealable = finalizedItself;
+        recent.put(block.height(), new Recent(block.record(), block.tree(), history, block.completed()));
+        recentResults += block.record().results();
+        history = block.head().history();
+        while (recent.size() > maxRecentBlocks || recentResults > MAX_RECENT_RESULTS) {
+            recentResults -= recent.pollFirstEntry().getValue().record.results();
+        }
+    }
+
+    /** Blocks from this height on can be proven from memory. */
+    long firstRecentHeight() {
+        return recent.isEmpty() ? history.size() + 1 : recent.firstKey();
+    }
+
+    ClientMessage.BlockResults proveRecent(long height, List<Integer> positions, SealedHead under) {
+        Recent block = requireNonNull(recent.get(height));
+        // A sibling is either a peak that stood just before the block, or was completed by a later block.
+        MerklePath path = under.head()
+                .history()
+                .path(
+                        height,
+                        subtree -> subtree.lastHeight() < height
+                                ? block.before.peak(subtree.level())
+                                : requireNonNull(recent.get(subtree.lastHeight()))
+                                        .completed
+                                        .get(subtree.level()));
+        return new ClientMessage.BlockResults(
+                new ProvenBlock(block.record, path),
+                positions.stream().map(block.tree::prove).toList());
+    }
+}

@@ -1,0 +1,8 @@
+/**
+ * What an executor tells clients: outcomes, absences and balances. Every answer but an absence hangs from a seal. Each
+ * member has its own bounds on memory and work, and nothing is prepared for a client that is not reading.
+ */
+@NullMarked
+package granary.execution.serve;
+
+import org.jspecify.annotations.NullMarked;

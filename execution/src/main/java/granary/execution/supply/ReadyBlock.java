@@ -1,0 +1,19 @@
+package granary.execution.supply;
+
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.transaction.Transaction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A finalized block with the transactions of its sound batches, in order.
+ *
+ * @param finalization of this very block, if we have one. Only then can the block be sealed here
+ * @param arrivedMillis when we learnt that it was final, by the steady clock
+ */
+public record ReadyBlock(
+        BlockHeader header,
+        @Nullable VoteCertificate finalization,
+        List<Transaction> transactions,
+        long arrivedMillis) {}

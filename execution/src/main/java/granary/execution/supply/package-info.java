@@ -1,0 +1,9 @@
+/**
+ * Turns finalized blocks into checked transactions. Certificates are checked again, and batches are fetched, rebuilt and
+ * checked in tasks, in parallel and ahead of the block that is running. What is held is bounded, and batches that are
+ * ordered come before those that are only announced.
+ */
+@NullMarked
+package granary.execution.supply;
+
+import org.jspecify.annotations.NullMarked;
