@@ -1,5 +1,7 @@
 package granary.client;
 
+import java.util.stream.IntStream;
+
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
@@ -15,38 +17,40 @@ import java.util.List;
 final class ExecutorChoice {
     private static final long RACE_EVERY_MILLIS = 5000;
 
-    private final Committee executors;
     private final Links links;
-    private final NodeId own;
-    private final int stride;
-    private NodeId current;
+    private final List<NodeId> order;
+    private int current;
     private long racedMillis;
 
     ExecutorChoice(Genesis genesis, int member, Links links, long nowMillis) {
         this.links = links;
-        executors = genesis.execution();
-        own = executors.node(member % executors.size());
-        current = own;
+        order = order(genesis, member);
         racedMillis = nowMillis;
-        // Long steps, since neighbours tend to fail together; and different ones for the members that share a start.
-        int step = executors.quorum() + member / executors.size();
-        while (!BigInteger.valueOf(step)
-                .gcd(BigInteger.valueOf(executors.size()))
-                .equals(BigInteger.ONE)) {
-            step++;
-        }
-        stride = step;
+    }
+
+    /**
+     * A member's own executor, and then the others in long steps, since neighbours tend to fail together. Members that
+     * share an executor take different steps.
+     */
+    static List<NodeId> order(Genesis genesis, int member) {
+        Committee executors = genesis.execution();
+        int size = executors.size();
+        int step = IntStream.iterate(executors.quorum() + member / size, next -> next + 1)
+                .filter(next -> BigInteger.valueOf(next).gcd(BigInteger.valueOf(size)).equals(BigInteger.ONE))
+                .findFirst()
+                .orElseThrow();
+        return IntStream.range(0, size).mapToObj(i -> executors.node((member + i * step) % size)).toList();
     }
 
     int size() {
-        return executors.size();
+        return order.size();
     }
 
     /** The best few that are usable. */
     List<NodeId> first(int count) {
         var chosen = new ArrayList<NodeId>();
-        for (int i = 0; i < executors.size() && chosen.size() < count; i++) {
-            NodeId executor = executors.node((current.index() + i * stride) % executors.size());
+        for (int i = 0; i < order.size() && chosen.size() < count; i++) {
+            NodeId executor = order.get((current + i) % order.size());
             if (links.isUsable(executor)) {
                 chosen.add(executor);
             }
@@ -61,6 +65,7 @@ final class ExecutorChoice {
             return best;
         }
         racedMillis = nowMillis;
+        NodeId own = order.getFirst();
         if (!best.contains(own) && links.isUsable(own)) {
             return List.of(own, best.getFirst());
         }
@@ -68,8 +73,8 @@ final class ExecutorChoice {
     }
 
     void won(NodeId winner, Collection<NodeId> asked) {
-        if (!winner.equals(current) && asked.contains(winner) && asked.containsAll(first(1))) {
-            current = winner;
+        if (asked.contains(winner) && asked.containsAll(first(1))) {
+            current = order.indexOf(winner);
         }
     }
 }

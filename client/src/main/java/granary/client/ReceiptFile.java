@@ -25,40 +25,14 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/**
- * A receipt as JSON, with its transaction, so that it proves who paid what to whom. Only {@code proof} is ever read.
- * The other fields are for people: they are written again from the verified proof, and must come out the same.
- */
+/** A receipt as JSON, with its transaction, so that it proves who paid what to whom. Every field is checked. */
 public record ReceiptFile(Transaction transaction, Receipt receipt) {
     private static final String FORMAT = "granary-receipt-1";
     private static final HexFormat HEX = HexFormat.of();
-    private static final JsonMapper JSON = JsonMapper.builder()
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .build();
-
-    /** What checking a file found. */
-    public sealed interface Finding {}
-
-    public record Genuine(ReceiptFile file) implements Finding {}
-
-    public record NotGenuine(String reason) implements Finding {}
 
     /** Needs no network. Throws {@link MalformedException} only if the text is not a JSON object at all. */
-    public static Finding check(String json, Verifier verifier) {
-        JsonNode shown = parse(json);
-        Genesis genesis = verifier.genesis();
-        try {
-            MalformedException.require(FORMAT.equals(text(shown, "format")), "the format is not " + FORMAT);
-            MalformedException.require(
-                    genesis.network().toString().equals(text(shown, "network")), "it names another network");
-            ReceiptFile file = fromProof(shown.path("proof"));
-            file.verify(verifier);
-            compare("", shown, parse(file.toJson(genesis)));
-            return new Genuine(file);
-        } catch (MalformedException e) {
-            return new NotGenuine(String.valueOf(e.getMessage()));
-        }
+    public static Finding<ReceiptFile> check(String json, Verifier verifier) {
+        return ProofJson.check(json, FORMAT, verifier.genesis(), proof -> fromProof(proof).verify(verifier), ReceiptFile::toJson);
     }
 
     /** The transaction's outcome, which for a late conflict is not that of the receipt: see {@link Answer.Refused}. */
@@ -67,10 +41,7 @@ public record ReceiptFile(Transaction transaction, Receipt receipt) {
     }
 
     public String toJson(Genesis genesis) {
-        ObjectNode json = JSON.createObjectNode()
-                .put("format", FORMAT)
-                .put("network", genesis.network().toString())
-                .put("id", transaction.key().id().toString())
+        ObjectNode json = ProofJson.begin(FORMAT, genesis).put("id", transaction.key().id().toString())
                 .put("origin", transaction.key().origin())
                 .put("outcome", outcome().toString())
                 .put("height", receipt.height())
@@ -104,7 +75,7 @@ public record ReceiptFile(Transaction transaction, Receipt receipt) {
         return receipt.key().equals(transaction.key());
     }
 
-    private void verify(Verifier verifier) {
+    private ReceiptFile verify(Verifier verifier) {
         verifier.execution().receipt(receipt).orThrow();
         verifier.batches().transactions(List.of(transaction.bytes())).getFirst().orThrow();
         TransactionKey key = transaction.key();
@@ -113,53 +84,15 @@ public record ReceiptFile(Transaction transaction, Receipt receipt) {
                 && receipt.seal().timeMillis()
                         > key.id().closesMillis(verifier.genesis().timing());
         MalformedException.require(isOwn() || lateConflict, "the result is that of another transaction");
+        return this;
     }
 
     private static ReceiptFile fromProof(JsonNode proof) {
         return new ReceiptFile(
-                Transaction.parse(Bytes.wrap(bytes(proof, "transaction"))),
+                Transaction.parse(Bytes.wrap(ProofJson.bytes(proof, "transaction"))),
                 new Receipt(
-                        Reader.decode(bytes(proof, "result"), ProvenResult::read),
-                        Reader.decode(bytes(proof, "block"), ProvenBlock::read),
-                        Reader.decode(bytes(proof, "seal"), Seal::read)));
-    }
-
-    private static void compare(String prefix, JsonNode shown, JsonNode proven) {
-        var names = new LinkedHashSet<>(proven.propertyNames());
-        names.addAll(shown.propertyNames());
-        for (String name : names) {
-            String field = "\"" + prefix + name + "\"";
-            MalformedException.require(shown.has(name), field + " is missing");
-            MalformedException.require(proven.has(name), field + " is not something that a receipt proves");
-            if (proven.get(name).isObject() && shown.get(name).isObject()) {
-                compare(name + ".", shown.get(name), proven.get(name));
-            } else if (!shown.get(name).equals(proven.get(name))) {
-                throw new MalformedException(
-                        field + " is " + shown.get(name) + ", but the proof shows " + proven.get(name));
-            }
-        }
-    }
-
-    private static JsonNode parse(String json) {
-        try {
-            JsonNode parsed = JSON.readTree(json);
-            MalformedException.require(parsed.isObject(), "a receipt is a JSON object");
-            return parsed;
-        } catch (JacksonException e) {
-            throw new MalformedException("a receipt is JSON, and this is not: " + e.getOriginalMessage());
-        }
-    }
-
-    private static byte[] bytes(JsonNode proof, String name) {
-        try {
-            return HEX.parseHex(text(proof, name));
-        } catch (IllegalArgumentException e) {
-            throw new MalformedException("\"proof." + name + "\" is not hexadecimal");
-        }
-    }
-
-    private static String text(JsonNode parent, String name) {
-        MalformedException.require(parent.path(name).isString(), "\"" + name + "\" is missing, or is not a string");
-        return parent.path(name).stringValue();
+                        Reader.decode(ProofJson.bytes(proof, "result"), ProvenResult::read),
+                        Reader.decode(ProofJson.bytes(proof, "block"), ProvenBlock::read),
+                        Reader.decode(ProofJson.bytes(proof, "seal"), Seal::read)));
     }
 }

@@ -1,0 +1,31 @@
+package granary.client;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.concurrent.TimeoutException;
+
+/** Several questions in a row, asked from a virtual thread, under one deadline. */
+final class Errand {
+    private final long startedNanos = System.nanoTime();
+    private final Duration timeout;
+
+    private Errand(Duration timeout) {
+        this.timeout = timeout;
+    }
+
+    static <T> CompletableFuture<T> start(Duration timeout, Function<Errand, T> steps) {
+        var errand = new Errand(timeout);
+        return CompletableFuture.supplyAsync(() -> steps.apply(errand), Thread::startVirtualThread);
+    }
+
+    /** Ends the errand with a {@link TimeoutException} if nothing remains. */
+    Duration remaining() {
+        Duration remaining = timeout.minusNanos(System.nanoTime() - startedNanos);
+        if (!remaining.isPositive()) {
+            throw new CompletionException(new TimeoutException("not finished within " + timeout.toSeconds() + " s"));
+        }
+        return remaining;
+    }
+}

@@ -1,0 +1,55 @@
+package granary.client;
+
+import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.Genesis;
+import java.util.HexFormat;
+import tools.jackson.databind.node.ObjectNode;
+import granary.protocol.codec.Reader;
+import granary.protocol.verify.Verifier;
+
+/** Evidence as JSON, for anybody to check with the genesis file. As in a {@link ReceiptFile}, every field is checked. */
+public record EvidenceFile(Evidence evidence) {
+    private static final String FORMAT = "granary-evidence-1";
+
+    /** Needs no network. Throws {@link MalformedException} only if the text is not a JSON object at all. */
+    public static Finding<EvidenceFile> check(String json, Verifier verifier) {
+        return ProofJson.check(json, FORMAT, verifier.genesis(), proof -> {
+            Evidence claimed = Reader.decode(ProofJson.bytes(proof, "evidence"), Evidence::read);
+            return new EvidenceFile(verifier.evidence(claimed).orThrow().value());
+        }, EvidenceFile::toJson);
+    }
+
+    public String kind() {
+        return switch (evidence) {
+            case Evidence.ConflictingVotes _ -> "conflicting-votes";
+            case Evidence.ConflictingRoots _ -> "conflicting-roots";
+            case Evidence.FalseRoot _ -> "false-root";
+            case Evidence.VoidBatch _ -> "void-batch";
+        };
+    }
+
+    /** What the accused did, in words. */
+    public String charge() {
+        return switch (evidence) {
+            case Evidence.ConflictingVotes(var vote, _) -> "signed two votes that conflict in view " + vote.statement().view();
+            case Evidence.ConflictingRoots(var root, _) -> "signed two roots for height " + root.statement().height();
+            case Evidence.FalseRoot(_, var truth, _) -> "signed a false root for height " + truth.height();
+            case Evidence.VoidBatch(var signed, _) -> "signed the void batch " + signed.header().id();
+        };
+    }
+
+    /** The name of the member that runs the accused node. */
+    public String owner(Genesis genesis) {
+        return genesis.members().get(genesis.seat(evidence.accused()).member()).name();
+    }
+
+    public String toJson(Genesis genesis) {
+        ObjectNode json = ProofJson.begin(FORMAT, genesis)
+                .put("accused", evidence.accused().toString())
+                .put("owner", owner(genesis))
+                .put("kind", kind())
+                .put("charge", charge());
+        json.putObject("proof").put("evidence", HexFormat.of().formatHex(evidence.encode()));
+        return json.toPrettyString() + "\n";
+    }
+}

@@ -1,0 +1,8 @@
+package granary.client;
+
+/** What checking a file against genesis found. */
+public sealed interface Finding<T> {
+    record Genuine<T>(T file) implements Finding<T> {}
+
+    record NotGenuine<T>(String reason) implements Finding<T> {}
+}

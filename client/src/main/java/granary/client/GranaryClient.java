@@ -1,0 +1,138 @@
+package granary.client;
+
+import granary.protocol.state.AccountRange;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.time.Duration;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Layer;
+import java.util.Map;
+import granary.protocol.genesis.NodeId;
+import java.util.function.Predicate;
+import java.util.Set;
+import granary.protocol.crypto.Signer;
+import java.util.SortedMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import granary.protocol.transaction.Transaction;
+import java.util.TreeSet;
+import granary.protocol.verify.Verifier;
+
+/**
+ * One member's connection to the ledger. It retries, fails over and verifies by itself, and is safe to share between
+ * threads. Each future completes on a virtual thread of its own, so what a caller chains to it may block.
+ */
+public final class GranaryClient implements AutoCloseable {
+    private final HostedClient<ClientMachine> hosted;
+    private final AtomicLong floor = new AtomicLong();
+
+    /** How to end each future that is still open, should the machine end first. */
+    private final Map<CompletableFuture<?>, Runnable> endings = new ConcurrentHashMap<>();
+
+    private GranaryClient(HostedClient<ClientMachine> hosted) {
+        this.hosted = hosted;
+    }
+
+    /** Returns at once, and keeps links to all dispersers and executors. Many clients may share one runtime. */
+    public static GranaryClient connect(ClientRuntime runtime, Verifier verifier, int member, Signer clientKey) {
+        return connect(runtime, verifier, member, clientKey, node -> node.layer() != Layer.ORDERING);
+    }
+
+    /** A client that uses only some nodes. Its answers are as sure, but it is left without one sooner. */
+    public static GranaryClient connect(
+            ClientRuntime runtime, Verifier verifier, int member, Signer clientKey, Predicate<NodeId> dialed) {
+        var client = new GranaryClient(
+                runtime.host(verifier.genesis(), clientKey, dialed, host -> new ClientMachine(verifier, member, host)));
+        var _ = client.hosted.ended().whenComplete((_, _) -> client.endings.values().forEach(Thread::startVirtualThread));
+        return client;
+    }
+
+    /** The two dispersers and two executors that a member would ask first: all it needs while nothing is wrong. */
+    public static Set<NodeId> firstChoices(Genesis genesis, int member) {
+        var nodes = new TreeSet<>(DisperserChoice.order(genesis, member).subList(0, 2));
+        nodes.addAll(ExecutorChoice.order(genesis, member).subList(0, 2));
+        return nodes;
+    }
+
+    /**
+     * Never fails: a timeout, or closing the client, gives {@link Answer.Unknown}. Submitting a transaction that is
+     * pending or done gives the same outcome, in the same place.
+     */
+    public CompletableFuture<Answer> submit(Transaction transaction, Duration timeout) {
+        var future = new CompletableFuture<Answer>();
+        long timeoutMillis = TimeUnit.MILLISECONDS.convert(timeout);
+        ask(
+                future,
+                () -> future.complete(new Answer.Unknown(transaction.key())),
+                machine -> machine.submit(
+                        transaction, timeoutMillis, answer -> finish(machine, future, () -> future.complete(answer))));
+        return future;
+    }
+
+    /** As {@link #read(AccountRange, Duration)}, for one account, whose number is not negative. */
+    public CompletableFuture<Reading> read(long account, Duration timeout) {
+        return read(AccountRange.of(account), timeout);
+    }
+
+    /** Reads at or above the {@link #floor}. Fails with a {@link TimeoutException} if no executor proves it in time. */
+    public CompletableFuture<Reading> read(AccountRange range, Duration timeout) {
+        var future = new CompletableFuture<Reading>();
+        long timeoutMillis = TimeUnit.MILLISECONDS.convert(timeout);
+        Runnable unanswered = () -> future.completeExceptionally(new TimeoutException("no executor proved a fresh answer"));
+        ask(
+                future,
+                unanswered,
+                machine -> machine.read(
+                        range,
+                        timeoutMillis,
+                        reading -> finish(machine, future, () -> reading.ifPresentOrElse(future::complete, unanswered))));
+        return future;
+    }
+
+    /**
+     * Every account, all under the accounts root of the seal that comes with them. That takes many reads, so it times
+     * out unless the balances hold still for long enough.
+     */
+    public CompletableFuture<Reading> allAccounts(Duration timeout) {
+        return Errand.start(timeout, errand -> new Census(range -> read(range, errand.remaining())).take());
+    }
+
+    /** The highest height that this client has seen saved or read. */
+    public long floor() {
+        return floor.get();
+    }
+
+    /** Carries over what the same reader saw in an earlier process. It binds every read that begins afterwards. */
+    public void raiseFloor(long height) {
+        hosted.post(machine -> machine.raiseFloor(height));
+        floor.accumulateAndGet(height, Math::max);
+    }
+
+    /** Counters, for an operator: bytes sent, resends, lies caught and so on. */
+    public SortedMap<String, Long> figures() {
+        return hosted.figures();
+    }
+
+    /** Does not wait. A transaction that was sent may still run. */
+    @Override
+    public void close() {
+        hosted.close();
+    }
+
+    private void ask(CompletableFuture<?> future, Runnable ending, Consumer<ClientMachine> question) {
+        endings.put(future, ending);
+        hosted.post(question);
+        if (hosted.ended().isDone()) {
+            endings.remove(future);
+            ending.run();
+        }
+    }
+
+    private void finish(ClientMachine machine, CompletableFuture<?> future, Runnable completion) {
+        floor.accumulateAndGet(machine.floor(), Math::max);
+        endings.remove(future);
+        Thread.startVirtualThread(completion);
+    }
+}

@@ -1,0 +1,67 @@
+package granary.client;
+
+import java.util.ArrayList;
+import granary.protocol.state.Attestation;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import granary.protocol.evidence.Evidence;
+import java.util.List;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Signed;
+import granary.protocol.verify.Verified;
+import granary.protocol.verify.Verifier;
+
+/**
+ * Fetches what one node has signed or kept, page by page, and checks it. A future fails with a {@link TimeoutException}
+ * if the node does not finish in time, and with a {@link MalformedException} if it sends what no honest node would.
+ */
+public record NodeQueries(Operator operator, Verifier verifier) {
+    /** Far more than an honest node keeps. */
+    private static final int MAX_EVIDENCE_ITEMS = 4096;
+
+    /** What the executor signed and still has, from this height up. */
+    public CompletableFuture<List<Signed<Attestation>>> roots(NodeId executor, long fromHeight, Duration timeout) {
+        return roots(executor, fromHeight, Long.MAX_VALUE - 1, timeout);
+    }
+
+    /** Both heights are included. */
+    public CompletableFuture<List<Signed<Attestation>>> roots(
+            NodeId executor, long fromHeight, long toHeight, Duration timeout) {
+        return Errand.start(timeout, errand -> {
+            var roots = new ArrayList<Signed<Attestation>>();
+            for (long next = fromHeight; next <= toHeight; ) {
+                List<Signed<Attestation>> page = operator.roots(executor, next, errand.remaining()).join().attestations();
+                for (Signed<Attestation> root : page) {
+                    long height = root.statement().height();
+                    MalformedException.require(height >= next, "the roots are out of order");
+                    if (height > toHeight) {
+                        return roots;
+                    }
+                    MalformedException.require(root.signer() == executor.index(), "a root is another executor's");
+                    roots.add(verifier.execution().attestation(root).orThrow().value());
+                }
+                if (page.isEmpty()) {
+                    break;
+                }
+                next = page.getLast().statement().height() + 1;
+            }
+            return roots;
+        });
+    }
+
+    /** The evidence that the node keeps against others. */
+    public CompletableFuture<List<Verified<Evidence>>> evidence(NodeId node, Duration timeout) {
+        return Errand.start(timeout, errand -> {
+            var items = new ArrayList<Verified<Evidence>>();
+            while (items.size() < MAX_EVIDENCE_ITEMS) {
+                Evidence item = operator.evidence(node, items.size(), errand.remaining()).join().evidence();
+                if (item == null) {
+                    break;
+                }
+                items.add(verifier.evidence(item).orThrow());
+            }
+            return items;
+        });
+    }
+}

@@ -1,0 +1,86 @@
+package granary.client;
+
+import java.util.function.BiFunction;
+import tools.jackson.databind.DeserializationFeature;
+import java.util.function.Function;
+import granary.protocol.genesis.Genesis;
+import java.util.HexFormat;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.JsonNode;
+import java.util.LinkedHashSet;
+import granary.protocol.codec.MalformedException;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.core.StreamReadFeature;
+
+/**
+ * JSON files that carry a proof. Only the field {@code proof} is believed, once it is verified. The others are for
+ * people: they are written again from the proof, and must come out the same, so none can mislead.
+ */
+final class ProofJson {
+    private static final JsonMapper JSON = JsonMapper.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .build();
+
+    private ProofJson() {}
+
+    static ObjectNode begin(String format, Genesis genesis) {
+        return JSON.createObjectNode().put("format", format).put("network", genesis.network().toString());
+    }
+
+    /** @param verify reads and checks the proof, and throws {@link MalformedException} unless it holds */
+    static <T> Finding<T> check(
+            String json, String format, Genesis genesis, Function<JsonNode, T> verify, BiFunction<T, Genesis, String> write) {
+        JsonNode shown = parse(json);
+        try {
+            MalformedException.require(format.equals(text(shown, "format")), "the format is not " + format);
+            MalformedException.require(
+                    genesis.network().toString().equals(text(shown, "network")), "it names another network");
+            T file = verify.apply(shown.path("proof"));
+            compare("", shown, parse(write.apply(file, genesis)));
+            return new Finding.Genuine<>(file);
+        } catch (MalformedException e) {
+            return new Finding.NotGenuine<>(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static void compare(String prefix, JsonNode shown, JsonNode proven) {
+        var names = new LinkedHashSet<>(proven.propertyNames());
+        names.addAll(shown.propertyNames());
+        for (String name : names) {
+            String field = "\"" + prefix + name + "\"";
+            MalformedException.require(shown.has(name), field + " is missing");
+            MalformedException.require(proven.has(name), field + " is not something that the proof shows");
+            if (proven.get(name).isObject() && shown.get(name).isObject()) {
+                compare(name + ".", shown.get(name), proven.get(name));
+            } else if (!shown.get(name).equals(proven.get(name))) {
+                throw new MalformedException(
+                        field + " is " + shown.get(name) + ", but the proof shows " + proven.get(name));
+            }
+        }
+    }
+
+    private static JsonNode parse(String json) {
+        try {
+            JsonNode parsed = JSON.readTree(json);
+            MalformedException.require(parsed.isObject(), "it is not a JSON object");
+            return parsed;
+        } catch (JacksonException e) {
+            throw new MalformedException("it is not JSON: " + e.getOriginalMessage());
+        }
+    }
+
+    static byte[] bytes(JsonNode proof, String name) {
+        try {
+            return HexFormat.of().parseHex(text(proof, name));
+        } catch (IllegalArgumentException e) {
+            throw new MalformedException("\"proof." + name + "\" is not hexadecimal");
+        }
+    }
+
+    private static String text(JsonNode parent, String name) {
+        MalformedException.require(parent.path(name).isString(), "\"" + name + "\" is missing, or is not a string");
+        return parent.path(name).stringValue();
+    }
+}

@@ -1,0 +1,107 @@
+package granary.testbed.audit;
+
+import java.util.ArrayList;
+import granary.protocol.state.Attestation;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.function.Function;
+import granary.protocol.genesis.Layer;
+import granary.execution.ledger.Ledger;
+import java.util.List;
+import java.util.function.LongConsumer;
+import granary.client.NodeQueries;
+import granary.protocol.genesis.OpeningAccounts;
+import java.util.OptionalLong;
+import java.security.SecureRandom;
+import granary.protocol.crypto.Signer;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import granary.protocol.verify.Verifier;
+
+import granary.testbed.audit.Replay.Replayed;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** One audit of a running network. Its memory is that of one ledger, however long the chain. */
+public final class Audit implements AutoCloseable {
+    private static final int STRETCH_BLOCKS = 4096;
+    private static final Duration POLL = Duration.ofMillis(100);
+
+    /** @param last the attestation that the replay ends in */
+    public record Report(
+            Attestation last, long batches, long voidBatches, long results, List<RootComparison.Tally> executors) {}
+
+    private final BlockingQueue<Replayed> replayed = new LinkedBlockingQueue<>();
+    private final HostedClient<Replay> replay;
+    private final RootComparison comparison;
+    private final Duration patience;
+    private Attestation last;
+    private long batches;
+    private long voidBatches;
+    private long results;
+
+    /** @param patience how long to wait for any one block */
+    public Audit(ClientRuntime runtime, Signer clientKey, NodeQueries nodes, OpeningAccounts opening, Duration patience) {
+        Verifier verifier = nodes.verifier();
+        Ledger ledger = Ledger.open(verifier.genesis(), opening, new SecureRandom().nextLong());
+        this.patience = patience;
+        last = ledger.head().attestation();
+        comparison = new RootComparison(nodes);
+        replay = runtime.host(
+                verifier.genesis(),
+                clientKey,
+                node -> node.layer() != Layer.EXECUTION,
+                host -> new Replay(verifier, host, ledger, replayed::add));
+    }
+
+    /** Replays up to that height, or without one up to the tip of the chain, and tells each height as it passes. */
+    public Report run(OptionalLong height, LongConsumer progress) throws InterruptedException, TimeoutException {
+        long endHeight = height.orElse(Long.MAX_VALUE);
+        var stretch = new ArrayList<Attestation>();
+        long deadlineNanos = System.nanoTime() + patience.toNanos();
+        while (true) {
+            if (endHeight == Long.MAX_VALUE) {
+                endHeight = ask(Replay::tipHeight).orElse(endHeight);
+            }
+            if (!stretch.isEmpty() && (stretch.size() == STRETCH_BLOCKS || last.height() >= endHeight)) {
+                comparison.compare(stretch);
+                stretch.clear();
+                deadlineNanos = System.nanoTime() + patience.toNanos();
+            }
+            if (last.height() >= endHeight) {
+                return new Report(last, batches, voidBatches, results, comparison.tallies());
+            }
+            if (stretch.isEmpty()) {
+                long stretchEnd = Math.min(endHeight, last.height() + STRETCH_BLOCKS);
+                replay.post(machine -> machine.runTo(stretchEnd));
+            }
+            Replayed block = replayed.poll(POLL.toMillis(), TimeUnit.MILLISECONDS);
+            if (block != null) {
+                count(block);
+                stretch.add(last);
+                progress.accept(last.height());
+                deadlineNanos = System.nanoTime() + patience.toNanos();
+            } else if (System.nanoTime() - deadlineNanos > 0) {
+                throw new TimeoutException("waited " + patience.toSeconds() + " s for " + ask(Replay::waitingFor));
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        replay.close();
+    }
+
+    private void count(Replayed block) {
+        last = block.attestation();
+        batches += block.batches();
+        voidBatches += block.voidBatches();
+        results += block.results();
+    }
+
+    private <T> T ask(Function<Replay, T> question) {
+        var answer = new CompletableFuture<T>();
+        replay.post(machine -> answer.complete(question.apply(machine)));
+        return answer.orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS).join();
+    }
+}

@@ -1,0 +1,70 @@
+package granary.testbed.audit;
+
+import granary.protocol.state.Attestation;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.List;
+import granary.protocol.genesis.NodeId;
+import granary.client.NodeQueries;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import granary.protocol.genesis.Signed;
+
+/** Sets replayed roots against those that each executor signed, one stretch of heights at a time. */
+public final class RootComparison {
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    /**
+     * @param answered false if it was down, or sent what it had not signed; it was not asked again
+     * @param firstDifferentHeight null if all that it signed was right
+     */
+    public record Tally(NodeId executor, boolean answered, long same, long different, @Nullable Long firstDifferentHeight) {
+        private Tally with(Attestation signed, Attestation replayed) {
+            if (signed.equals(replayed)) {
+                return new Tally(executor, answered, same + 1, different, firstDifferentHeight);
+            }
+            long first = Objects.requireNonNullElse(firstDifferentHeight, signed.height());
+            return new Tally(executor, answered, same, different + 1, first);
+        }
+
+        private Tally unanswered() {
+            return new Tally(executor, false, same, different, firstDifferentHeight);
+        }
+    }
+
+    private final NodeQueries nodes;
+    private List<Tally> tallies;
+
+    RootComparison(NodeQueries nodes) {
+        this.nodes = nodes;
+        tallies = nodes.verifier().genesis().execution().nodes().stream()
+                .map(executor -> new Tally(executor, true, 0, 0, null))
+                .toList();
+    }
+
+    List<Tally> tallies() {
+        return tallies;
+    }
+
+    /** Takes attestations of consecutive heights. */
+    void compare(List<Attestation> replayed) {
+        List<CompletableFuture<Tally>> asked = tallies.stream().map(tally -> compare(tally, replayed)).toList();
+        tallies = asked.stream().map(CompletableFuture::join).toList();
+    }
+
+    private CompletableFuture<Tally> compare(Tally before, List<Attestation> replayed) {
+        if (!before.answered()) {
+            return CompletableFuture.completedFuture(before);
+        }
+        long first = replayed.getFirst().height();
+        return nodes.roots(before.executor(), first, replayed.getLast().height(), PATIENCE)
+                .thenApply(roots -> {
+                    Tally tally = before;
+                    for (Signed<Attestation> root : roots) {
+                        tally = tally.with(root.statement(), replayed.get((int) (root.statement().height() - first)));
+                    }
+                    return tally;
+                })
+                .exceptionally(_ -> before.unanswered());
+    }
+}
