@@ -1,15 +1,15 @@
 package granary.client;
 
 import granary.protocol.state.AccountRange;
+import granary.protocol.state.Seal;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.List;
-import java.util.stream.LongStream;
-import granary.protocol.state.Seal;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /** Reads all accounts range by range, and again those that came under an older root, until one root covers them all. */
 final class Census {
@@ -26,14 +26,19 @@ final class Census {
     Reading take() {
         fetch(List.of(0L));
         while (true) {
-            Seal newest = Collections.max(byRange.values(), Comparator.comparingLong(Reading::height)).seal();
-            List<Long> wanted = LongStream.range(0, range(0).rangesAtLevel(newest.state().accounts()))
+            Seal newest = Collections.max(byRange.values(), Comparator.comparingLong(Reading::height))
+                    .seal();
+            List<Long> wanted = LongStream.range(
+                            0, range(0).rangesAtLevel(newest.state().accounts()))
                     .filter(index -> !isUnder(index, newest))
                     .boxed()
                     .toList();
             if (wanted.isEmpty()) {
                 return new Reading(
-                        newest, byRange.values().stream().flatMap(reading -> reading.accounts().stream()).toList());
+                        newest,
+                        byRange.values().stream()
+                                .flatMap(reading -> reading.accounts().stream())
+                                .toList());
             }
             fetch(wanted);
         }
@@ -41,7 +46,8 @@ final class Census {
 
     private boolean isUnder(long index, Seal seal) {
         Reading reading = byRange.get(index);
-        return reading != null && reading.seal().state().accountsRoot().equals(seal.state().accountsRoot());
+        return reading != null
+                && reading.seal().state().accountsRoot().equals(seal.state().accountsRoot());
     }
 
     private void fetch(List<Long> indices) {

@@ -119,6 +119,7 @@ final class Dispersal {
             return;
         }
         progress.offers.forEach(this::giveUpIfSilent);
+        progress.offers.stream().filter(Offer::isAtCensor).forEach(offer -> offer.become(State.GIVEN_UP));
         if (progress.timedFromMillis == progress.sentMillis) {
             // After an outage the backlog needs time. Only once, or a ledger that limps would excuse a censor for ever.
             progress.timedFromMillis = Math.max(progress.sentMillis, ledger.resumedMillis());
@@ -156,10 +157,12 @@ final class Dispersal {
         offer.become(State.GIVEN_UP);
         long busyForMillis = offer.disperser.busy(busy.waitMillis(), now());
         boolean tooLong = busyForMillis >= BUSY_TOO_LONG_MILLIS << Math.min(fruitlessMoves, 4);
-        if (tooLong && ledger.isAdvancing()) {
+        boolean failed = tooLong && ledger.isAdvancing();
+        if (failed) {
             strike(offer);
         }
         if (offer.parcel.dispersal.offers.stream().noneMatch(Offer::isLive)) {
+            offer.parcel.dispersal.failures += failed ? 1 : 0;
             enqueue(offer.parcel, null);
         }
     }
@@ -237,8 +240,8 @@ final class Dispersal {
                 progress.dispersedMillis + BENEFIT_OF_DOUBT_MILLIS);
         if (ledger.seenThroughMillis() >= shouldBeOrderedMillis) {
             for (Offer offer : progress.offers) {
-                if (offer.isLive() && offer.sentMillis == progress.sentMillis) {
-                    strike(offer);
+                if (offer.isLive() && offer.sentMillis == progress.sentMillis && strike(offer)) {
+                    offer.disperser.passedOver(now());
                 }
                 offer.become(State.GIVEN_UP);
             }
@@ -282,10 +285,13 @@ final class Dispersal {
     }
 
     /** All the parcels that were at a disperser when it failed make one strike. */
-    private void strike(Offer offer) {
-        if (offer.disperser.struckMillis() < offer.sentMillis && wasTimely(offer.parcel.open(), offer.sentMillis)) {
+    private boolean strike(Offer offer) {
+        boolean fair =
+                offer.disperser.struckMillis() < offer.sentMillis && wasTimely(offer.parcel.open(), offer.sentMillis);
+        if (fair) {
             leave(offer.disperser);
         }
+        return fair;
     }
 
     private void leave(Standing disperser) {

@@ -1,10 +1,10 @@
 package granary.client;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.time.Duration;
-import java.util.function.Function;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 
 /** Several questions in a row, asked from a virtual thread, under one deadline. */
 final class Errand {

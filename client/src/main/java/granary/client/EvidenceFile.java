@@ -1,11 +1,11 @@
 package granary.client;
 
+import granary.protocol.codec.Reader;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.verify.Verifier;
 import java.util.HexFormat;
 import tools.jackson.databind.node.ObjectNode;
-import granary.protocol.codec.Reader;
-import granary.protocol.verify.Verifier;
 
 /** Evidence as JSON, for anybody to check with the genesis file. As in a {@link ReceiptFile}, every field is checked. */
 public record EvidenceFile(Evidence evidence) {
@@ -13,10 +13,15 @@ public record EvidenceFile(Evidence evidence) {
 
     /** Needs no network. Throws {@link MalformedException} only if the text is not a JSON object at all. */
     public static Finding<EvidenceFile> check(String json, Verifier verifier) {
-        return ProofJson.check(json, FORMAT, verifier.genesis(), proof -> {
-            Evidence claimed = Reader.decode(ProofJson.bytes(proof, "evidence"), Evidence::read);
-            return new EvidenceFile(verifier.evidence(claimed).orThrow().value());
-        }, EvidenceFile::toJson);
+        return ProofJson.check(
+                json,
+                FORMAT,
+                verifier.genesis(),
+                proof -> {
+                    Evidence claimed = Reader.decode(ProofJson.bytes(proof, "evidence"), Evidence::read);
+                    return new EvidenceFile(verifier.evidence(claimed).orThrow().value());
+                },
+                EvidenceFile::toJson);
     }
 
     public String kind() {
@@ -31,10 +36,13 @@ public record EvidenceFile(Evidence evidence) {
     /** What the accused did, in words. */
     public String charge() {
         return switch (evidence) {
-            case Evidence.ConflictingVotes(var vote, _) -> "signed two votes that conflict in view " + vote.statement().view();
-            case Evidence.ConflictingRoots(var root, _) -> "signed two roots for height " + root.statement().height();
-            case Evidence.FalseRoot(_, var truth, _) -> "signed a false root for height " + truth.height();
-            case Evidence.VoidBatch(var signed, _) -> "signed the void batch " + signed.header().id();
+            case Evidence.ConflictingVotes(var vote, var _) ->
+                "signed two votes that conflict in view " + vote.statement().view();
+            case Evidence.ConflictingRoots(var root, var _) ->
+                "signed two roots for height " + root.statement().height();
+            case Evidence.FalseRoot(var _, var truth, var _) -> "signed a false root for height " + truth.height();
+            case Evidence.VoidBatch(var signed, var _) ->
+                "signed the void batch " + signed.header().id();
         };
     }
 

@@ -1,7 +1,5 @@
 package granary.client;
 
-import java.util.stream.IntStream;
-
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
@@ -9,6 +7,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Which executors to ask. Members start spread over all of them. After that the rule is a race: whoever answered first
@@ -36,10 +35,13 @@ final class ExecutorChoice {
         Committee executors = genesis.execution();
         int size = executors.size();
         int step = IntStream.iterate(executors.quorum() + member / size, next -> next + 1)
-                .filter(next -> BigInteger.valueOf(next).gcd(BigInteger.valueOf(size)).equals(BigInteger.ONE))
+                .filter(next ->
+                        BigInteger.valueOf(next).gcd(BigInteger.valueOf(size)).equals(BigInteger.ONE))
                 .findFirst()
                 .orElseThrow();
-        return IntStream.range(0, size).mapToObj(i -> executors.node((member + i * step) % size)).toList();
+        return IntStream.range(0, size)
+                .mapToObj(i -> executors.node((member + i * step) % size))
+                .toList();
     }
 
     int size() {

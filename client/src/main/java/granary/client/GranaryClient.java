@@ -1,24 +1,25 @@
 package granary.client;
 
-import granary.protocol.state.AccountRange;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.time.Duration;
+import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
-import java.util.Map;
 import granary.protocol.genesis.NodeId;
-import java.util.function.Predicate;
+import granary.protocol.state.AccountRange;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.verify.Verifier;
+import granary.runtime.ClientRuntime;
+import granary.runtime.HostedClient;
+import java.time.Duration;
 import java.util.Set;
-import granary.protocol.crypto.Signer;
 import java.util.SortedMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import granary.protocol.transaction.Transaction;
-import java.util.TreeSet;
-import granary.protocol.verify.Verifier;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * One member's connection to the ledger. It retries, fails over and verifies by itself, and is safe to share between
@@ -29,7 +30,7 @@ public final class GranaryClient implements AutoCloseable {
     private final AtomicLong floor = new AtomicLong();
 
     /** How to end each future that is still open, should the machine end first. */
-    private final Map<CompletableFuture<?>, Runnable> endings = new ConcurrentHashMap<>();
+    private final Set<Runnable> endings = ConcurrentHashMap.newKeySet();
 
     private GranaryClient(HostedClient<ClientMachine> hosted) {
         this.hosted = hosted;
@@ -45,7 +46,7 @@ public final class GranaryClient implements AutoCloseable {
             ClientRuntime runtime, Verifier verifier, int member, Signer clientKey, Predicate<NodeId> dialed) {
         var client = new GranaryClient(
                 runtime.host(verifier.genesis(), clientKey, dialed, host -> new ClientMachine(verifier, member, host)));
-        var _ = client.hosted.ended().whenComplete((_, _) -> client.endings.values().forEach(Thread::startVirtualThread));
+        var _ = client.hosted.ended().whenComplete((_, _) -> client.endings.forEach(Thread::startVirtualThread));
         return client;
     }
 
@@ -63,11 +64,11 @@ public final class GranaryClient implements AutoCloseable {
     public CompletableFuture<Answer> submit(Transaction transaction, Duration timeout) {
         var future = new CompletableFuture<Answer>();
         long timeoutMillis = TimeUnit.MILLISECONDS.convert(timeout);
+        Runnable unknown = () -> future.complete(new Answer.Unknown(transaction.key()));
         ask(
-                future,
-                () -> future.complete(new Answer.Unknown(transaction.key())),
+                unknown,
                 machine -> machine.submit(
-                        transaction, timeoutMillis, answer -> finish(machine, future, () -> future.complete(answer))));
+                        transaction, timeoutMillis, answer -> finish(machine, unknown, () -> future.complete(answer))));
         return future;
     }
 
@@ -80,14 +81,15 @@ public final class GranaryClient implements AutoCloseable {
     public CompletableFuture<Reading> read(AccountRange range, Duration timeout) {
         var future = new CompletableFuture<Reading>();
         long timeoutMillis = TimeUnit.MILLISECONDS.convert(timeout);
-        Runnable unanswered = () -> future.completeExceptionally(new TimeoutException("no executor proved a fresh answer"));
+        Runnable unanswered =
+                () -> future.completeExceptionally(new TimeoutException("no executor proved a fresh answer"));
         ask(
-                future,
                 unanswered,
                 machine -> machine.read(
                         range,
                         timeoutMillis,
-                        reading -> finish(machine, future, () -> reading.ifPresentOrElse(future::complete, unanswered))));
+                        reading -> finish(
+                                machine, unanswered, () -> reading.ifPresentOrElse(future::complete, unanswered))));
         return future;
     }
 
@@ -121,18 +123,18 @@ public final class GranaryClient implements AutoCloseable {
         hosted.close();
     }
 
-    private void ask(CompletableFuture<?> future, Runnable ending, Consumer<ClientMachine> question) {
-        endings.put(future, ending);
+    private void ask(Runnable ending, Consumer<ClientMachine> question) {
+        endings.add(ending);
         hosted.post(question);
         if (hosted.ended().isDone()) {
-            endings.remove(future);
+            endings.remove(ending);
             ending.run();
         }
     }
 
-    private void finish(ClientMachine machine, CompletableFuture<?> future, Runnable completion) {
+    private void finish(ClientMachine machine, Runnable ending, Runnable completion) {
         floor.accumulateAndGet(machine.floor(), Math::max);
-        endings.remove(future);
+        endings.remove(ending);
         Thread.startVirtualThread(completion);
     }
 }

@@ -1,16 +1,17 @@
 package granary.client;
 
-import java.util.ArrayList;
-import granary.protocol.state.Attestation;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import granary.protocol.evidence.Evidence;
-import java.util.List;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
+import granary.protocol.state.Attestation;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
+import granary.runtime.Operator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Fetches what one node has signed or kept, page by page, and checks it. A future fails with a {@link TimeoutException}
@@ -31,7 +32,9 @@ public record NodeQueries(Operator operator, Verifier verifier) {
         return Errand.start(timeout, errand -> {
             var roots = new ArrayList<Signed<Attestation>>();
             for (long next = fromHeight; next <= toHeight; ) {
-                List<Signed<Attestation>> page = operator.roots(executor, next, errand.remaining()).join().attestations();
+                List<Signed<Attestation>> page = operator.roots(executor, next, errand.remaining())
+                        .join()
+                        .attestations();
                 for (Signed<Attestation> root : page) {
                     long height = root.statement().height();
                     MalformedException.require(height >= next, "the roots are out of order");
@@ -55,7 +58,9 @@ public record NodeQueries(Operator operator, Verifier verifier) {
         return Errand.start(timeout, errand -> {
             var items = new ArrayList<Verified<Evidence>>();
             while (items.size() < MAX_EVIDENCE_ITEMS) {
-                Evidence item = operator.evidence(node, items.size(), errand.remaining()).join().evidence();
+                Evidence item = operator.evidence(node, items.size(), errand.remaining())
+                        .join()
+                        .evidence();
                 if (item == null) {
                     break;
                 }

@@ -48,6 +48,10 @@ final class Offers {
             return state != State.GIVEN_UP;
         }
 
+        boolean isAtCensor() {
+            return sentMillis < disperser.passedOverMillis();
+        }
+
         void become(State next) {
             if (state == State.UNANSWERED) {
                 disperser.withdrawn(bytes);

@@ -1,17 +1,17 @@
 package granary.client;
 
-import java.util.function.BiFunction;
-import tools.jackson.databind.DeserializationFeature;
-import java.util.function.Function;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Genesis;
 import java.util.HexFormat;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
 import java.util.LinkedHashSet;
-import granary.protocol.codec.MalformedException;
-import tools.jackson.databind.node.ObjectNode;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * JSON files that carry a proof. Only the field {@code proof} is believed, once it is verified. The others are for
@@ -26,12 +26,18 @@ final class ProofJson {
     private ProofJson() {}
 
     static ObjectNode begin(String format, Genesis genesis) {
-        return JSON.createObjectNode().put("format", format).put("network", genesis.network().toString());
+        return JSON.createObjectNode()
+                .put("format", format)
+                .put("network", genesis.network().toString());
     }
 
     /** @param verify reads and checks the proof, and throws {@link MalformedException} unless it holds */
     static <T> Finding<T> check(
-            String json, String format, Genesis genesis, Function<JsonNode, T> verify, BiFunction<T, Genesis, String> write) {
+            String json,
+            String format,
+            Genesis genesis,
+            Function<JsonNode, T> verify,
+            BiFunction<T, Genesis, String> write) {
         JsonNode shown = parse(json);
         try {
             MalformedException.require(format.equals(text(shown, "format")), "the format is not " + format);

@@ -15,13 +15,8 @@ import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Verifier;
 import java.time.Instant;
 import java.util.HexFormat;
-import java.util.LinkedHashSet;
 import java.util.List;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.StreamReadFeature;
-import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -32,7 +27,8 @@ public record ReceiptFile(Transaction transaction, Receipt receipt) {
 
     /** Needs no network. Throws {@link MalformedException} only if the text is not a JSON object at all. */
     public static Finding<ReceiptFile> check(String json, Verifier verifier) {
-        return ProofJson.check(json, FORMAT, verifier.genesis(), proof -> fromProof(proof).verify(verifier), ReceiptFile::toJson);
+        return ProofJson.check(
+                json, FORMAT, verifier.genesis(), proof -> fromProof(proof).verify(verifier), ReceiptFile::toJson);
     }
 
     /** The transaction's outcome, which for a late conflict is not that of the receipt: see {@link Answer.Refused}. */
@@ -41,7 +37,8 @@ public record ReceiptFile(Transaction transaction, Receipt receipt) {
     }
 
     public String toJson(Genesis genesis) {
-        ObjectNode json = ProofJson.begin(FORMAT, genesis).put("id", transaction.key().id().toString())
+        ObjectNode json = ProofJson.begin(FORMAT, genesis)
+                .put("id", transaction.key().id().toString())
                 .put("origin", transaction.key().origin())
                 .put("outcome", outcome().toString())
                 .put("height", receipt.height())

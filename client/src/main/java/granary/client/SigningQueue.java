@@ -46,7 +46,7 @@ public final class SigningQueue {
     private boolean scheduled;
     private long takenNanos = System.nanoTime() - LINGER_NANOS;
 
-    /** @param paddedBytes the exact size of each signed transaction, made up with random bytes of memo; 0 for none */
+    /** Unless {@code paddedBytes} is 0, random bytes of memo bring each signed transaction to exactly that size. */
     public SigningQueue(Genesis genesis, Signing signing, int paddedBytes, Executor executor) {
         if (paddedBytes < 0 || paddedBytes > Transaction.MAX_BYTES) {
             throw new IllegalArgumentException("a transaction cannot be padded to " + paddedBytes + " bytes");

@@ -18,6 +18,7 @@ final class Standing {
     private long busySinceMillis = LedgerClock.NEVER;
     private long dispersedMillis = LedgerClock.NEVER;
     private long struckMillis = LedgerClock.NEVER;
+    private long passedOverMillis = LedgerClock.NEVER;
     private int strikes;
     private boolean left;
 
@@ -68,6 +69,15 @@ final class Standing {
 
     long struckMillis() {
         return struckMillis;
+    }
+
+    /** The ledger went on without a parcel that it had taken, so its word on all the others is worthless too. */
+    void passedOver(long nowMillis) {
+        passedOverMillis = nowMillis;
+    }
+
+    long passedOverMillis() {
+        return passedOverMillis;
     }
 
     /** A parcel that went to it alone was saved. */

@@ -1,33 +1,34 @@
 package granary.testbed.audit;
 
-import java.util.ArrayList;
-import granary.protocol.state.Attestation;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.function.Function;
-import granary.protocol.genesis.Layer;
-import granary.execution.ledger.Ledger;
-import java.util.List;
-import java.util.function.LongConsumer;
 import granary.client.NodeQueries;
-import granary.protocol.genesis.OpeningAccounts;
-import java.util.OptionalLong;
-import java.security.SecureRandom;
+import granary.execution.ledger.Ledger;
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.OpeningAccounts;
+import granary.protocol.state.Attestation;
+import granary.protocol.verify.Verifier;
+import granary.runtime.ClientRuntime;
+import granary.runtime.HostedClient;
+import granary.testbed.audit.Replay.Replayed;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import granary.protocol.verify.Verifier;
-
-import granary.testbed.audit.Replay.Replayed;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /** One audit of a running network. Its memory is that of one ledger, however long the chain. */
 public final class Audit implements AutoCloseable {
     private static final int STRETCH_BLOCKS = 4096;
     private static final Duration POLL = Duration.ofMillis(100);
 
-    /** @param last the attestation that the replay ends in */
+    /** What was replayed, and the attestation that it ends in. */
     public record Report(
             Attestation last, long batches, long voidBatches, long results, List<RootComparison.Tally> executors) {}
 
@@ -40,8 +41,9 @@ public final class Audit implements AutoCloseable {
     private long voidBatches;
     private long results;
 
-    /** @param patience how long to wait for any one block */
-    public Audit(ClientRuntime runtime, Signer clientKey, NodeQueries nodes, OpeningAccounts opening, Duration patience) {
+    /** Starts fetching at once. The patience is for any one block. */
+    public Audit(
+            ClientRuntime runtime, Signer clientKey, NodeQueries nodes, OpeningAccounts opening, Duration patience) {
         Verifier verifier = nodes.verifier();
         Ledger ledger = Ledger.open(verifier.genesis(), opening, new SecureRandom().nextLong());
         this.patience = patience;

@@ -1,34 +1,34 @@
 package granary.testbed.audit;
 
-import java.util.ArrayDeque;
-import granary.protocol.state.Attestation;
+import granary.execution.ledger.Ledger;
+import granary.execution.ledger.RanBlock;
+import granary.protocol.batch.Piece;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
-import granary.protocol.follow.ChainFollower;
-import granary.protocol.message.ChainMessage;
-import java.util.function.Consumer;
-import java.util.Deque;
-import granary.protocol.crypto.Hash;
-import java.util.HashSet;
-import granary.protocol.port.Host;
-import granary.execution.ledger.Ledger;
-import java.util.List;
-import granary.protocol.port.Machine;
-import granary.protocol.message.Message;
-import granary.protocol.genesis.NodeId;
-import java.util.OptionalLong;
-import granary.protocol.genesis.Peer;
-import granary.protocol.batch.Piece;
-import granary.protocol.follow.PieceFetcher;
-import granary.execution.ledger.RanBlock;
 import granary.protocol.chain.Segment;
-import java.util.Set;
+import granary.protocol.crypto.Hash;
+import granary.protocol.follow.ChainFollower;
+import granary.protocol.follow.PieceFetcher;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.ChainMessage;
+import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage;
+import granary.protocol.port.Host;
+import granary.protocol.port.Machine;
+import granary.protocol.state.Attestation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Runs the finalized chain from genesis. Batches are fetched and checked in parallel, a bounded way ahead of the blocks,
@@ -39,7 +39,7 @@ public final class Replay implements Machine {
     private static final int MAX_BYTES_AHEAD = 2 * Block.MAX_NAMED_BYTES;
     private static final int MAX_BLOCKS_AHEAD = 512;
 
-    /** @param attestation what an honest executor signs for this block */
+    /** One block that has run, with the attestation that an honest executor signs for it. */
     public record Replayed(Attestation attestation, int batches, int voidBatches, int results) {}
 
     /** One certificate of a block, on its way to becoming transactions. A void batch has none. */
@@ -77,7 +77,8 @@ public final class Replay implements Machine {
         this.host = host;
         this.ledger = ledger;
         this.replayed = replayed;
-        chain = new ChainFollower(verifier, host, ChainFollower.Pace.LIVE, ledger.head().header(), this::follow);
+        chain = new ChainFollower(
+                verifier, host, ChainFollower.Pace.LIVE, ledger.head().header(), this::follow);
         pieces = new PieceFetcher(verifier, host);
     }
 
@@ -142,15 +143,19 @@ public final class Replay implements Machine {
         BatchHeader header = slot.certificate.header();
         batchesAhead++;
         bytesAhead += header.length();
-        host.workers().run(
-                () -> header.mayBeOrderedAt(slot.blockMillis) && verifier.storage().certificate(slot.certificate).holds(),
-                certified -> {
-                    if (certified) {
-                        pieces.fetch(slot.certificate, fetched -> decode(slot, fetched));
-                    } else {
-                        close(slot);
-                    }
-                });
+        host.workers()
+                .run(
+                        () -> header.mayBeOrderedAt(slot.blockMillis)
+                                && verifier.storage()
+                                        .certificate(slot.certificate)
+                                        .holds(),
+                        certified -> {
+                            if (certified) {
+                                pieces.fetch(slot.certificate, fetched -> decode(slot, fetched));
+                            } else {
+                                close(slot);
+                            }
+                        });
     }
 
     private void decode(Slot slot, List<Verified<Piece>> fetched) {
@@ -190,8 +195,12 @@ public final class Replay implements Machine {
 
     private Replayed run(Waiting block) {
         List<Slot> slots = block.slots();
-        RanBlock ran = ledger.apply(block.header(), slots.stream().flatMap(slot -> slot.transactions.stream()).toList());
-        int voidBatches = (int) slots.stream().filter(slot -> slot.transactions.isEmpty()).count();
-        return new Replayed(ran.attestation(), slots.size(), voidBatches, ran.record().results());
+        RanBlock ran = ledger.apply(
+                block.header(),
+                slots.stream().flatMap(slot -> slot.transactions.stream()).toList());
+        int voidBatches =
+                (int) slots.stream().filter(slot -> slot.transactions.isEmpty()).count();
+        return new Replayed(
+                ran.attestation(), slots.size(), voidBatches, ran.record().results());
     }
 }

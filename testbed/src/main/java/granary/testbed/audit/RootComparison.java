@@ -1,24 +1,31 @@
 package granary.testbed.audit;
 
+import granary.client.NodeQueries;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Signed;
 import granary.protocol.state.Attestation;
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.List;
-import granary.protocol.genesis.NodeId;
-import granary.client.NodeQueries;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import granary.protocol.genesis.Signed;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Sets replayed roots against those that each executor signed, one stretch of heights at a time. */
 public final class RootComparison {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     /**
+     * How one executor's roots compare.
+     *
      * @param answered false if it was down, or sent what it had not signed; it was not asked again
      * @param firstDifferentHeight null if all that it signed was right
      */
-    public record Tally(NodeId executor, boolean answered, long same, long different, @Nullable Long firstDifferentHeight) {
+    public record Tally(
+            NodeId executor,
+            boolean answered,
+            long same,
+            long different,
+            @Nullable Long firstDifferentHeight) {
         private Tally with(Attestation signed, Attestation replayed) {
             if (signed.equals(replayed)) {
                 return new Tally(executor, answered, same + 1, different, firstDifferentHeight);
@@ -48,7 +55,8 @@ public final class RootComparison {
 
     /** Takes attestations of consecutive heights. */
     void compare(List<Attestation> replayed) {
-        List<CompletableFuture<Tally>> asked = tallies.stream().map(tally -> compare(tally, replayed)).toList();
+        List<CompletableFuture<Tally>> asked =
+                tallies.stream().map(tally -> compare(tally, replayed)).toList();
         tallies = asked.stream().map(CompletableFuture::join).toList();
     }
 
@@ -61,7 +69,8 @@ public final class RootComparison {
                 .thenApply(roots -> {
                     Tally tally = before;
                     for (Signed<Attestation> root : roots) {
-                        tally = tally.with(root.statement(), replayed.get((int) (root.statement().height() - first)));
+                        tally = tally.with(root.statement(), replayed.get((int)
+                                (root.statement().height() - first)));
                     }
                     return tally;
                 })

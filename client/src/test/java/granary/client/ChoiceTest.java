@@ -1,0 +1,40 @@
+package granary.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ChoiceTest {
+    private static final Genesis GENESIS = SampleGenesis.GENESIS;
+
+    @Test
+    void membersShareFourDispersersAndFourFallBacksFromOutsideTheTopThird() {
+        List<NodeId> ranking = GENESIS.disperserRanking();
+        List<List<NodeId>> orders = IntStream.range(0, 45)
+                .mapToObj(member -> DisperserChoice.order(GENESIS, member))
+                .toList();
+
+        assertThat(orders).allSatisfy(order -> assertThat(order).containsExactlyInAnyOrderElementsOf(ranking));
+        assertThat(orders.stream().map(List::getFirst).distinct()).containsExactlyElementsOf(ranking.subList(0, 4));
+        assertThat(orders.stream()
+                        .flatMap(order -> order.subList(1, 5).stream())
+                        .distinct())
+                .hasSize(4)
+                .isSubsetOf(ranking.subList(20, 60));
+    }
+
+    @Test
+    void membersSpreadOverAllExecutorsAndEachCanReachEveryOne() {
+        List<NodeId> executors = GENESIS.execution().nodes();
+        List<List<NodeId>> orders = IntStream.range(0, 45)
+                .mapToObj(member -> ExecutorChoice.order(GENESIS, member))
+                .toList();
+
+        assertThat(orders).allSatisfy(order -> assertThat(order).containsExactlyInAnyOrderElementsOf(executors));
+        assertThat(orders.stream().map(List::getFirst).distinct()).containsExactlyElementsOf(executors);
+    }
+}

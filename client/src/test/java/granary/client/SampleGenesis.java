@@ -1,0 +1,63 @@
+package granary.client;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Domain;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.Member;
+import granary.protocol.genesis.OpeningAccounts;
+import granary.protocol.genesis.Seat;
+import granary.protocol.genesis.Timing;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.TransactionId;
+import granary.protocol.verify.Verifier;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** A network of full size with real keys, on which nothing runs. */
+final class SampleGenesis {
+    static final Verifier VERIFIER = new Verifier(genesis(), Ed25519.SCHEME);
+    static final Genesis GENESIS = VERIFIER.genesis();
+
+    private SampleGenesis() {}
+
+    static Signer signer(String name) {
+        return Ed25519.SCHEME.signer(Domain.LEAF.hash(out -> out.text(name)).encode());
+    }
+
+    static Body transfer(long amount, List<Signer> signers) {
+        return new Body(
+                Body.networkTag(GENESIS),
+                TransactionId.at(System.currentTimeMillis(), new SplittableRandom(amount)),
+                0,
+                signers.stream().map(Signer::publicKey).toList(),
+                List.of(new Operation.Transfer(0, 1, amount)),
+                Bytes.wrap("wheat".getBytes(StandardCharsets.UTF_8)));
+    }
+
+    private static Genesis genesis() {
+        return new Genesis(
+                "sample",
+                0,
+                Timing.STANDARD,
+                List.of(new Member("member", signer("client").publicKey())),
+                List.of(committee(Layer.ORDERING, 31), committee(Layer.STORAGE, 60), committee(Layer.EXECUTION, 13)),
+                new OpeningAccounts.Pin(2, Hash.ZERO));
+    }
+
+    private static Committee committee(Layer layer, int size) {
+        return new Committee(
+                layer,
+                IntStream.range(0, size)
+                        .mapToObj(
+                                index -> new Seat(0, signer(layer + ":" + index).publicKey(), "127.0.0.1", 1))
+                        .toList());
+    }
+}

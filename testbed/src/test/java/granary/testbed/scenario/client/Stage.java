@@ -1,0 +1,264 @@
+package granary.testbed.scenario.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.client.Answer;
+import granary.client.ClientMachine;
+import granary.client.Reading;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Timing;
+import granary.protocol.message.ClientMessage.Absent;
+import granary.protocol.message.ClientMessage.Accounts;
+import granary.protocol.message.ClientMessage.BlockResults;
+import granary.protocol.message.ClientMessage.Dispersed;
+import granary.protocol.message.ClientMessage.Invalid;
+import granary.protocol.message.ClientMessage.Outcomes;
+import granary.protocol.message.ClientMessage.Read;
+import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.message.ClientMessage.Watch;
+import granary.protocol.message.Message;
+import granary.protocol.state.Absence;
+import granary.protocol.state.AccountRange;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import granary.protocol.transaction.TransactionKey;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verdict;
+import granary.protocol.verify.Verified;
+import granary.testbed.sim.Puppet;
+import granary.testbed.sim.SimClient;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.World;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** One real client among scripted dispersers and executors. They are honest until a test gives them another part. */
+final class Stage {
+    static final long PATIENCE_MILLIS = 120_000;
+
+    private static final long BLOCK_MILLIS = 100;
+    private static final long IDLE_BLOCK_MILLIS = 1000;
+
+    /** An answer, and how much simulated time it took. */
+    static final class Call {
+        Answer answer;
+        long tookMillis;
+    }
+
+    final World world;
+    final TestGenesis keys;
+    final Genesis genesis;
+    final ScriptedChain chain;
+    final SimClient<ClientMachine> client;
+
+    /** How many transactions each disperser has been offered. */
+    final Map<NodeId, Integer> offered = new TreeMap<>();
+
+    boolean ordering = true;
+    long dispersalMillis = 40;
+
+    private final Map<NodeId, Puppet> puppets = new TreeMap<>();
+    private final Map<NodeId, BiConsumer<Peer, Submit>> dispersers = new TreeMap<>();
+    private final Map<NodeId, Consumer<Message>> voices = new TreeMap<>();
+    private final Map<NodeId, Set<TransactionKey>> watches = new TreeMap<>();
+    private final Map<NodeId, Peer> clientAt = new TreeMap<>();
+    private final List<TransactionKey> certified = new ArrayList<>();
+    private final List<Call> calls = new ArrayList<>();
+    private int unanswered;
+
+    Stage(Size size, Timing timing) {
+        keys = new TestGenesis(size, timing, TestGenesis.ACCOUNTS);
+        genesis = keys.genesis();
+        world = new World(7, keys);
+        chain = new ScriptedChain(keys, world.wallMillis());
+        genesis.storage().nodes().forEach(this::seatDisperser);
+        genesis.execution().nodes().forEach(this::seatExecutor);
+        client = world.startClient(0, host -> new ClientMachine(keys.verifier(), 0, host));
+        order();
+        world.runFor(1500);
+    }
+
+    Stage(Size size) {
+        this(size, Timing.STANDARD);
+    }
+
+    NodeId ranked(int rank) {
+        return genesis.disperserRanking().get(rank);
+    }
+
+    Puppet puppet(NodeId node) {
+        return puppets.get(node);
+    }
+
+    Transaction transfer(long amount) {
+        return keys.transfer(TransactionId.at(world.wallMillis(), world.random()), 0, 1, amount);
+    }
+
+    Call submit(Transaction transaction, long timeoutMillis) {
+        var call = new Call();
+        long sentMillis = world.elapsedMillis();
+        calls.add(call);
+        unanswered++;
+        client.run(() -> client.machine().submit(transaction, timeoutMillis, answer -> {
+            assertThat(call.answer).as("an earlier answer").isNull();
+            call.answer = answer;
+            call.tookMillis = world.elapsedMillis() - sentMillis;
+            unanswered--;
+        }));
+        return call;
+    }
+
+    Answer answerTo(Transaction transaction) {
+        Call call = submit(transaction, PATIENCE_MILLIS);
+        awaitAnswers();
+        return call.answer;
+    }
+
+    /** Submits 200 transfers a second for that long. */
+    List<Call> load(long millis) {
+        int first = calls.size();
+        for (long elapsed = 0; elapsed < millis; elapsed += 5) {
+            submit(transfer(1), PATIENCE_MILLIS);
+            world.runFor(5);
+        }
+        return List.copyOf(calls.subList(first, calls.size()));
+    }
+
+    void awaitAnswers() {
+        world.runUntil(() -> unanswered == 0, 2 * PATIENCE_MILLIS);
+    }
+
+    Optional<Reading> read(long account, long timeoutMillis) {
+        var answers = new ArrayList<Optional<Reading>>();
+        client.run(() -> client.machine().read(AccountRange.of(account), timeoutMillis, answers::add));
+        world.runUntil(() -> !answers.isEmpty(), timeoutMillis + 100);
+        return answers.getFirst();
+    }
+
+    int offeredInAll() {
+        return offered.values().stream().mapToInt(Integer::intValue).sum();
+    }
+
+    /** The disperser answers every submission like this, and does nothing else. */
+    void disperserOnlySays(NodeId disperser, Function<Submit, Message> reply) {
+        dispersers.put(disperser, (peer, submit) -> puppet(disperser).send(peer, reply.apply(submit)));
+    }
+
+    void disperserDelaysCertificates(NodeId disperser, long millis) {
+        dispersers.put(disperser, (peer, submit) -> disperse(disperser, peer, submit, millis));
+    }
+
+    /** The executor changes whatever it would have said. */
+    void executorSays(NodeId executor, UnaryOperator<Message> lie) {
+        voices.put(executor, message -> tell(executor, lie.apply(message)));
+    }
+
+    void executorLags(NodeId executor, long millis) {
+        voices.put(executor, message -> world.after(millis, () -> tell(executor, message)));
+    }
+
+    void tell(NodeId node, Message message) {
+        puppet(node).process().run(() -> puppet(node).send(clientAt.get(node), message));
+    }
+
+    void forgetWatches() {
+        watches.values().forEach(Set::clear);
+    }
+
+    void loseCertificates() {
+        certified.clear();
+    }
+
+    private void seatDisperser(NodeId disperser) {
+        disperserDelaysCertificates(disperser, 0);
+        puppets.put(disperser, world.puppet(disperser).on(Submit.class, (peer, submit) -> {
+            offered.merge(disperser, submit.transactions().size(), Integer::sum);
+            dispersers.get(disperser).accept(peer, submit);
+        }));
+    }
+
+    private void disperse(NodeId disperser, Peer peer, Submit submit, long delayMillis) {
+        Puppet puppet = puppet(disperser);
+        var batch = new ArrayList<TransactionKey>();
+        List<Verdict<Transaction>> verdicts = keys.verifier().batches().transactions(submit.transactions());
+        for (int index = 0; index < verdicts.size(); index++) {
+            switch (verdicts.get(index)) {
+                case Verified<Transaction> sound -> batch.add(sound.value().key());
+                case Rejected<Transaction>(Fault fault) ->
+                    puppet.send(peer, new Invalid(submit.request(), index, fault));
+            }
+        }
+        puppet.host().clock().after(dispersalMillis, () -> {
+            puppet.send(peer, new Dispersed(submit.request()));
+            world.after(delayMillis, () -> certified.addAll(batch));
+        });
+    }
+
+    private void seatExecutor(NodeId executor) {
+        executorSays(executor, UnaryOperator.identity());
+        watches.put(executor, new LinkedHashSet<>());
+        Puppet puppet = world.puppet(executor).on(Message.class, (peer, _) -> clientAt.put(executor, peer));
+        puppet.on(Watch.class, (_, watch) -> {
+            watches.get(executor).addAll(watch.keys());
+            answerWatches(executor, watch.keys());
+        });
+        puppet.on(Read.class, (_, read) -> {
+            if (read.floorHeight() <= chain.seal().height()) {
+                voices.get(executor)
+                        .accept(new Accounts(
+                                read.request(),
+                                chain.seal(),
+                                chain.account(read.range().first())));
+            }
+        });
+        puppets.put(executor, puppet);
+    }
+
+    private void answerWatches(NodeId executor, List<TransactionKey> which) {
+        var results = new ArrayList<BlockResults>();
+        for (TransactionKey key : which) {
+            Optional<BlockResults> result = chain.answerTo(key);
+            result.ifPresent(results::add);
+            if (result.isPresent() || chain.hasClosed(key)) {
+                watches.get(executor).remove(key);
+            }
+            if (result.isEmpty() && chain.hasClosed(key)) {
+                voices.get(executor).accept(new Absent(keys.identity(executor).signed(new Absence(key))));
+            }
+        }
+        voices.get(executor).accept(new Outcomes(chain.seal(), results));
+    }
+
+    private void order() {
+        world.after(BLOCK_MILLIS, this::order);
+        boolean due = !certified.isEmpty() || world.wallMillis() - chain.seal().timeMillis() >= IDLE_BLOCK_MILLIS;
+        if (ordering && due) {
+            List<TransactionKey> block = List.copyOf(certified);
+            long timeMillis = world.wallMillis();
+            certified.clear();
+            world.after(BLOCK_MILLIS / 2, () -> seal(timeMillis, block));
+        }
+    }
+
+    private void seal(long timeMillis, List<TransactionKey> block) {
+        chain.append(timeMillis, block);
+        watches.forEach((executor, open) -> {
+            if (!open.isEmpty()) {
+                answerWatches(executor, List.copyOf(open));
+            }
+        });
+    }
+}
