@@ -1,0 +1,74 @@
+package granary.architecture;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The split into layers is what the ledger's promises rest on, so it is checked in the compiled code. */
+class SeparationTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"protocol", "storage", "ordering", "execution", "runtime"})
+    void aModuleKnowsOnlyItselfAndTheProtocol(String module) {
+        String own = "granary." + module + "..";
+
+        noClasses()
+                .that()
+                .resideInAPackage(own)
+                .should()
+                .dependOnClassesThat(
+                        resideInAPackage("granary..").and(not(resideInAnyPackage(own, "granary.protocol.."))))
+                .because("a layer hears of another only through messages that it verifies")
+                .check(Codebase.CLASSES);
+    }
+
+    @Test
+    void theClientKnowsNoLayer() {
+        noClasses()
+                .that()
+                .resideInAPackage("granary.client..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("granary.storage..", "granary.ordering..", "granary.execution..")
+                .because("a receipt is checked from the protocol alone")
+                .check(Codebase.CLASSES);
+    }
+
+    @Test
+    void orderingNeverTouchesTransactionsOrPieces() {
+        String[] data = {"granary.protocol.transaction", "granary.protocol.batch", "granary.protocol.erasure"};
+        assertThat(data).as("renaming a package must not empty this rule").allMatch(Codebase.CLASSES::containPackage);
+
+        noClasses()
+                .that()
+                .resideInAPackage("granary.ordering..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(data)
+                .because("ordering agrees on certificates, never on raw data")
+                .check(Codebase.CLASSES);
+    }
+
+    @Test
+    void onlyTheCommandLineKnowsTheTestbed() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("granary.testbed..", "granary.cli..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("granary.testbed..")
+                .because("the liars live there, and a production node cannot lie")
+                .check(Codebase.CLASSES);
+    }
+
+    @Test
+    void packagesFormNoCycle() {
+        slices().matching("granary.(**)").should().beFreeOfCycles().check(Codebase.CLASSES);
+    }
+}
