@@ -1,0 +1,119 @@
+package granary.cli;
+
+import granary.client.Answer;
+import granary.protocol.genesis.NodeId;
+import granary.runtime.SetupException;
+import granary.testbed.local.Launcher;
+import granary.testbed.local.LocalNetwork;
+import granary.testbed.local.NetworkPlan.Signing;
+import granary.testbed.local.NetworkPlan.Size;
+import granary.testbed.local.NetworkPlan;
+import granary.testbed.local.NodeReport;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "up", description = "Start a local network with funded demo accounts, or resume the one in --dir.")
+final class UpCommand implements Callable<Integer> {
+    private static final NetworkPlan USUAL = new NetworkPlan(Size.SMALL, 10_000, 1_000_000, Signing.EACH);
+
+    @Mixin
+    CommonOptions common;
+
+    @Option(
+            names = "--size",
+            paramLabel = "small|full",
+            description = "4/4/4 (the default) or 31/60/13 ordering, storage and execution nodes.")
+    @Nullable Size size;
+
+    @Option(names = "--accounts", paramLabel = "N", description = "How many accounts (default: 10000).")
+    @Nullable Integer accounts;
+
+    @Option(names = "--opening-balance", paramLabel = "N", description = "Minor units in each (default: 1000000).")
+    @Nullable Long openingBalance;
+
+    @Option(
+            names = "--signing",
+            paramLabel = "each|shared",
+            description = "A key for each account (the default), or one for all of a member's.")
+    @Nullable Signing signing;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        try (LocalNetwork network = LocalNetwork.exists(common.dir()) ? resume() : create()) {
+            List<NodeId> nodes = network.genesis().nodes();
+            int started = network.start(nodes, Launcher.PRODUCTION).size();
+            common.progress(
+                    started == nodes.size()
+                            ? "Starting " + started + " nodes."
+                            : "Starting " + started + " of the " + nodes.size() + " nodes; the rest are running.");
+            Startup.await(network, common::progress);
+            common.progress("Sending a first transfer.");
+            return report(network, FirstTransfer.send(network));
+        }
+    }
+
+    private LocalNetwork create() {
+        NetworkPlan plan = givenOr(USUAL);
+        common.progress("Creating a %s network with %,d accounts in %s.".formatted(plan.size(), plan.accounts(), common.dir()));
+        return LocalNetwork.create(common.dir(), plan);
+    }
+
+    private LocalNetwork resume() {
+        LocalNetwork network = LocalNetwork.open(common.dir());
+        NetworkPlan plan = network.plan();
+        if (!givenOr(plan).equals(plan)) {
+            network.close();
+            throw new SetupException(("the ledger in %s was created with --size %s --accounts %d --opening-balance %d"
+                            + " --signing %s. Leave these options out to resume it, or choose another --dir.")
+                    .formatted(network.dir(), plan.size(), plan.accounts(), plan.openingBalance(), plan.signing()));
+        }
+        common.progress("Resuming the ledger in " + network.dir() + ".");
+        return network;
+    }
+
+    private NetworkPlan givenOr(NetworkPlan otherwise) {
+        return new NetworkPlan(
+                Objects.requireNonNullElse(size, otherwise.size()),
+                Objects.requireNonNullElse(accounts, otherwise.accounts()),
+                Objects.requireNonNullElse(openingBalance, otherwise.openingBalance()),
+                Objects.requireNonNullElse(signing, otherwise.signing()));
+    }
+
+    private int report(LocalNetwork network, Answer first) {
+        List<NodeReport> reports = network.status();
+        String margins = Margin.ofEachLayer(network.genesis(), reports).stream()
+                .map(margin -> "  " + margin)
+                .collect(Collectors.joining("\n", "\n\n", "\n\n"));
+        Map<String, Object> json = StatusCommand.asJson(network, reports, false);
+        if (first instanceof Answer.Saved saved) {
+            String news = "The ledger is up. A first transfer was saved at height %,d, and its receipt verified.";
+            common.print(json, news.formatted(saved.height()) + margins + whatToTry(network));
+            return ExitCode.DONE;
+        }
+        String news = "The nodes are running, but the outcome of a first transfer is " + first + ".";
+        common.print(json, news + margins + "./granary status says what each node is waiting for.");
+        return ExitCode.UNKNOWN;
+    }
+
+    private String whatToTry(LocalNetwork network) {
+        String dir = common.givenDir().map(given -> " --dir " + given).orElse("");
+        Path genesis = common.givenDir().orElse(Path.of(".granary")).resolve(network.genesisFile().getFileName());
+        return """
+                Accounts 0 to %d each opened with %,d. Try:
+
+                  ./granary transfer%s --from 1 --to 2 --amount 500 --receipt receipt.json
+                  ./granary balance%s 2
+                  ./granary verify receipt.json --genesis %s
+                  ./granary status%s
+                  ./granary down%s
+                """.formatted(network.plan().accounts() - 1, network.plan().openingBalance(), dir, dir, genesis, dir, dir);
+    }
+}

@@ -1,0 +1,64 @@
+package granary.testbed.local;
+
+import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.NodeId;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/** Every key of a local network, derived from one secret. A real network's members each make and keep their own. */
+public final class DemoKeys {
+    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(DemoKeys::newSha256);
+
+    private final byte[] secret;
+    private final NetworkPlan.Signing signing;
+
+    DemoKeys(byte[] secret, NetworkPlan.Signing signing) {
+        this.secret = secret.clone();
+        this.signing = signing;
+    }
+
+    public static int memberOf(long account) {
+        return Math.floorMod(account, NetworkPlan.MEMBERS);
+    }
+
+    /** Any number has a key, whether or not it is an account. Its public half is slow to derive, so keep the signer. */
+    public Signer account(long number) {
+        return Ed25519.SCHEME.signer(accountSeed(number));
+    }
+
+    /** For one who has the public half from the opening accounts. */
+    public Signer account(long number, PublicKey known) {
+        return Ed25519.SCHEME.signer(accountSeed(number), known);
+    }
+
+    /** The key with which a member's clients connect. */
+    public Signer memberClient(int member) {
+        return Ed25519.SCHEME.signer(seed("client", member));
+    }
+
+    byte[] nodeSeed(NodeId node) {
+        return seed(node.layer().toString(), node.index());
+    }
+
+    private byte[] accountSeed(long number) {
+        return switch (signing) {
+            case EACH -> seed("account", number);
+            case SHARED -> seed("member", memberOf(number));
+        };
+    }
+
+    private byte[] seed(String purpose, long number) {
+        return SHA_256.get().digest(new Writer().raw(secret).text(purpose).i64(number).toArray());
+    }
+
+    private static MessageDigest newSha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("this Java has no SHA-256", e);
+        }
+    }
+}

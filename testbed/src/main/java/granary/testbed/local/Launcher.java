@@ -1,0 +1,23 @@
+package granary.testbed.local;
+
+import granary.runtime.NodeFiles;
+import java.util.List;
+
+/** Which program a node's process runs. */
+public enum Launcher {
+    /** What a member would run. It has no way to lie. */
+    PRODUCTION,
+    /** The same machines, started by {@link TestbedNode}. */
+    TESTBED;
+
+    List<String> program(NodeFiles files) {
+        String genesis = files.genesisFile().toString();
+        String key = files.keyFile().toString();
+        String data = files.dataDir().toString();
+        return switch (this) {
+            case PRODUCTION ->
+                List.of("granary.cli.Granary", "node", "run", "--genesis", genesis, "--key", key, "--data", data);
+            case TESTBED -> List.of(TestbedNode.class.getName(), genesis, key, data);
+        };
+    }
+}

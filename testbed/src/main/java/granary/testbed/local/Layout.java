@@ -1,0 +1,80 @@
+package granary.testbed.local;
+
+import granary.protocol.genesis.NodeId;
+import granary.runtime.NodeFiles;
+import granary.runtime.SetupException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
+
+/** Where everything is in a local network's folder. */
+record Layout(Path dir) {
+    Layout {
+        dir = dir.toAbsolutePath().normalize();
+    }
+
+    Path genesis() {
+        return dir.resolve("genesis.json");
+    }
+
+    Path plan() {
+        return dir.resolve("plan.json");
+    }
+
+    Path secret() {
+        return dir.resolve("secret");
+    }
+
+    /** There from the first step of creating the network until after the last. No node has run while it is. */
+    Path unfinished() {
+        return dir.resolve("unfinished");
+    }
+
+    Path nativeLibraries() {
+        return dir.resolve("native");
+    }
+
+    Path nodes() {
+        return dir.resolve("nodes");
+    }
+
+    Path home(NodeId node) {
+        return nodes().resolve(node.layer() + "-" + node.index());
+    }
+
+    Path log(NodeId node) {
+        return home(node).resolve("log");
+    }
+
+    Path pid(NodeId node) {
+        return home(node).resolve("pid");
+    }
+
+    NodeFiles files(NodeId node) {
+        return new NodeFiles(genesis(), home(node).resolve("key"), home(node).resolve("data"));
+    }
+
+    /** Even a part of one, since it must not be overwritten. */
+    boolean holdsNetwork() {
+        return Files.notExists(unfinished()) && Stream.of(genesis(), plan(), secret(), nodes()).anyMatch(Files::exists);
+    }
+
+    interface Step<T> {
+        T take() throws IOException;
+    }
+
+    /** So that two commands never both create the network, or both start a node. */
+    <T> T exclusively(Step<T> step) {
+        synchronized (Layout.class) {
+            try (var file = FileChannel.open(dir.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                    var _ = file.lock()) {
+                return step.take();
+            } catch (IOException e) {
+                throw new SetupException("cannot work in " + dir + ": " + e, e);
+            }
+        }
+    }
+}

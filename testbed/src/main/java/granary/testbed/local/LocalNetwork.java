@@ -1,0 +1,241 @@
+package granary.testbed.local;
+
+import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.GenesisFile;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Seat;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.message.OperatorMessage.Status;
+import granary.runtime.ClientRuntime;
+import granary.runtime.KeyFile;
+import granary.runtime.Operator;
+import granary.runtime.SetupException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A network of real processes in one folder. Mistakes of the user's are {@link SetupException}s. Thread-safe. */
+public final class LocalNetwork implements AutoCloseable {
+    private static final Duration STATUS_PATIENCE = Duration.ofSeconds(5);
+    private static final Duration POLL = Duration.ofMillis(250);
+    private static final int EXCHANGE = NetworkPlan.MEMBERS - 1;
+
+    private final Layout layout;
+    private final NetworkPlan plan;
+    private final Genesis genesis;
+    private final DemoKeys keys;
+    private final Processes processes;
+    private final PortRange ports;
+    private @Nullable ClientRuntime runtime;
+    private @Nullable Operator operator;
+
+    private LocalNetwork(Layout layout, Genesis genesis, Function<Genesis, PortRange> ports) {
+        this.layout = layout;
+        this.genesis = genesis;
+        plan = PlanFile.read(layout.plan());
+        keys = new DemoKeys(KeyFile.read(layout.secret()), plan.signing());
+        processes = new Processes(layout);
+        this.ports = ports.apply(genesis);
+    }
+
+    public static boolean exists(Path dir) {
+        return new Layout(dir).holdsNetwork();
+    }
+
+    /** Starts nothing. Reports its progress on standard error when there are many accounts. */
+    public static LocalNetwork create(Path dir, NetworkPlan plan) {
+        var layout = new Layout(dir);
+        try {
+            Files.createDirectories(layout.dir());
+        } catch (IOException e) {
+            throw new SetupException("cannot make the folder " + layout.dir() + ": " + e, e);
+        }
+        PortRange ports = PortRange.findFree(Stream.of(Layer.values()).mapToInt(plan.size()::of).sum());
+        try {
+            return new LocalNetwork(layout, layout.exclusively(() -> new Founding(layout, plan).found(ports)), _ -> ports);
+        } catch (RuntimeException e) {
+            ports.close();
+            throw e;
+        }
+    }
+
+    public static LocalNetwork open(Path dir) {
+        var layout = new Layout(dir);
+        if (!layout.holdsNetwork()) {
+            throw new SetupException("there is no ledger in " + layout.dir() + "; ./granary up creates one");
+        }
+        try {
+            return new LocalNetwork(layout, GenesisFile.read(layout.genesis()), PortRange::of);
+        } catch (MalformedException e) {
+            throw new SetupException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    /** Stops whatever runs from the folder, even if its genesis file is broken, and returns the nodes that did. */
+    public static List<NodeId> stopAll(Path dir) {
+        var processes = new Processes(new Layout(dir));
+        List<NodeId> running = processes.running(processes.nodes());
+        processes.stop(running);
+        return running;
+    }
+
+    public Path dir() {
+        return layout.dir();
+    }
+
+    public NetworkPlan plan() {
+        return plan;
+    }
+
+    public Genesis genesis() {
+        return genesis;
+    }
+
+    public Path genesisFile() {
+        return layout.genesis();
+    }
+
+    public DemoKeys keys() {
+        return keys;
+    }
+
+    public Path dataDir(NodeId node) {
+        return layout.files(node).dataDir();
+    }
+
+    public Path logFile(NodeId node) {
+        return layout.log(node);
+    }
+
+    public Optional<ProcessHandle> process(NodeId node) {
+        return processes.of(node);
+    }
+
+    /** Starts those that are not running, and returns them without waiting for them. */
+    public List<NodeId> start(Collection<NodeId> nodes, Launcher launcher) {
+        for (NodeId node : nodes) {
+            if (!genesis.has(node)) {
+                throw new SetupException("there is no %s: this network has %s:0 to %s:%d"
+                        .formatted(node, node.layer(), node.layer(), genesis.committee(node.layer()).size() - 1));
+            }
+        }
+        return processes.start(nodes, genesis, launcher);
+    }
+
+    /** Sends SIGTERM, then SIGKILL to any that linger, and waits. */
+    public void stop(Collection<NodeId> nodes) {
+        processes.stop(nodes);
+    }
+
+    /** Sends SIGKILL, and waits. */
+    public void kill(Collection<NodeId> nodes) {
+        processes.kill(nodes);
+    }
+
+    public void pause(Collection<NodeId> nodes) {
+        processes.signal("STOP", nodes);
+    }
+
+    public void resume(Collection<NodeId> nodes) {
+        processes.signal("CONT", nodes);
+    }
+
+    /** Returns those that are still not ready. It does not wait for one whose process has ended. */
+    public List<NodeId> awaitReady(Collection<NodeId> nodes, Duration patience) {
+        long deadlineNanos = System.nanoTime() + patience.toNanos();
+        List<NodeId> waiting = notReady(nodes);
+        while (!processes.running(waiting).isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+            LockSupport.parkNanos(POLL.toNanos());
+            waiting = notReady(waiting);
+        }
+        return waiting;
+    }
+
+    public List<NodeReport> status() {
+        return status(genesis.nodes(), STATUS_PATIENCE);
+    }
+
+    public List<NodeReport> status(Collection<NodeId> nodes, Duration patience) {
+        List<CompletableFuture<NodeReport>> reports = nodes.stream().map(node -> report(node, patience)).toList();
+        return reports.stream().map(CompletableFuture::join).toList();
+    }
+
+    /** The last line of a node's log that is not part of a stack trace: why it ended, if it has. */
+    public String lastWords(NodeId node) {
+        try (Stream<String> lines = Files.lines(layout.log(node), StandardCharsets.ISO_8859_1)) {
+            return lines.filter(line -> !line.isBlank() && !line.startsWith("\t"))
+                    .reduce((_, later) -> later)
+                    .map(line -> line.replaceFirst("^granary: ", ""))
+                    .orElse("its log is empty");
+        } catch (IOException e) {
+            return "it has no log";
+        }
+    }
+
+    /** Connected as the exchange, and closed with this network. */
+    public synchronized Operator operator() {
+        if (operator == null) {
+            runtime = new ClientRuntime(1);
+            operator = Operator.connect(runtime, genesis, keys.memberClient(EXCHANGE));
+        }
+        return operator;
+    }
+
+    /** Leaves the nodes running. */
+    @Override
+    public synchronized void close() {
+        if (runtime != null) {
+            runtime.close();
+        }
+        ports.close();
+    }
+
+    private List<NodeId> notReady(Collection<NodeId> nodes) {
+        return status(nodes, Duration.ofSeconds(1)).stream()
+                .filter(report -> !report.isReady())
+                .map(NodeReport::node)
+                .toList();
+    }
+
+    private CompletableFuture<NodeReport> report(NodeId node, Duration patience) {
+        if (process(node).isEmpty() || processes.isPaused(node)) {
+            return CompletableFuture.completedFuture(silent(node));
+        }
+        return operator().status(node, patience).handle((answer, _) -> answer == null ? silent(node) : told(node, answer));
+    }
+
+    private NodeReport told(NodeId node, Status answer) {
+        NodeStatus status = answer.status();
+        return report(node, status.state().toString(), status.height(), status.detail(), answer.figures());
+    }
+
+    private NodeReport silent(NodeId node) {
+        if (process(node).isEmpty()) {
+            return report(node, NodeReport.STOPPED, 0, "", new TreeMap<>());
+        }
+        return processes.isPaused(node)
+                ? report(node, NodeReport.PAUSED, 0, "", new TreeMap<>())
+                : report(node, NodeReport.UNREACHABLE, 0, "it runs, but did not answer", new TreeMap<>());
+    }
+
+    private NodeReport report(NodeId node, String state, long height, String detail, SortedMap<String, Long> figures) {
+        Seat seat = genesis.seat(node);
+        OptionalLong pid = process(node).stream().mapToLong(ProcessHandle::pid).findFirst();
+        return new NodeReport(node, pid, dataDir(node), seat.host() + ":" + seat.port(), state, height, detail, figures);
+    }
+}

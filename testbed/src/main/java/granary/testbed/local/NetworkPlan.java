@@ -1,0 +1,61 @@
+package granary.testbed.local;
+
+import granary.protocol.genesis.Layer;
+import granary.runtime.SetupException;
+import java.util.Locale;
+
+/** What kind of local network to create. Every account opens with the same balance. */
+public record NetworkPlan(Size size, int accounts, long openingBalance, Signing signing) {
+    /** 40 cooperatives, 4 banks and the exchange. */
+    public static final int MEMBERS = 45;
+
+    public static final int MAX_ACCOUNTS = 10_000_000;
+
+    public enum Size {
+        SMALL(4, 4, 4),
+        FULL(31, 60, 13);
+
+        private final int ordering;
+        private final int storage;
+        private final int execution;
+
+        Size(int ordering, int storage, int execution) {
+            this.ordering = ordering;
+            this.storage = storage;
+            this.execution = execution;
+        }
+
+        public int of(Layer layer) {
+            return switch (layer) {
+                case ORDERING -> ordering;
+                case STORAGE -> storage;
+                case EXECUTION -> execution;
+            };
+        }
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** Whether each account has a key of its own, or each member one for all its accounts. */
+    public enum Signing {
+        EACH,
+        SHARED;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public NetworkPlan {
+        if (accounts < 1 || accounts > MAX_ACCOUNTS) {
+            throw new SetupException("a local network has between 1 and " + MAX_ACCOUNTS + " accounts");
+        }
+        if (openingBalance < 0) {
+            throw new SetupException("the opening balance cannot be negative");
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package granary.testbed.local;
+
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.NodeStatus;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+
+/**
+ * What the machine and the node itself say of one node.
+ *
+ * @param state the node's own word for it; or else stopped, paused or unreachable
+ * @param height zero if the node did not answer
+ */
+public record NodeReport(
+        NodeId node,
+        OptionalLong pid,
+        Path dataDir,
+        String address,
+        String state,
+        long height,
+        String detail,
+        SortedMap<String, Long> figures) {
+    public static final String STOPPED = "stopped";
+    public static final String PAUSED = "paused";
+    public static final String UNREACHABLE = "unreachable";
+
+    public boolean isReady() {
+        return state.equals(NodeStatus.State.READY.toString());
+    }
+
+    /** It does its part for new transfers, though it may still lack older history. */
+    public boolean isWorking() {
+        return isReady() || state.equals(NodeStatus.State.REFILLING.toString());
+    }
+}

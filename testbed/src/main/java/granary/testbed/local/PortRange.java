@@ -1,0 +1,95 @@
+package granary.testbed.local;
+
+import granary.protocol.genesis.Genesis;
+import granary.runtime.SetupException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Loopback ports for one network, in blocks of 16. No node listens on the first port of a block: whoever is working with
+ * the network holds that one, which keeps other new networks away even while the nodes are not running.
+ */
+final class PortRange implements AutoCloseable {
+    static final String HOST = "127.0.0.1";
+
+    private static final int LOWEST = 4096;
+    private static final int LIMIT = 16384;
+    private static final int BLOCK = 16;
+    private static final int ATTEMPTS = 200;
+
+    private final List<Integer> ports;
+    private final List<ServerSocket> guards = new ArrayList<>();
+
+    private PortRange(List<Integer> ports) {
+        this.ports = ports;
+    }
+
+    static PortRange findFree(int nodes) {
+        int blocks = Math.ceilDiv(nodes, BLOCK - 1);
+        for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+            int first = BLOCK * ThreadLocalRandom.current().nextInt(LOWEST / BLOCK, LIMIT / BLOCK - blocks + 1);
+            var range = new PortRange(IntStream.range(first, LIMIT)
+                    .filter(port -> port % BLOCK != 0)
+                    .limit(nodes)
+                    .boxed()
+                    .toList());
+            if (range.guard() && range.ports.stream().allMatch(PortRange::isFree)) {
+                return range;
+            }
+            range.close();
+        }
+        throw new SetupException("found no " + nodes + " free ports in a row on " + HOST + " below " + LIMIT);
+    }
+
+    /** If the blocks are guarded already, it is most likely by another command on the same network. */
+    static PortRange of(Genesis genesis) {
+        var range = new PortRange(genesis.nodes().stream().map(node -> genesis.seat(node).port()).toList());
+        range.guard();
+        return range;
+    }
+
+    int port(int number) {
+        return ports.get(number);
+    }
+
+    @Override
+    public void close() {
+        guards.forEach(PortRange::release);
+        guards.clear();
+    }
+
+    private boolean guard() {
+        List<Integer> firsts = ports.stream().map(port -> port - port % BLOCK).distinct().toList();
+        firsts.forEach(port -> listen(port).ifPresent(guards::add));
+        return guards.size() == firsts.size();
+    }
+
+    private static boolean isFree(int port) {
+        Optional<ServerSocket> socket = listen(port);
+        socket.ifPresent(PortRange::release);
+        return socket.isPresent();
+    }
+
+    private static Optional<ServerSocket> listen(int port) {
+        try {
+            return Optional.of(new ServerSocket(port, 1, InetAddress.ofLiteral(HOST)));
+        } catch (IOException inUse) {
+            return Optional.empty();
+        }
+    }
+
+    private static void release(ServerSocket socket) {
+        try {
+            socket.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

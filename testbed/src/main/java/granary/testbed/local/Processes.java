@@ -1,0 +1,110 @@
+package granary.testbed.local;
+
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.runtime.SetupException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The processes of one local network, as its pid files name them. */
+final class Processes {
+    private static final Duration TIME_TO_STOP = Duration.ofSeconds(15);
+    private static final Duration TIME_TO_DIE = Duration.ofSeconds(60);
+    private static final Duration POLL = Duration.ofMillis(10);
+
+    private final Layout layout;
+
+    Processes(Layout layout) {
+        this.layout = layout;
+    }
+
+    /** Every node that has a folder, which needs no genesis file. */
+    List<NodeId> nodes() {
+        return Stream.of(Layer.values())
+                .flatMap(layer -> IntStream.range(0, Committee.MAX_SIZE).mapToObj(index -> new NodeId(layer, index)))
+                .filter(node -> Files.exists(layout.home(node)))
+                .toList();
+    }
+
+    Optional<ProcessHandle> of(NodeId node) {
+        return pidFile(node).process();
+    }
+
+    boolean isPaused(NodeId node) {
+        return pidFile(node).isPaused();
+    }
+
+    List<NodeId> running(Collection<NodeId> nodes) {
+        return nodes.stream().filter(node -> of(node).isPresent()).toList();
+    }
+
+    /** Returns those that were not running before. */
+    List<NodeId> start(Collection<NodeId> nodes, Genesis genesis, Launcher launcher) {
+        return layout.exclusively(() -> {
+            var command = new JavaCommand(layout, genesis);
+            List<NodeId> stopped = nodes.stream().distinct().filter(node -> of(node).isEmpty()).toList();
+            for (NodeId node : stopped) {
+                pidFile(node).write(command.of(node, launcher).start().toHandle());
+            }
+            return stopped;
+        });
+    }
+
+    void stop(Collection<NodeId> nodes) {
+        nodes.forEach(node -> of(node).ifPresent(ProcessHandle::destroy));
+        signal("CONT", nodes);
+        kill(awaitEnd(nodes, TIME_TO_STOP));
+    }
+
+    void kill(Collection<NodeId> nodes) {
+        nodes.forEach(node -> of(node).ifPresent(ProcessHandle::destroyForcibly));
+        List<NodeId> survivors = awaitEnd(nodes, TIME_TO_DIE);
+        if (!survivors.isEmpty()) {
+            throw new SetupException("could not end the processes of " + survivors);
+        }
+    }
+
+    /** Java can send no signal but TERM and KILL. */
+    void signal(String name, Collection<NodeId> nodes) {
+        String pids = nodes.stream()
+                .flatMap(node -> of(node).stream())
+                .map(process -> Long.toString(process.pid()))
+                .collect(Collectors.joining(" "));
+        try {
+            if (!pids.isEmpty()) {
+                new ProcessBuilder("sh", "-c", "kill -s " + name + " " + pids)
+                        .redirectError(ProcessBuilder.Redirect.DISCARD)
+                        .start()
+                        .onExit()
+                        .join();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private List<NodeId> awaitEnd(Collection<NodeId> nodes, Duration patience) {
+        long deadlineNanos = System.nanoTime() + patience.toNanos();
+        List<NodeId> left = running(nodes);
+        while (!left.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+            LockSupport.parkNanos(POLL.toNanos());
+            left = running(left);
+        }
+        return left;
+    }
+
+    private PidFile pidFile(NodeId node) {
+        return new PidFile(layout.pid(node));
+    }
+}

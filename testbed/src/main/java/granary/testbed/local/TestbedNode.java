@@ -1,0 +1,47 @@
+package granary.testbed.local;
+
+import granary.execution.ExecutionNode;
+import granary.ordering.OrderingNode;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.GenesisFile;
+import granary.protocol.genesis.OpeningAccounts;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Host;
+import granary.protocol.port.Identity;
+import granary.protocol.port.NodeMachine;
+import granary.runtime.NodeFiles;
+import granary.runtime.NodeProcess;
+import granary.runtime.SetupException;
+import granary.storage.StorageNode;
+import java.nio.file.Path;
+import java.util.function.BiFunction;
+
+/** A node's process under test. Whatever a test does to a node from the inside is wrapped around its machine here. */
+public final class TestbedNode {
+    private static final int CANNOT_START = 2;
+
+    private TestbedNode() {}
+
+    /** Takes the genesis file, the key file and the data folder. */
+    public static void main(String[] args) throws InterruptedException {
+        var files = new NodeFiles(Path.of(args[0]), Path.of(args[1]), Path.of(args[2]));
+        try {
+            Identity identity = files.identity();
+            NodeProcess.run(identity, files.dataDir(), machine(identity, files));
+        } catch (SetupException | MalformedException e) {
+            System.err.println("granary: " + e.getMessage());
+            System.exit(CANNOT_START);
+        }
+    }
+
+    private static BiFunction<Host, Disk, NodeMachine> machine(Identity identity, NodeFiles files) {
+        return switch (identity.self().layer()) {
+            case ORDERING -> (host, disk) -> new OrderingNode(identity, host, disk);
+            case STORAGE -> (host, disk) -> new StorageNode(identity, host, disk);
+            case EXECUTION -> {
+                OpeningAccounts accounts = GenesisFile.readAccounts(identity.genesis(), files.genesisFile());
+                yield (host, disk) -> new ExecutionNode(identity, host, disk, accounts);
+            }
+        };
+    }
+}
