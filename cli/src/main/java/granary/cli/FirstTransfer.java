@@ -30,7 +30,8 @@ final class FirstTransfer {
     /** If the account has been emptied, the answer is a refusal, which is saved and proven like any other. */
     static Answer send(LocalNetwork network) {
         Genesis genesis = network.genesis();
-        List<Signer> signers = List.of(network.keys().account(HERE), network.keys().account(THERE));
+        List<Signer> signers =
+                List.of(network.keys().account(HERE), network.keys().account(THERE));
         var body = new Body(
                 Body.networkTag(genesis),
                 TransactionId.at(System.currentTimeMillis(), new SecureRandom()),
@@ -38,11 +39,14 @@ final class FirstTransfer {
                 signers.stream().map(Signer::publicKey).toList(),
                 List.of(new Operation.Transfer(HERE, THERE, 1), new Operation.Transfer(THERE, HERE, 1)),
                 Bytes.EMPTY);
-        Transaction transaction = new SigningQueue(genesis, Signing.EACH, 0, Runnable::run).sign(body, signers).join();
+        Transaction transaction = new SigningQueue(genesis, Signing.EACH, 0, Runnable::run)
+                .sign(body, signers)
+                .join();
         int member = DemoKeys.memberOf(HERE);
         var verifier = new Verifier(genesis, Ed25519.SCHEME);
         try (var runtime = new ClientRuntime(1);
-                var client = GranaryClient.connect(runtime, verifier, member, network.keys().memberClient(member))) {
+                var client = GranaryClient.connect(
+                        runtime, verifier, member, network.keys().memberClient(member))) {
             return client.submit(transaction, PATIENCE).join();
         }
     }

@@ -17,6 +17,10 @@ import picocli.CommandLine.TypeConversionException;
         synopsisSubcommandLabel = "COMMAND",
         footer = "%nStart with: ./granary up%nRun the tests with: ./granary test",
         subcommands = {
+            UpCommand.class,
+            DownCommand.class,
+            StatusCommand.class,
+            NodeCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Granary {

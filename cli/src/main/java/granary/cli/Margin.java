@@ -10,11 +10,15 @@ import java.util.stream.Stream;
 /** How far one layer is from stopping. A node that is not ready counts as one of the faults that the layer survives. */
 record Margin(Committee committee, long ready, long working) {
     static List<Margin> ofEachLayer(Genesis genesis, List<NodeReport> reports) {
-        return Stream.of(Layer.values()).map(layer -> of(genesis.committee(layer), reports)).toList();
+        return Stream.of(Layer.values())
+                .map(layer -> of(genesis.committee(layer), reports))
+                .toList();
     }
 
     private static Margin of(Committee committee, List<NodeReport> reports) {
-        List<NodeReport> own = reports.stream().filter(report -> report.node().layer() == committee.layer()).toList();
+        List<NodeReport> own = reports.stream()
+                .filter(report -> report.node().layer() == committee.layer())
+                .toList();
         return new Margin(
                 committee,
                 own.stream().filter(NodeReport::isReady).count(),

@@ -37,7 +37,8 @@ final class NodeRunCommand implements Callable<Integer> {
             names = "--data",
             required = true,
             paramLabel = "DIR",
-            description = "The node's data. If it is missing or empty, the node recovers as one that has lost its disk.")
+            description =
+                    "The node's data. If it is missing or empty, the node recovers as one that has lost its disk.")
     Path data;
 
     @Override

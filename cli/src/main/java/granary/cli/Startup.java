@@ -51,11 +51,13 @@ final class Startup {
     }
 
     static SetupException failureOf(LocalNetwork network, NodeId node) {
-        return new SetupException("%s did not start: %s%nIts log is %s. Other nodes are left running until ./granary down."
-                .formatted(node, network.lastWords(node), network.logFile(node)));
+        return new SetupException(
+                "%s did not start: %s%nIts log is %s. Other nodes are left running until ./granary down."
+                        .formatted(node, network.lastWords(node), network.logFile(node)));
     }
 
     private static String count(Margin margin) {
-        return margin.ready() + "/" + margin.committee().size() + " " + margin.committee().layer();
+        return margin.ready() + "/" + margin.committee().size() + " "
+                + margin.committee().layer();
     }
 }

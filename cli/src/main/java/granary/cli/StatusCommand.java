@@ -37,7 +37,9 @@ final class StatusCommand implements Callable<Integer> {
 
     static Map<String, Object> asJson(LocalNetwork network, List<NodeReport> reports, boolean withFigures) {
         var status = new LinkedHashMap<String, Object>();
-        status.put("nodes", reports.stream().map(report -> asJson(report, withFigures)).toList());
+        status.put(
+                "nodes",
+                reports.stream().map(report -> asJson(report, withFigures)).toList());
         status.put("genesis", network.genesisFile().toString());
         return status;
     }
@@ -88,6 +90,8 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private static String row(String node, String state, String height, String pid, String address, String detail) {
-        return "  %-12s  %-11s  %8s  %7s  %-15s  %s".formatted(node, state, height, pid, address, detail).stripTrailing();
+        return "  %-12s  %-11s  %8s  %7s  %-15s  %s"
+                .formatted(node, state, height, pid, address, detail)
+                .stripTrailing();
     }
 }

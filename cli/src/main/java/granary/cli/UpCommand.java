@@ -5,9 +5,9 @@ import granary.protocol.genesis.NodeId;
 import granary.runtime.SetupException;
 import granary.testbed.local.Launcher;
 import granary.testbed.local.LocalNetwork;
+import granary.testbed.local.NetworkPlan;
 import granary.testbed.local.NetworkPlan.Signing;
 import granary.testbed.local.NetworkPlan.Size;
-import granary.testbed.local.NetworkPlan;
 import granary.testbed.local.NodeReport;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,19 +31,23 @@ final class UpCommand implements Callable<Integer> {
             names = "--size",
             paramLabel = "small|full",
             description = "4/4/4 (the default) or 31/60/13 ordering, storage and execution nodes.")
-    @Nullable Size size;
+    @Nullable
+    Size size;
 
     @Option(names = "--accounts", paramLabel = "N", description = "How many accounts (default: 10000).")
-    @Nullable Integer accounts;
+    @Nullable
+    Integer accounts;
 
     @Option(names = "--opening-balance", paramLabel = "N", description = "Minor units in each (default: 1000000).")
-    @Nullable Long openingBalance;
+    @Nullable
+    Long openingBalance;
 
     @Option(
             names = "--signing",
             paramLabel = "each|shared",
             description = "A key for each account (the default), or one for all of a member's.")
-    @Nullable Signing signing;
+    @Nullable
+    Signing signing;
 
     @Override
     public Integer call() throws InterruptedException {
@@ -62,7 +66,8 @@ final class UpCommand implements Callable<Integer> {
 
     private LocalNetwork create() {
         NetworkPlan plan = givenOr(USUAL);
-        common.progress("Creating a %s network with %,d accounts in %s.".formatted(plan.size(), plan.accounts(), common.dir()));
+        common.progress(
+                "Creating a %s network with %,d accounts in %s.".formatted(plan.size(), plan.accounts(), common.dir()));
         return LocalNetwork.create(common.dir(), plan);
     }
 
@@ -105,7 +110,9 @@ final class UpCommand implements Callable<Integer> {
 
     private String whatToTry(LocalNetwork network) {
         String dir = common.givenDir().map(given -> " --dir " + given).orElse("");
-        Path genesis = common.givenDir().orElse(Path.of(".granary")).resolve(network.genesisFile().getFileName());
+        Path genesis = common.givenDir()
+                .orElse(Path.of(".granary"))
+                .resolve(network.genesisFile().getFileName());
         return """
                 Accounts 0 to %d each opened with %,d. Try:
 
@@ -114,6 +121,7 @@ final class UpCommand implements Callable<Integer> {
                   ./granary verify receipt.json --genesis %s
                   ./granary status%s
                   ./granary down%s
-                """.formatted(network.plan().accounts() - 1, network.plan().openingBalance(), dir, dir, genesis, dir, dir);
+                """.formatted(
+                        network.plan().accounts() - 1, network.plan().openingBalance(), dir, dir, genesis, dir, dir);
     }
 }

@@ -51,7 +51,8 @@ public final class DemoKeys {
     }
 
     private byte[] seed(String purpose, long number) {
-        return SHA_256.get().digest(new Writer().raw(secret).text(purpose).i64(number).toArray());
+        return SHA_256.get()
+                .digest(new Writer().raw(secret).text(purpose).i64(number).toArray());
     }
 
     private static MessageDigest newSha256() {

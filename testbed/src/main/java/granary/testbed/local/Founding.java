@@ -85,7 +85,8 @@ final class Founding {
 
     private List<Member> members() {
         return IntStream.range(0, NetworkPlan.MEMBERS)
-                .mapToObj(member -> new Member(nameOf(member), keys.memberClient(member).publicKey()))
+                .mapToObj(member ->
+                        new Member(nameOf(member), keys.memberClient(member).publicKey()))
                 .toList();
     }
 
@@ -103,7 +104,9 @@ final class Founding {
         for (Layer layer : Layer.values()) {
             var seats = new ArrayList<Seat>();
             for (int index = 0; index < plan.size().of(layer); index++, taken++) {
-                PublicKey key = Ed25519.SCHEME.signer(keys.nodeSeed(new NodeId(layer, index))).publicKey();
+                PublicKey key = Ed25519.SCHEME
+                        .signer(keys.nodeSeed(new NodeId(layer, index)))
+                        .publicKey();
                 seats.add(new Seat(taken % NetworkPlan.MEMBERS, key, PortRange.HOST, ports.port(taken)));
             }
             committees.add(new Committee(layer, seats));
@@ -118,12 +121,14 @@ final class Founding {
             if (plan.accounts() > ACCOUNTS_PER_REPORT) {
                 System.err.printf("Opening %,d accounts: %d%%%n", plan.accounts(), 100L * from / plan.accounts());
             }
-            IntStream.range(from, Math.min(from + ACCOUNTS_PER_REPORT, plan.accounts())).parallel().forEach(account -> {
-                var opening = new OpeningAccounts.Opening(
-                        DemoKeys.memberOf(account), keyOf.apply(account), plan.openingBalance());
-                byte[] bytes = opening.encode();
-                System.arraycopy(bytes, 0, packed, account * bytes.length, bytes.length);
-            });
+            IntStream.range(from, Math.min(from + ACCOUNTS_PER_REPORT, plan.accounts()))
+                    .parallel()
+                    .forEach(account -> {
+                        var opening = new OpeningAccounts.Opening(
+                                DemoKeys.memberOf(account), keyOf.apply(account), plan.openingBalance());
+                        byte[] bytes = opening.encode();
+                        System.arraycopy(bytes, 0, packed, account * bytes.length, bytes.length);
+                    });
         }
         return new OpeningAccounts(Bytes.wrap(packed));
     }
@@ -133,7 +138,9 @@ final class Founding {
         return switch (plan.signing()) {
             case EACH -> derived;
             case SHARED -> {
-                List<PublicKey> ofMember = IntStream.range(0, NetworkPlan.MEMBERS).mapToObj(derived).toList();
+                List<PublicKey> ofMember = IntStream.range(0, NetworkPlan.MEMBERS)
+                        .mapToObj(derived)
+                        .toList();
                 yield account -> ofMember.get(DemoKeys.memberOf(account));
             }
         };

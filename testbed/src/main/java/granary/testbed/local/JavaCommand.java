@@ -54,7 +54,8 @@ final class JavaCommand {
                 .directory(layout.home(node).toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(layout.log(node).toFile()));
+                .redirectOutput(
+                        ProcessBuilder.Redirect.appendTo(layout.log(node).toFile()));
         // Not on the command line, where it would hide from ps which node this is.
         builder.environment().put("CLASSPATH", classPath());
         builder.environment().put("MALLOC_ARENA_MAX", "4");
@@ -68,7 +69,8 @@ final class JavaCommand {
             case EXECUTION ->
                 List.of(
                         "-XX:+UseG1GC",
-                        "-XX:ParallelGCThreads=" + Math.min(4, Runtime.getRuntime().availableProcessors()),
+                        "-XX:ParallelGCThreads="
+                                + Math.min(4, Runtime.getRuntime().availableProcessors()),
                         "-XX:ConcGCThreads=1",
                         "-XX:MaxGCPauseMillis=30",
                         "-Xms" + (64 + accounts / 2500) + "m",

@@ -59,7 +59,8 @@ record Layout(Path dir) {
 
     /** Even a part of one, since it must not be overwritten. */
     boolean holdsNetwork() {
-        return Files.notExists(unfinished()) && Stream.of(genesis(), plan(), secret(), nodes()).anyMatch(Files::exists);
+        return Files.notExists(unfinished())
+                && Stream.of(genesis(), plan(), secret(), nodes()).anyMatch(Files::exists);
     }
 
     interface Step<T> {

@@ -65,9 +65,11 @@ public final class LocalNetwork implements AutoCloseable {
         } catch (IOException e) {
             throw new SetupException("cannot make the folder " + layout.dir() + ": " + e, e);
         }
-        PortRange ports = PortRange.findFree(Stream.of(Layer.values()).mapToInt(plan.size()::of).sum());
+        PortRange ports = PortRange.findFree(
+                Stream.of(Layer.values()).mapToInt(plan.size()::of).sum());
         try {
-            return new LocalNetwork(layout, layout.exclusively(() -> new Founding(layout, plan).found(ports)), _ -> ports);
+            return new LocalNetwork(
+                    layout, layout.exclusively(() -> new Founding(layout, plan).found(ports)), _ -> ports);
         } catch (RuntimeException e) {
             ports.close();
             throw e;
@@ -131,7 +133,11 @@ public final class LocalNetwork implements AutoCloseable {
         for (NodeId node : nodes) {
             if (!genesis.has(node)) {
                 throw new SetupException("there is no %s: this network has %s:0 to %s:%d"
-                        .formatted(node, node.layer(), node.layer(), genesis.committee(node.layer()).size() - 1));
+                        .formatted(
+                                node,
+                                node.layer(),
+                                node.layer(),
+                                genesis.committee(node.layer()).size() - 1));
             }
         }
         return processes.start(nodes, genesis, launcher);
@@ -171,7 +177,8 @@ public final class LocalNetwork implements AutoCloseable {
     }
 
     public List<NodeReport> status(Collection<NodeId> nodes, Duration patience) {
-        List<CompletableFuture<NodeReport>> reports = nodes.stream().map(node -> report(node, patience)).toList();
+        List<CompletableFuture<NodeReport>> reports =
+                nodes.stream().map(node -> report(node, patience)).toList();
         return reports.stream().map(CompletableFuture::join).toList();
     }
 
@@ -216,7 +223,9 @@ public final class LocalNetwork implements AutoCloseable {
         if (process(node).isEmpty() || processes.isPaused(node)) {
             return CompletableFuture.completedFuture(silent(node));
         }
-        return operator().status(node, patience).handle((answer, _) -> answer == null ? silent(node) : told(node, answer));
+        return operator()
+                .status(node, patience)
+                .handle((answer, _) -> answer == null ? silent(node) : told(node, answer));
     }
 
     private NodeReport told(NodeId node, Status answer) {
@@ -236,6 +245,7 @@ public final class LocalNetwork implements AutoCloseable {
     private NodeReport report(NodeId node, String state, long height, String detail, SortedMap<String, Long> figures) {
         Seat seat = genesis.seat(node);
         OptionalLong pid = process(node).stream().mapToLong(ProcessHandle::pid).findFirst();
-        return new NodeReport(node, pid, dataDir(node), seat.host() + ":" + seat.port(), state, height, detail, figures);
+        return new NodeReport(
+                node, pid, dataDir(node), seat.host() + ":" + seat.port(), state, height, detail, figures);
     }
 }

@@ -40,7 +40,10 @@ record PidFile(Path file) {
     }
 
     boolean isPaused() {
-        return process().flatMap(PidFile::stat).filter(stat -> stat.get(STATE).equals("T")).isPresent();
+        return process()
+                .flatMap(PidFile::stat)
+                .filter(stat -> stat.get(STATE).equals("T"))
+                .isPresent();
     }
 
     private Optional<String> describe(ProcessHandle process) {

@@ -50,7 +50,8 @@ final class PortRange implements AutoCloseable {
 
     /** If the blocks are guarded already, it is most likely by another command on the same network. */
     static PortRange of(Genesis genesis) {
-        var range = new PortRange(genesis.nodes().stream().map(node -> genesis.seat(node).port()).toList());
+        var range = new PortRange(
+                genesis.nodes().stream().map(node -> genesis.seat(node).port()).toList());
         range.guard();
         return range;
     }
@@ -66,7 +67,8 @@ final class PortRange implements AutoCloseable {
     }
 
     private boolean guard() {
-        List<Integer> firsts = ports.stream().map(port -> port - port % BLOCK).distinct().toList();
+        List<Integer> firsts =
+                ports.stream().map(port -> port - port % BLOCK).distinct().toList();
         firsts.forEach(port -> listen(port).ifPresent(guards::add));
         return guards.size() == firsts.size();
     }

@@ -53,7 +53,8 @@ final class Processes {
     List<NodeId> start(Collection<NodeId> nodes, Genesis genesis, Launcher launcher) {
         return layout.exclusively(() -> {
             var command = new JavaCommand(layout, genesis);
-            List<NodeId> stopped = nodes.stream().distinct().filter(node -> of(node).isEmpty()).toList();
+            List<NodeId> stopped =
+                    nodes.stream().distinct().filter(node -> of(node).isEmpty()).toList();
             for (NodeId node : stopped) {
                 pidFile(node).write(command.of(node, launcher).start().toHandle());
             }

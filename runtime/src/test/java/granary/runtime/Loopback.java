@@ -1,0 +1,169 @@
+package granary.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.Member;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.OpeningAccounts;
+import granary.protocol.genesis.Seat;
+import granary.protocol.genesis.Timing;
+import granary.protocol.message.OperatorMessage.Status;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Host;
+import granary.protocol.port.Identity;
+import granary.protocol.port.NodeMachine;
+import granary.protocol.verify.Verifier;
+import granary.runtime.disk.DataFolder;
+import granary.runtime.disk.Store;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A 4/4/4 genesis on free loopback ports, and whichever of its nodes and clients a test starts. */
+public final class Loopback implements AutoCloseable {
+    public static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    public final Genesis genesis;
+    private final Path dir;
+    private final ClientRuntime clients = new ClientRuntime(1);
+    private final List<NodeHost> hosts = new ArrayList<>();
+    private Operator operator;
+
+    public Loopback(Path dir) {
+        this.dir = dir;
+        var members = List.of(
+                new Member("first", member(0).publicKey()),
+                new Member("second", member(1).publicKey()));
+        var committees = Stream.of(Layer.values()).map(Loopback::committee).toList();
+        genesis = new Genesis("test", 0, Timing.STANDARD, members, committees, new OpeningAccounts.Pin(1, Hash.ZERO));
+    }
+
+    public static Signer key(Object name) {
+        return Ed25519.SCHEME.signer(Arrays.copyOf(name.toString().getBytes(StandardCharsets.UTF_8), 32));
+    }
+
+    public static Signer member(int member) {
+        return key("member " + member);
+    }
+
+    public static void await(BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(System.nanoTime() - deadlineNanos)
+                    .as("the condition came true in time")
+                    .isNegative();
+            LockSupport.parkNanos(10_000_000);
+        }
+    }
+
+    public Path dataDir(NodeId node) {
+        return dir.resolve(node.layer() + "-" + node.index());
+    }
+
+    public Identity identity(NodeId node) {
+        return new Identity(node, key(node), new Verifier(genesis, Ed25519.SCHEME));
+    }
+
+    public Node start(NodeId node) {
+        return start(node, dataDir(node), DataFolder::open);
+    }
+
+    public Node start(NodeId node, Path dataDir, Function<DataFolder, Store> opener) {
+        var lives = new LinkedBlockingQueue<Probe>();
+        var failure = new CompletableFuture<Throwable>();
+        BiFunction<Host, Disk, NodeMachine> factory = (host, disk) -> new Probe(host, disk, lives::add);
+        NodeHost host = NodeHost.start(identity(node), dataDir, opener, factory, failure::complete);
+        hosts.add(host);
+        return new Node(host, lives, failure);
+    }
+
+    public Probe client(Genesis believed, Signer key, NodeId dialed) {
+        var lives = new LinkedBlockingQueue<Probe>();
+        clients.host(believed, key, dialed::equals, host -> new Probe(host, null, lives::add));
+        return Probe.next(lives);
+    }
+
+    /** Returns once the link is up. */
+    public Probe client(int member, NodeId dialed) {
+        Probe client = client(genesis, member(member), dialed);
+        client.nextConnected();
+        return client;
+    }
+
+    public Status status(NodeId node) {
+        if (operator == null) {
+            operator = Operator.connect(clients, genesis, member(1));
+        }
+        return operator.status(node, PATIENCE).join();
+    }
+
+    public long figure(NodeId node, String name) {
+        return status(node).figures().getOrDefault(name, 0L);
+    }
+
+    public Socket socketTo(NodeId node) throws IOException {
+        var socket = new Socket(genesis.seat(node).host(), genesis.seat(node).port());
+        socket.setSoTimeout((int) PATIENCE.toMillis());
+        return socket;
+    }
+
+    @Override
+    public void close() {
+        clients.close();
+        hosts.forEach(NodeHost::close);
+    }
+
+    public record Node(NodeHost host, BlockingQueue<Probe> lives, CompletableFuture<Throwable> failure) {
+        public Probe nextLife() {
+            return Probe.next(lives);
+        }
+    }
+
+    private static Committee committee(Layer layer) {
+        return new Committee(
+                layer,
+                IntStream.range(0, 4)
+                        .mapToObj(index ->
+                                new Seat(0, key(new NodeId(layer, index)).publicKey(), "127.0.0.1", freePort()))
+                        .toList());
+    }
+
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(2000));
+
+    /** Below the ports of local networks and of outgoing connections, so that neither takes it meanwhile. */
+    private static int freePort() {
+        while (true) {
+            try (var socket =
+                    new ServerSocket(2048 + NEXT_PORT.incrementAndGet() % 2048, 1, InetAddress.getLoopbackAddress())) {
+                return socket.getLocalPort();
+            } catch (IOException inUse) {
+                continue;
+            }
+        }
+    }
+}

@@ -1,0 +1,238 @@
+package granary.runtime;
+
+import static granary.runtime.Loopback.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.port.Disk;
+import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.FirstRecord;
+import granary.protocol.port.Monitor;
+import granary.protocol.port.Writes;
+import granary.protocol.verify.Fault;
+import granary.runtime.disk.DataFolder;
+import granary.runtime.disk.DiskFailedException;
+import granary.runtime.disk.Store;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class NodeHostTest {
+    private static final NodeId NODE = NodeId.storage(0);
+    private static final NodeId OTHER = NodeId.storage(1);
+    private static final byte[] KEY = {1};
+    private static final byte[] VALUE = {42};
+
+    private Loopback net;
+    private volatile boolean full;
+    private final List<Boolean> syncFlags = Collections.synchronizedList(new ArrayList<>());
+
+    @BeforeEach
+    void create(@TempDir Path dir) {
+        net = new Loopback(dir);
+        NodeHost.createData(net.genesis, NODE, net.dataDir(NODE));
+    }
+
+    @AfterEach
+    void close() {
+        net.close();
+    }
+
+    @Test
+    void onlyCreatingANodeWritesItsFirstRecord() {
+        assertThat(hasFirstRecord(net.start(NODE).nextLife(), NODE)).isTrue();
+        net.start(OTHER).host().close();
+        assertThat(hasFirstRecord(net.start(OTHER).nextLife(), OTHER)).isFalse();
+    }
+
+    @Test
+    void aNodeCannotBeCreatedTwice() {
+        assertThatThrownBy(() -> NodeHost.createData(net.genesis, NODE, net.dataDir(NODE)))
+                .hasMessageContaining("not empty");
+    }
+
+    @Test
+    void callbacksComeInOrderAndOnlySyncsSync() {
+        Probe probe = net.start(NODE, net.dataDir(NODE), this::fillable).nextLife();
+        var order = new LinkedBlockingQueue<Integer>();
+        probe.run(() -> IntStream.range(0, 500)
+                .forEach(i -> probe.disk.write(new Writes().put(KEY, VALUE), () -> order.add(i))));
+        IntStream.range(0, 500).forEach(i -> assertThat(Probe.next(order)).isEqualTo(i));
+        assertThat(syncFlags).containsOnly(false);
+
+        probe.sync(new Writes());
+
+        assertThat(syncFlags.getLast()).isTrue();
+    }
+
+    @Test
+    void aFullDiskHaltsTheNodeUntilThereIsRoom() {
+        Loopback.Node node = net.start(NODE, net.dataDir(NODE), this::fillable);
+        Probe before = node.nextLife();
+        before.sync(new Writes().put(KEY, VALUE));
+        Probe client = net.client(0, NODE);
+        var confirmed = new AtomicBoolean();
+
+        full = true;
+        before.run(() -> before.disk.sync(new Writes().delete(KEY), () -> confirmed.set(true)));
+        await(() -> net.status(NODE).status().state() == NodeStatus.State.HALTED);
+        assertThat(net.status(NODE).status().detail()).contains("No space left");
+        assertThat(Probe.next(client.disconnected)).isEqualTo(NODE);
+        full = false;
+
+        assertThat(node.nextLife().disk.get(KEY)).isEqualTo(VALUE);
+        assertThat(net.status(NODE).status().state()).isEqualTo(NodeStatus.State.READY);
+        assertThat(confirmed).isFalse();
+        assertThat(node.failure()).isNotDone();
+    }
+
+    @Test
+    void damageSetsTheDataAsideAndOnlyTwoCopiesAreKept() {
+        Loopback.Node node = net.start(NODE);
+        Probe probe = node.nextLife();
+        for (int time = 0; time < 3; time++) {
+            probe.sync(new Writes().put(KEY, VALUE));
+            probe.host.workers().runInBackground(() -> DiskDamagedException.decodeStored(VALUE, Hash::read), _ -> {});
+            probe = node.nextLife();
+            assertThat(probe.disk.get(KEY)).isNull();
+            assertThat(hasFirstRecord(probe, NODE)).isFalse();
+        }
+        assertThat(net.dataDir(NODE).toFile().list())
+                .containsExactlyInAnyOrder("lock", "db", "damaged-first", "damaged-latest");
+    }
+
+    @Test
+    void aTaskThatThrowsEndsTheMachineForGood() {
+        Loopback.Node node = net.start(NODE);
+        Probe probe = node.nextLife();
+        var bug = new IllegalStateException("a broken invariant");
+
+        probe.host
+                .workers()
+                .run(
+                        () -> {
+                            throw bug;
+                        },
+                        _ -> {});
+
+        assertThat(node.failure().join()).isSameAs(bug);
+        assertThat(net.status(NODE).status().state()).isEqualTo(NodeStatus.State.HALTED);
+    }
+
+    @Test
+    void aCancelledTimerDoesNotFire() {
+        Probe probe = net.start(NODE).nextLife();
+        var fired = new LinkedBlockingQueue<String>();
+        probe.run(() -> {
+            probe.host.clock().after(0, () -> fired.add("cancelled")).cancel();
+            probe.host.clock().after(5, () -> fired.add("kept"));
+        });
+        assertThat(Probe.next(fired)).isEqualTo("kept");
+    }
+
+    @Test
+    void statusCarriesTheFigures() {
+        Probe probe = net.start(NODE).nextLife();
+        Monitor monitor = probe.host.monitor();
+        IntStream.rangeClosed(1, 100).forEach(millis -> monitor.time("stage", millis));
+        monitor.count("things", 2);
+        monitor.count("things", 3);
+        monitor.blame(OTHER, Fault.BAD_PIECE);
+        net.status(NODE);
+
+        assertThat(net.status(NODE).figures())
+                .containsEntry("things", 5L)
+                .containsEntry("blamed.bad-piece", 1L)
+                .containsEntry("time.stage.sum", 5050L)
+                .containsEntry("time.stage.p99", 99L)
+                .containsKeys("sent_bytes", "sent_bytes.Status", "process.cpu_millis");
+    }
+
+    @Test
+    void aSecondNodeOnTheFolderIsRefusedAndTheFirstGoesOn() {
+        Probe first = net.start(NODE).nextLife();
+        assertThatThrownBy(() -> net.start(OTHER, net.dataDir(NODE), DataFolder::open))
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining("in use by another node");
+        first.sync(new Writes().put(KEY, VALUE));
+    }
+
+    @Test
+    void anotherNodesFolderIsRefusedAndLeftAlone() {
+        assertThatThrownBy(() -> net.start(OTHER, net.dataDir(NODE), DataFolder::open))
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining("belongs to another node");
+        assertThat(hasFirstRecord(net.start(NODE).nextLife(), NODE)).isTrue();
+    }
+
+    @Test
+    void aPortInUseIsNamed() throws IOException {
+        int port = net.genesis.seat(NODE).port();
+        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            assertThatThrownBy(() -> net.start(NODE))
+                    .isInstanceOf(SetupException.class)
+                    .hasMessageContaining(":" + port);
+        }
+        assertThat(hasFirstRecord(net.start(NODE).nextLife(), NODE)).isTrue();
+    }
+
+    private boolean hasFirstRecord(Probe probe, NodeId node) {
+        return FirstRecord.isOn(probe.disk, net.genesis, node);
+    }
+
+    /** The real store, on a disk that the test can fill. */
+    private Store fillable(DataFolder folder) {
+        requireRoom();
+        Store real = folder.open();
+        return new Store() {
+            @Override
+            public byte[] get(byte[] key) {
+                return real.get(key);
+            }
+
+            @Override
+            public List<Disk.Entry> scan(byte[] from, byte[] until, int limit) {
+                return real.scan(from, until, limit);
+            }
+
+            @Override
+            public Disk.Entry last(byte[] from, byte[] until) {
+                return real.last(from, until);
+            }
+
+            @Override
+            public void apply(List<Writes> group, boolean sync) {
+                requireRoom();
+                real.apply(group, sync);
+                syncFlags.add(sync);
+            }
+
+            @Override
+            public void close() {
+                real.close();
+            }
+        };
+    }
+
+    private void requireRoom() {
+        if (full) {
+            throw new DiskFailedException("No space left on device");
+        }
+    }
+}

@@ -1,0 +1,184 @@
+package granary.runtime.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.Writer;
+import granary.protocol.genesis.Layer;
+import granary.protocol.port.Disk;
+import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.Writes;
+import granary.runtime.Loopback;
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksStoreTest {
+    private static final int RECORDS = 100;
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void rangesAreHalfOpenAndUnsigned() {
+        try (Store store = open()) {
+            var writes = new Writes();
+            IntStream.of(1, 2, 127, 128, 200, 255).forEach(number -> writes.put(key(number), key(number)));
+            store.apply(
+                    List.of(writes, new Writes().deleteRange(key(2), key(127)).delete(key(255))), false);
+
+            assertThat(store.scan(key(1), key(200), 10)).containsExactly(entry(1), entry(127), entry(128));
+            assertThat(store.scan(key(2), key(255), 2)).containsExactly(entry(127), entry(128));
+            assertThat(store.last(key(0), key(200))).isEqualTo(entry(128));
+            assertThat(store.last(key(2), key(127))).isNull();
+            assertThat(store.scan(key(200), key(1), 10)).isEmpty();
+            assertThat(store.get(key(255))).isNull();
+        }
+    }
+
+    @Test
+    void aTornTailThatWasNeverSyncedIsNotDamage() throws IOException {
+        fill();
+        Path log = onlyFile(".log");
+        long syncedBytes = Files.size(log);
+        try (var file = new RandomAccessFile(log.toFile(), "rw")) {
+            byte[] startOfARecord = new byte[50];
+            file.readFully(startOfARecord);
+            file.seek(syncedBytes);
+            file.write(startOfARecord);
+        }
+        try (Store store = open()) {
+            assertThat(store.scan(key(0), key(255), 1000)).hasSize(RECORDS);
+        }
+    }
+
+    @Test
+    void aFlippedBitAnywhereInTheLogIsDamage() throws IOException {
+        for (double place : new double[] {0, 0.5, 0.999}) {
+            Folders.delete(dir.resolve("db"));
+            fill();
+            flip(onlyFile(".log"), place);
+            assertThatThrownBy(this::open).isInstanceOf(DiskDamagedException.class);
+        }
+    }
+
+    @Test
+    void aLogThatHasLostSyncedRecordsIsDamage() throws IOException {
+        fill();
+        try (var file = new RandomAccessFile(onlyFile(".log").toFile(), "rw")) {
+            file.setLength(file.length() - 10);
+        }
+        assertThatThrownBy(this::open).isInstanceOf(DiskDamagedException.class);
+        assertThatThrownBy(this::open).as("at the next start too").isInstanceOf(DiskDamagedException.class);
+    }
+
+    @Test
+    void aBlockOfZerosInTheLogIsDamage() throws IOException {
+        fill();
+        try (var file = new RandomAccessFile(onlyFile(".log").toFile(), "rw")) {
+            file.seek(2 * 32768);
+            file.write(new byte[32768]);
+        }
+        assertThatThrownBy(this::open).isInstanceOf(DiskDamagedException.class);
+    }
+
+    @Test
+    void anyMissingFileOfDataIsDamage() throws IOException {
+        for (String suffix : List.of(".log", ".sst", ".blob", "CURRENT")) {
+            Folders.delete(dir.resolve("db"));
+            fill();
+            if (!suffix.equals(".log")) {
+                open().close();
+            }
+            Files.delete(onlyFile(suffix));
+            assertThatThrownBy(this::readEverything, suffix).isInstanceOf(DiskDamagedException.class);
+        }
+    }
+
+    @Test
+    void rotInALargeValueIsDamageAndNeverAShortScan() throws IOException {
+        fill();
+        open().close();
+        flip(onlyFile(".blob"), 0.505);
+        assertThatThrownBy(this::readEverything).isInstanceOf(DiskDamagedException.class);
+    }
+
+    @Test
+    void spaceOfReplacedValuesIsWonBackThoughEveryFileHoldsSomethingKept() {
+        byte[] large = new byte[1 << 20];
+        try (Store store = open()) {
+            for (int round = 0; round < 600; round++) {
+                byte[] kept = new Writer().i32(round).toArray();
+                store.apply(
+                        List.of(new Writes()
+                                .put(key(0), new byte[1])
+                                .put(kept, new byte[4096])
+                                .put(key(100 + round % 20), large)),
+                        false);
+            }
+            Loopback.await(() -> Stream.of(dir.resolve("db").toFile().listFiles())
+                            .mapToLong(File::length)
+                            .sum()
+                    < 400 << 20);
+            assertThat(store.scan(new byte[] {0, 0}, key(1), 1000)).hasSize(600);
+        }
+    }
+
+    @Test
+    void aReadAfterClosingFailsAndDoesNotCrashTheProcess() {
+        Store store = open();
+        store.close();
+        assertThatThrownBy(() -> store.get(key(1))).isInstanceOf(DiskFailedException.class);
+    }
+
+    private Store open() {
+        try (DataFolder folder = DataFolder.hold(dir, Layer.STORAGE)) {
+            return folder.open();
+        }
+    }
+
+    /** Leaves everything in the log. The next opening moves it to tables. */
+    private void fill() {
+        try (Store store = open()) {
+            IntStream.range(0, RECORDS)
+                    .forEach(number -> store.apply(List.of(new Writes().put(key(number), new byte[3000])), true));
+        }
+    }
+
+    private void readEverything() {
+        try (Store store = open()) {
+            store.scan(key(0), key(255), 1000);
+        }
+    }
+
+    private Path onlyFile(String suffix) throws IOException {
+        try (Stream<Path> files = Files.list(dir.resolve("db"))) {
+            List<Path> found =
+                    files.filter(file -> file.toString().endsWith(suffix)).toList();
+            assertThat(found).hasSize(1);
+            return found.getFirst();
+        }
+    }
+
+    private static void flip(Path file, double place) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[(int) (place * bytes.length)] ^= 1;
+        Files.write(file, bytes);
+    }
+
+    private static byte[] key(int number) {
+        return new byte[] {(byte) number};
+    }
+
+    private static Disk.Entry entry(int number) {
+        return new Disk.Entry(Bytes.wrap(key(number)), Bytes.wrap(key(number)));
+    }
+}
