@@ -1,6 +1,7 @@
 package granary.cli;
 
 import granary.client.Answer;
+import granary.client.GranaryClient;
 import granary.client.Signing;
 import granary.client.SigningQueue;
 import granary.protocol.codec.Bytes;

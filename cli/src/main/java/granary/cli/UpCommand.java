@@ -99,8 +99,9 @@ final class UpCommand implements Callable<Integer> {
                 .collect(Collectors.joining("\n", "\n\n", "\n\n"));
         Map<String, Object> json = StatusCommand.asJson(network, reports, false);
         if (first instanceof Answer.Saved saved) {
-            String news = "The ledger is up. A first transfer was saved at height %,d, and its receipt verified.";
-            common.print(json, news.formatted(saved.height()) + margins + whatToTry(network));
+            String news = "The ledger is up. A first transfer was saved at height %,d, and its receipt verified."
+                    .formatted(saved.height());
+            common.print(json, news + margins + whatToTry(network));
             return ExitCode.DONE;
         }
         String news = "The nodes are running, but the outcome of a first transfer is " + first + ".";
