@@ -13,6 +13,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.testbed.sim.Puppet;
 import granary.testbed.sim.SimNode;
+import granary.testbed.sim.Weather;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,6 +102,36 @@ class ExpiryTest {
         }
 
         batch.sendTo(List.of(holder));
+        layer.outlive(batch.header(), layer.honest());
+
+        assertThat(keepsPieceOf(batch)).isTrue();
+    }
+
+    @Test
+    void aLatePieceIsNotTakenForUnorderedWhileTheChainStandsOnItsExpiry() {
+        layer.chain.setRunning(false);
+        AvailabilityCertificate certificate = batch.certify(List.of(layer.node(2), layer.node(3)), 0);
+        layer.chain.append(batch.header().expiryMillis(), List.of(certificate));
+        layer.settle(layer.honest());
+
+        batch.sendTo(List.of(holder));
+        layer.world.runFor(100);
+        layer.chain.setRunning(true);
+        layer.outlive(batch.header(), layer.honest());
+
+        assertThat(keepsPieceOf(batch)).isTrue();
+    }
+
+    @Test
+    void aPieceWhoseBatchIsOrderedWhileItIsBeingSyncedStays() {
+        AvailabilityCertificate certificate = batch.certify(List.of(layer.node(2), layer.node(3)), 0);
+        layer.world.setWeather(new Weather(2000, 1000, 6_000_000, 0, 0, 0, 0));
+        batch.sendTo(List.of(holder));
+        layer.world.runFor(10);
+        layer.world.setWeather(Weather.CALM);
+
+        layer.chain.see(certificate);
+        layer.world.runFor(10_000);
         layer.outlive(batch.header(), layer.honest());
 
         assertThat(keepsPieceOf(batch)).isTrue();

@@ -84,6 +84,32 @@ class FloodingTest {
     }
 
     @Test
+    void fullBatchesAreExemptFromTheBatchRateButNotFromTheByteRate() {
+        var layer = new StorageLayer(StorageLayer.SMALL, 0);
+
+        // A second's burst and a second's rate: 31 by the batch rate, and 39 at 40 MB/s.
+        assertThat(signedOfFiftyFullBatchesInASecond(layer)).isBetween(35L, 40L);
+    }
+
+    @Test
+    void aMinorityOfExecutorsSlowsAdmissionButCannotStopIt() {
+        var layer = new StorageLayer(StorageLayer.SMALL, 0);
+        layer.chain.stopExecutors(2);
+        layer.world.runFor(15_000);
+
+        assertThat(signedOfFiftyFullBatchesInASecond(layer)).isBetween(20L, 25L);
+    }
+
+    private static long signedOfFiftyFullBatchesInASecond(StorageLayer layer) {
+        BatchCode.Coded full = HandCut.code(layer).encode(new byte[BatchHeader.MAX_LENGTH]);
+        for (int i = 0; i < 50; i++) {
+            HandCut.of(layer, 0, full).sendTo(List.of(layer.node(1)));
+            layer.world.runFor(STEP_MILLIS);
+        }
+        return signedBy(layer, 1, 0);
+    }
+
+    @Test
     void holdersEnforceBackPressureOnADisperserThatIgnoresIt() {
         var layer = new StorageLayer(StorageLayer.SMALL, 0);
         layer.chain.stopExecutors(3);

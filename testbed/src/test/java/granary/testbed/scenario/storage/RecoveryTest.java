@@ -267,6 +267,27 @@ class RecoveryTest {
     }
 
     @Test
+    void aWipedNodeFollowsALongHistoryNoFasterThanItHeals() {
+        var layer = new StorageLayer(StorageLayer.SMALL);
+        while (layer.node(0).monitor().figure("pieces_kept") < 6000) {
+            IntStream.range(0, 3).forEach(rank -> layer.submit(0, rank, List.of(layer.transfer())));
+            layer.world.runFor(100);
+        }
+        layer.world.runFor(1000);
+        SimNode node = layer.node(0);
+        Links.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
+        node.wipe();
+        layer.world.runFor(3000);
+        assertThat(node.height()).isLessThan(layer.chain.tip().height() - 50);
+
+        noPieces.lift();
+        layer.await(node::isReady);
+
+        assertThat(node.monitor().figure("pieces_healed"))
+                .isEqualTo(layer.chain.certificates().size());
+    }
+
+    @Test
     void scrubbingFindsAPieceThatChangedOnDiskUnnoticed() {
         var layer = new StorageLayer(StorageLayer.SMALL, 0);
         SimNode node = layer.node(1);
