@@ -21,6 +21,7 @@ import picocli.CommandLine.TypeConversionException;
             DownCommand.class,
             StatusCommand.class,
             NodeCommand.class,
+            SimCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Granary {

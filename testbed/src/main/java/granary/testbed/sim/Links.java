@@ -3,6 +3,8 @@ package granary.testbed.sim;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
+import granary.protocol.port.Network;
+import granary.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -16,9 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The network. Every node is linked to every other node and to every client. */
 public final class Links {
+    /** Messages travel as objects, which is fast. One in this many is also encoded, as it would be on a socket. */
+    private static final int WIRE_SAMPLE = 61;
+
     private final World world;
     private final List<Function<Envelope, @Nullable Message>> filters = new ArrayList<>();
     private long connections;
+    private long messages;
 
     /** Something done to the network, which lasts until it is lifted. */
     @FunctionalInterface
@@ -106,6 +112,9 @@ public final class Links {
         for (Observer observer : world.observers()) {
             observer.sent(from, peers, message);
         }
+        if (from.isHonest() && ++messages % WIRE_SAMPLE == 0) {
+            passThroughWire(from, message);
+        }
         for (Peer peer : peers) {
             List<LinkEnd> ends = from.endsByPeer().get(peer);
             if (ends != null) {
@@ -122,6 +131,14 @@ public final class Links {
             observer.delivered(envelope);
         }
         envelope.to().deliver(receiver, sender, envelope.message());
+    }
+
+    private void passThroughWire(SimProcess from, Message message) {
+        byte[] frame = Wire.encode(message);
+        Violation.unless(
+                frame.length <= Network.MAX_MESSAGE_BYTES && Wire.decode(frame).equals(message),
+                () -> from + " sent a message that does not survive the wire: " + message);
+        world.trace(Mix.bytes(0, frame));
     }
 
     private void transmit(SimProcess from, LinkEnd end, Message sent) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,15 +56,34 @@ public final class SimDisk {
         return rotten.contains(key) ? null : durable.get(key);
     }
 
+    public boolean hasDurableKey(byte[] key) {
+        return durable.containsKey(key);
+    }
+
+    public boolean isEmpty() {
+        return durable.isEmpty();
+    }
+
+    /** What the machine could read now, and no rot, for looking at from outside. */
+    public Disk inspect() {
+        return new Port(null);
+    }
+
     /** Changes the disk behind the machine's back, and durably. */
     public void tamper(Writes writes) {
         apply(writes, visible);
         apply(writes, durable);
+        world.observers().forEach(observer -> observer.madeDurable(node, writes));
     }
 
     /** Until this key is written again, a read that meets it finds damage. */
     public void rot(byte[] key) {
         rotten.add(key);
+    }
+
+    /** As if the rot that nothing has read had never been. */
+    public void clearRot() {
+        rotten.clear();
     }
 
     public boolean hasRot() {
@@ -80,6 +100,11 @@ public final class SimDisk {
         node.onDiskWorking();
     }
 
+    /** Makes what is visible durable, as the system does sooner or later without being asked. */
+    public void writeBack() {
+        makeDurable(issued - waiting.size());
+    }
+
     public boolean hasUnsyncedWrites() {
         return !waiting.isEmpty() || !unsynced.isEmpty();
     }
@@ -92,11 +117,16 @@ public final class SimDisk {
         return new Port(life);
     }
 
+    /** What a crash spares may still be only in the system's memory, and be lost to the next. */
     void loseSomeOfTail() {
-        int tail = full ? unsynced.size() : unsynced.size() + waiting.size();
-        long kept = issued - waiting.size() - unsynced.size() + world.random().nextInt(tail + 1);
-        makeDurable(kept);
+        List<Writes> tail = Stream.concat(unsynced.stream(), full ? Stream.empty() : waiting.stream())
+                .toList();
         loseTail();
+        waiting.addAll(tail.subList(0, world.random().nextInt(tail.size() + 1)));
+        makeVisible(issued);
+        if (world.random().nextBoolean()) {
+            makeDurable(issued);
+        }
     }
 
     void loseTail() {
@@ -159,11 +189,11 @@ public final class SimDisk {
         return new Disk.Entry(Bytes.wrap(stored.getKey()), Bytes.wrap(stored.getValue()));
     }
 
-    /** The disk as one life of the machine sees it. */
+    /** The disk as one life of the machine sees it or, with no life, as an inspector does. */
     private final class Port implements Disk {
-        private final Life life;
+        private final @Nullable Life life;
 
-        Port(Life life) {
+        Port(@Nullable Life life) {
             this.life = life;
         }
 
@@ -203,7 +233,7 @@ public final class SimDisk {
         }
 
         private void issue(Writes writes, int usualMicros, LongConsumer finish, Runnable callback) {
-            if (life.hasEnded()) {
+            if (life == null || life.hasEnded()) {
                 return;
             }
             waiting.add(writes);
@@ -231,7 +261,7 @@ public final class SimDisk {
         }
 
         private void requireSound(byte[] key) {
-            if (rotten.contains(key)) {
+            if (life != null && rotten.contains(key)) {
                 shownRot = true;
                 throw new DiskDamagedException("a checksum does not match");
             }

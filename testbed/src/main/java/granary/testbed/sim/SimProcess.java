@@ -81,6 +81,13 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
         }
     }
 
+    /** Sends in this process's name, behind its machine's back. */
+    public final void send(Peer to, Message message) {
+        if (life != null) {
+            life.send(to, message);
+        }
+    }
+
     /** From now on the checkers expect nothing of this process, and if it throws, it only crashes. */
     public final void markFaulty() {
         honest = false;

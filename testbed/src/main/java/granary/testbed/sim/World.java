@@ -15,11 +15,14 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
 /** Processes, the links between them and the one seeded scheduler that runs them all. Time starts at genesis. */
 public final class World {
+    private static final long POLL_MILLIS = 50;
+
     private final TestGenesis keys;
     private final Scheduler scheduler = new Scheduler();
     private final SplittableRandom random;
@@ -153,6 +156,17 @@ public final class World {
         }
     }
 
+    /** As {@link #runUntil}, for a condition too costly to test after every event. */
+    public void pollUntil(Supplier<String> awaited, BooleanSupplier condition, long withinMillis) {
+        long deadlineMillis = elapsedMillis() + withinMillis;
+        while (!condition.getAsBoolean()) {
+            Violation.unless(
+                    elapsedMillis() < deadlineMillis,
+                    () -> "waited " + withinMillis + " ms in vain for " + awaited.get() + "\n" + describeNodes());
+            runFor(POLL_MILLIS);
+        }
+    }
+
     /** As {@link #runUntil}, but only says whether the condition came to hold. */
     public boolean reaches(BooleanSupplier condition, long withinMillis) {
         long deadlineMicros = scheduler.nowMicros() + withinMillis * 1000;
@@ -164,7 +178,7 @@ public final class World {
         return true;
     }
 
-    /** Covers the time and the process of every event so far. Two runs of one seed must agree on it. */
+    /** Covers the time and process of every event, and a sample of the messages. One seed must give one hash. */
     public long traceHash() {
         return traceHash;
     }

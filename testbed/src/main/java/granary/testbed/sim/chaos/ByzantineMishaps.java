@@ -1,0 +1,67 @@
+package granary.testbed.sim.chaos;
+
+import granary.client.ClientMachine;
+import granary.protocol.state.AccountRange;
+import granary.testbed.sim.Links;
+import granary.testbed.sim.SimClient;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.World;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Nodes and clients that stop being honest. They never recover, and go on after the storm. */
+final class ByzantineMishaps {
+    private ByzantineMishaps() {}
+
+    /** Two honest machines with one key, each of which is heard by its own part of the network. */
+    static void twins(Storm storm) {
+        storm.spend(storm.anyLayer(), node -> {
+            storm.record("twins", node);
+            divideAudience(storm, node, node.startTwin());
+        });
+    }
+
+    static void garblingNode(Storm storm) {
+        storm.spend(storm.anyLayer(), node -> {
+            storm.record("garbling-node", node);
+            Garbler.possess(node, storm);
+        });
+    }
+
+    /** A member's client that submits, watches and reads, but whose messages are garbled. */
+    static void garblingClient(Storm storm) {
+        World world = storm.world();
+        SimClient<ClientMachine> client =
+                world.startClient(0, host -> new ClientMachine(world.keys().verifier(), 0, host));
+        storm.record("garbling-client", client);
+        Garbler.possess(client, storm);
+        for (int call = 0; call < 5; call++) {
+            storm.later(
+                    storm.durationMillis(),
+                    () -> client.run(() -> {
+                        client.machine().submit(storm.ledger().transfer(0, 1, 1), 2_000, _ -> {});
+                        client.machine().read(AccountRange.of(0), 2_000, _ -> {});
+                    }));
+        }
+    }
+
+    private static void divideAudience(Storm storm, SimNode one, SimNode other) {
+        var deafToOne = new ArrayList<SimProcess>();
+        var deafToOther = new ArrayList<SimProcess>();
+        for (SimProcess process : storm.world().processes()) {
+            switch (storm.random().nextInt(4)) {
+                case 0 -> deafToOne.add(process);
+                case 1 -> deafToOther.add(process);
+                default -> {}
+            }
+        }
+        Links.Rule first = storm.world().links().partition(List.of(one), deafToOne);
+        Links.Rule second = storm.world().links().partition(List.of(other), deafToOther);
+        storm.later(storm.random().nextInt(200, 4_000), () -> {
+            first.lift();
+            second.lift();
+            divideAudience(storm, one, other);
+        });
+    }
+}

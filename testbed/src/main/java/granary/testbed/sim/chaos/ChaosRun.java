@@ -1,0 +1,160 @@
+package granary.testbed.sim.chaos;
+
+import granary.client.Answer;
+import granary.execution.ExecutionTuning;
+import granary.protocol.genesis.Layer;
+import granary.protocol.state.AccountRange;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.Violation;
+import granary.testbed.sim.Weather;
+import granary.testbed.sim.World;
+import granary.testbed.sim.ledger.Simulation;
+import granary.testbed.sim.ledger.Workload;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** One seed's run: a storm, and then the calm in which the ledger must finish all that it was given. */
+public final class ChaosRun {
+    private final long seed;
+    private final Sizes sizes;
+    private final Size size;
+    private final Simulation ledger;
+    private final World world;
+    private final Storm storm;
+    private final Workload workload;
+
+    public ChaosRun(long seed, Sizes sizes) {
+        this.seed = seed;
+        this.sizes = sizes;
+        var random = new SplittableRandom(seed);
+        long worldSeed = random.nextLong();
+        size = sizes.draw(random);
+        ledger = new Simulation(
+                worldSeed,
+                new TestGenesis(size, TestGenesis.SHORT_TIMING, openingBalances()),
+                random.nextInt(4) == 0 ? ExecutionTuning.STANDARD : ExecutionTuning.BRISK);
+        world = ledger.world();
+        storm = new Storm(ledger);
+        workload = new Workload(ledger);
+    }
+
+    /** For adding an observer, or wrapping nodes, before the run. */
+    public World world() {
+        return world;
+    }
+
+    public RunReport run() {
+        Throwable failure = null;
+        try {
+            rage();
+            recover(breakForGood());
+        } catch (Violation | RuntimeException e) {
+            failure = e;
+        }
+        return new RunReport(
+                seed,
+                sizes,
+                size,
+                world.traceHash(),
+                world.events(),
+                world.elapsedMillis(),
+                storm.fired(),
+                workload.tally(),
+                failure);
+    }
+
+    private void rage() {
+        RandomGenerator random = world.random();
+        world.setWeather(random.nextInt(4) == 0 ? Weather.ROUGH : Weather.CALM);
+        ledger.start();
+        workload.start(100 << random.nextInt(3));
+        List<Mishap> mishaps = storm.someOf(List.of(Mishap.values()), random.nextInt(2, 11));
+        long windowMillis = world.genesis().timing().idWindowMillis();
+        long stormMillis = windowMillis + random.nextLong(2_000, 2 * windowMillis);
+        for (int strikes = random.nextInt(4, 25); strikes > 0; strikes--) {
+            Mishap mishap = storm.oneOf(mishaps);
+            storm.later(random.nextLong(stormMillis), () -> mishap.strike(storm));
+        }
+        storm.later(random.nextLong(stormMillis), () -> Mishap.CRASH.strike(storm));
+        world.runFor(stormMillis);
+    }
+
+    /** Returns the nodes that are left sound. Those still recovering count among the broken, yet most must finish. */
+    private List<SimNode> breakForGood() {
+        world.note("the storm ends");
+        storm.end();
+        world.setWeather(Weather.CALM);
+        ledger.start();
+        var sound = new ArrayList<>(world.nodes());
+        for (Layer layer : Layer.values()) {
+            List<SimNode> spent = storm.budget().spentOn(layer);
+            int left = storm.budget().left(layer);
+            List<SimNode> others = world.nodes(layer).stream()
+                    .filter(node -> !spent.contains(node))
+                    .toList();
+            var broken = new ArrayList<>(storm.someOf(others, Math.max(0, left)));
+            spent.stream()
+                    .filter(_ -> left >= 0 && world.random().nextInt(4) == 0)
+                    .forEach(broken::add);
+            broken.forEach(this::silence);
+            sound.removeIf(node -> broken.contains(node) || !node.isHonest());
+        }
+        return sound;
+    }
+
+    private void silence(SimNode node) {
+        world.note(node + " is broken for good");
+        switch (world.random().nextInt(3)) {
+            case 0 -> node.crash();
+            case 1 -> node.pause();
+            default -> world.links().isolate(List.of(node));
+        }
+    }
+
+    private void recover(List<SimNode> sound) {
+        world.runFor(500);
+        workload.finish();
+        ledger.awaitReady(sound);
+        workload.retryOld(6);
+        workload.finish();
+        Answer.Saved last = saveOneMore();
+        ledger.read(ledger.clientOf(0), new AccountRange(AccountRange.MAX_LEVEL, 0));
+        world.pollUntil(
+                () -> sound.stream()
+                                .filter(node -> !holdsAll(node, last.height()))
+                                .toList() + " to hold all of height " + last.height(),
+                () -> sound.stream().allMatch(node -> holdsAll(node, last.height())),
+                Simulation.PATIENCE_MILLIS);
+    }
+
+    /** Liars may hold a transfer up for longer than the shortened window, but not every transfer for ever. */
+    private Answer.Saved saveOneMore() {
+        long deadlineMillis = world.elapsedMillis() + Simulation.PATIENCE_MILLIS;
+        while (world.elapsedMillis() < deadlineMillis) {
+            if (ledger.await(ledger.submit(ledger.transfer(0, 1, 1), Simulation.PATIENCE_MILLIS))
+                    instanceof Answer.Saved saved) {
+                return saved;
+            }
+            storm.count("expired-in-the-calm");
+        }
+        throw new Violation("no new transfer was saved after the storm\n" + world.describeNodes());
+    }
+
+    private boolean holdsAll(SimNode node, long height) {
+        node.disk().writeBack();
+        return node.height() >= height
+                && (!node.isIn(Layer.STORAGE) || ledger.checkers().hasHealed(node, height));
+    }
+
+    /** The last account is so rich that paying it overflows. */
+    private static List<Long> openingBalances() {
+        var balances = new ArrayList<>(Collections.nCopies(TestGenesis.ACCOUNTS - 1, TestGenesis.OPENING_BALANCE));
+        balances.add(Long.MAX_VALUE - TestGenesis.OPENING_BALANCE / 8);
+        return balances;
+    }
+}

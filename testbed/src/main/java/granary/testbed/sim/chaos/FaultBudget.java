@@ -1,0 +1,59 @@
+package granary.testbed.sim.chaos;
+
+import granary.protocol.genesis.Layer;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.ledger.Simulation;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Keeps each layer within the faults that it promises to survive. Crashes, pauses and partitions are free, since they
+ * may cost only time. A liar counts for ever. A node that lost data counts until it says that it is ready; one that was
+ * rolled back may not know, and also counts until what it forgot has ceased to matter.
+ */
+final class FaultBudget implements Observer {
+    private final Simulation ledger;
+    private final Set<SimNode> lost = new LinkedHashSet<>();
+    private final Set<SimNode> rolledBack = new HashSet<>();
+
+    FaultBudget(Simulation ledger) {
+        this.ledger = ledger;
+    }
+
+    @Override
+    public void diskReplaced(SimNode node) {
+        lost.add(node);
+        if (!node.disk().isEmpty()) {
+            rolledBack.add(node);
+        }
+    }
+
+    /** The nodes that count among the layer's faults now. */
+    List<SimNode> spentOn(Layer layer) {
+        lost.removeIf(this::hasRecovered);
+        rolledBack.retainAll(lost);
+        return ledger.world().nodes(layer).stream()
+                .filter(node ->
+                        !node.isHonest() || lost.contains(node) || node.disk().hasRot())
+                .toList();
+    }
+
+    int left(Layer layer) {
+        return ledger.world().genesis().committee(layer).faults()
+                - spentOn(layer).size();
+    }
+
+    /** The honest nodes of which any one could become faulty now. */
+    List<SimNode> affordable(Layer layer) {
+        List<SimNode> candidates = left(layer) > 0 ? ledger.world().nodes(layer) : spentOn(layer);
+        return candidates.stream().filter(SimNode::isHonest).toList();
+    }
+
+    private boolean hasRecovered(SimNode node) {
+        return node.isReady()
+                && (!rolledBack.contains(node) || ledger.checkers().hasMadeGood(node));
+    }
+}

@@ -1,0 +1,45 @@
+package granary.testbed.sim.chaos;
+
+import granary.testbed.sim.Size;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.Objects;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one run did.
+ *
+ * @param fired how often each fault really happened
+ * @param answers how often clients got each answer
+ */
+public record RunReport(
+        long seed,
+        Sizes sizes,
+        Size size,
+        long traceHash,
+        long events,
+        long simulatedMillis,
+        SortedMap<String, Long> fired,
+        SortedMap<String, Long> answers,
+        @Nullable Throwable failure) {
+    /** What went wrong, if anything did, and the command that shows it again. */
+    public String describe() {
+        return "Seed %d (%s) at %d ms: %s%n  Replay it: ./granary sim --seed %d --size %s --trace"
+                .formatted(
+                        seed,
+                        size,
+                        simulatedMillis,
+                        failure == null ? "no violation" : failure.getMessage(),
+                        seed,
+                        sizes);
+    }
+
+    public String describeWithStack() {
+        var stack = new StringWriter();
+        if (failure != null) {
+            Objects.requireNonNullElse(failure.getCause(), failure).printStackTrace(new PrintWriter(stack));
+        }
+        return stack + describe();
+    }
+}

@@ -1,0 +1,138 @@
+package granary.testbed.sim.chaos;
+
+import granary.protocol.genesis.Layer;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.World;
+import granary.testbed.sim.ledger.Simulation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** What all mishaps share: whom they may strike, how long they last, and the count of those that really happened. */
+final class Storm {
+    private final Simulation ledger;
+    private final FaultBudget budget;
+    private final Set<Runnable> repairs = new LinkedHashSet<>();
+    private final SortedMap<String, Long> fired = new TreeMap<>();
+    private boolean over;
+
+    Storm(Simulation ledger) {
+        this.ledger = ledger;
+        budget = new FaultBudget(ledger);
+        ledger.world().observe(budget);
+    }
+
+    Simulation ledger() {
+        return ledger;
+    }
+
+    World world() {
+        return ledger.world();
+    }
+
+    RandomGenerator random() {
+        return world().random();
+    }
+
+    FaultBudget budget() {
+        return budget;
+    }
+
+    SortedMap<String, Long> fired() {
+        return fired;
+    }
+
+    void record(String mishap, Object victim) {
+        count(mishap);
+        world().note(mishap + ": " + victim);
+    }
+
+    void count(String event) {
+        fired.merge(event, 1L, Long::sum);
+    }
+
+    /** Does this later, unless the storm is over by then. */
+    void later(long delayMillis, Runnable action) {
+        world().after(delayMillis, () -> {
+            if (!over) {
+                action.run();
+            }
+        });
+    }
+
+    /** Ends a mishap after a while, or with the storm. */
+    void repairLater(String mishap, Runnable repair) {
+        Runnable once = () -> {
+            world().note("end of " + mishap);
+            repair.run();
+        };
+        repairs.add(once);
+        later(durationMillis(), () -> {
+            repairs.remove(once);
+            once.run();
+        });
+    }
+
+    void end() {
+        over = true;
+        repairs.forEach(Runnable::run);
+        repairs.clear();
+    }
+
+    /** From a blink to longer than the id window, with each order of magnitude about as likely as the next. */
+    long durationMillis() {
+        return random().nextLong(1, 20L << random().nextInt(2, 10));
+    }
+
+    Layer anyLayer() {
+        return oneOf(List.of(Layer.values()));
+    }
+
+    /** Often the node that the ledger is leaning on just now. */
+    SimNode anyNode() {
+        return switch (random().nextInt(8)) {
+            case 0 -> ledger.leader();
+            case 1 -> ledger.disperser(0);
+            default -> oneOf(world().nodes(anyLayer()));
+        };
+    }
+
+    /** One node, or any number of one layer. */
+    List<SimNode> someNodes() {
+        if (random().nextBoolean()) {
+            return List.of(anyNode());
+        }
+        List<SimNode> layer = world().nodes(anyLayer());
+        return someOf(layer, random().nextInt(1, layer.size() + 1));
+    }
+
+    /** Takes one node, or many, as far as the layer's budget allows. The action must make its victim count as faulty. */
+    void spend(Layer layer, Consumer<SimNode> action) {
+        int victims = random().nextBoolean() ? 1 : Math.max(1, budget.left(layer));
+        for (int i = 0; i < victims; i++) {
+            List<SimNode> affordable = budget.affordable(layer);
+            if (!affordable.isEmpty()) {
+                action.accept(
+                        affordable.contains(ledger.disperser(0)) && random().nextInt(4) == 0
+                                ? ledger.disperser(0)
+                                : oneOf(affordable));
+            }
+        }
+    }
+
+    <T> T oneOf(List<T> choices) {
+        return choices.get(random().nextInt(choices.size()));
+    }
+
+    <T> List<T> someOf(List<T> choices, int count) {
+        var shuffled = new ArrayList<>(choices);
+        Collections.shuffle(shuffled, random());
+        return shuffled.subList(0, Math.min(count, shuffled.size()));
+    }
+}

@@ -1,0 +1,9 @@
+/**
+ * Runs drawn from a seed. Each has a storm, in which anything may happen that the ledger claims to survive, and only
+ * safety is asked of it. Then as many nodes as each layer can bear stay broken for good, the rest are healed, and every
+ * transaction must get its outcome and every sound node become ready.
+ */
+@NullMarked
+package granary.testbed.sim.chaos;
+
+import org.jspecify.annotations.NullMarked;

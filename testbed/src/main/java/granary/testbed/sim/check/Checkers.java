@@ -1,0 +1,121 @@
+package granary.testbed.sim.check;
+
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
+import granary.protocol.state.Attestation;
+import granary.protocol.state.Receipt;
+import granary.protocol.verify.Verifier;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.World;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/** Sets every checker to watch a world in which all seats are filled, and offers what they know to be true. */
+public final class Checkers {
+    private final OneChain chain;
+    private final Batches batches;
+    private final Model model;
+    private final OrderedCertificates ordered;
+    private final HonestVotes honestVotes;
+    private final KeptPieces pieces;
+    private final HonestRoots roots;
+    private final RightAnswers answers;
+
+    public Checkers(World world) {
+        Verifier verifier = world.keys().verifier();
+        var disks = new Disks();
+        batches = new Batches(verifier);
+        var votes = new Votes(verifier);
+        chain = new OneChain(world.genesis());
+        model = new Model(world.genesis().timing(), world.keys().accounts());
+        ordered = new OrderedCertificates(verifier);
+        honestVotes = new HonestVotes(world, disks);
+        pieces = new KeptPieces(world, disks, batches, ordered, chain);
+        roots = new HonestRoots(chain, model);
+        answers = new RightAnswers(verifier, chain, model, roots);
+
+        votes.onVote(honestVotes::onVote);
+        votes.onQuorum(chain::onQuorum);
+        chain.onFinal(ordered::onFinal);
+        chain.onFinal(pieces::onFinal);
+        chain.onFinal(block -> model.run(
+                block.header(),
+                block.certificates().stream()
+                        .flatMap(certificate -> batches.transactionsOf(certificate).stream())
+                        .toList()));
+        // Those that gather facts come before those that judge by them.
+        List.of(
+                        disks,
+                        batches,
+                        chain,
+                        votes,
+                        honestVotes,
+                        pieces,
+                        new HonestWords(),
+                        new BlindOrderers(),
+                        new FairBlame(world, honestVotes),
+                        new TruthfulReadiness(world, chain, pieces, ordered))
+                .forEach(world::observe);
+    }
+
+    public OneChain chain() {
+        return chain;
+    }
+
+    public Model model() {
+        return model;
+    }
+
+    public RightAnswers answers() {
+        return answers;
+    }
+
+    /** What the honest executors signed for this height, if any has yet. */
+    public Optional<Attestation> attestationAt(long height) {
+        return roots.at(height);
+    }
+
+    public List<Evidence> evidenceKeptBy(SimNode node) {
+        return FairBlame.evidenceKeptBy(node);
+    }
+
+    /** The certificate of the batch in which the transaction ran. */
+    public AvailabilityCertificate certificateOf(Receipt receipt) {
+        return chain.block(receipt.height()).certificates().stream()
+                .filter(certificate -> batches.transactionsOf(certificate).stream()
+                        .anyMatch(transaction -> transaction.key().equals(receipt.key())))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Whether what a lost or older disk forgot can no longer matter, whatever the node itself believes. */
+    public boolean hasMadeGood(SimNode node) {
+        return switch (node.id().layer()) {
+            case ORDERING -> chain.tip().view() > honestVotes.forgottenThroughView(node.id());
+            case STORAGE -> pieces.brokenPromises(node).isEmpty();
+            case EXECUTION -> true;
+        };
+    }
+
+    /** Whether a storage node has synced its piece of every batch up to this height, signed for or not. */
+    public boolean hasHealed(SimNode node, long height) {
+        return ordered.batchesThrough(height).stream().allMatch(batch -> pieces.holds(node, batch));
+    }
+
+    /** Hands on what honest nodes say, to the checkers that hold them to it. */
+    private final class HonestWords implements Observer {
+        @Override
+        public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
+            if (from.isHonest()) {
+                chain.checkServed(from, message);
+                roots.onHonestMessage(from, message);
+                answers.onHonestMessage(from, message);
+            }
+        }
+    }
+}

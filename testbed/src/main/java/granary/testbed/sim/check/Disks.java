@@ -1,0 +1,71 @@
+package granary.testbed.sim.check;
+
+import granary.protocol.genesis.Layer;
+import granary.protocol.port.Writes;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimNode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Looks for bytes on a node's disk, wherever the node chose to put them. */
+final class Disks implements Observer {
+    private final Map<SimNode, List<Writes.Put>> synced = new HashMap<>();
+
+    @Override
+    public void madeDurable(SimNode node, Writes writes) {
+        if (!node.isIn(Layer.EXECUTION)) {
+            for (Writes.Change change : writes.changes()) {
+                if (change instanceof Writes.Put put) {
+                    syncedBy(node).add(put);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void diskReplaced(SimNode node) {
+        synced.remove(node);
+        node.disk().copy().entries().forEach(entry -> syncedBy(node).add(new Writes.Put(entry.key(), entry.value())));
+    }
+
+    /** The key of a durable entry that holds all of these. The newest are tried first, as they are mostly the ones. */
+    byte @Nullable [] findSynced(SimNode node, byte[]... parts) {
+        for (Writes.Put put : syncedBy(node).reversed()) {
+            byte[] key = put.key().array();
+            if (holds(key, put.value().array(), parts) && holds(key, node.disk().durableValue(key), parts)) {
+                return key;
+            }
+        }
+        return null;
+    }
+
+    static boolean holds(byte[] key, byte @Nullable [] value, byte[]... parts) {
+        if (value == null) {
+            return false;
+        }
+        for (byte[] part : parts) {
+            if (!contains(key, part) && !contains(value, part)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean contains(byte[] whole, byte[] part) {
+        int last = part.length - 1;
+        for (int at = 0; at + last < whole.length; at++) {
+            if (whole[at + last] == part[last] && Arrays.equals(whole, at, at + part.length, part, 0, part.length)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private List<Writes.Put> syncedBy(SimNode node) {
+        return synced.computeIfAbsent(node, _ -> new ArrayList<>());
+    }
+}

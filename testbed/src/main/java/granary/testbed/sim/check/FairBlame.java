@@ -1,0 +1,77 @@
+package granary.testbed.sim.check;
+
+import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.locker.EvidenceLocker;
+import granary.protocol.message.OperatorMessage;
+import granary.protocol.port.Writes;
+import granary.protocol.verify.Fault;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.Violation;
+import granary.testbed.sim.World;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** No honest node is blamed by another, and the evidence that honest nodes keep is true and convicts only the faulty. */
+final class FairBlame implements Observer {
+    /** Slowness and bad luck can look like these, so they are counted and prove nothing. */
+    private static final Set<Fault> CIRCUMSTANTIAL = EnumSet.of(Fault.OVER_QUOTA, Fault.WITHHELD, Fault.STALE_READ);
+
+    private final World world;
+    private final HonestVotes votes;
+
+    FairBlame(World world, HonestVotes votes) {
+        this.world = world;
+        this.votes = votes;
+    }
+
+    @Override
+    public void blamed(SimProcess accuser, Peer accused, Fault fault) {
+        if (accuser.isHonest() && accused instanceof NodeId node && !CIRCUMSTANTIAL.contains(fault)) {
+            Violation.unless(
+                    mayBeAccused(node, fault == Fault.EQUIVOCATION),
+                    () -> accuser + " blames honest " + node + " for " + fault);
+        }
+    }
+
+    static List<Evidence> evidenceKeptBy(SimNode keeper) {
+        var locker = new EvidenceLocker(keeper.disk().inspect());
+        return IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> locker.answer(new OperatorMessage.EvidenceRequest(0, index))
+                        .evidence())
+                .takeWhile(Objects::nonNull)
+                .map(Objects::requireNonNull)
+                .toList();
+    }
+
+    private void checkEvidenceOf(SimNode keeper) {
+        for (Evidence evidence : evidenceKeptBy(keeper)) {
+            Violation.unless(
+                    world.keys().verifier().evidence(evidence).holds(), () -> keeper + " keeps false " + evidence);
+            Violation.unless(
+                    mayBeAccused(evidence.accused(), evidence instanceof Evidence.ConflictingVotes),
+                    () -> keeper + " keeps evidence against honest " + evidence.accused() + ": " + evidence);
+        }
+    }
+
+    @Override
+    public void madeDurable(SimNode node, Writes writes) {
+        // Keys that begin with zero belong to the code that all layers share, which is rarely written.
+        if (node.isHonest()
+                && !writes.changes().isEmpty()
+                && writes.changes().getFirst() instanceof Writes.Put put
+                && put.key().array()[0] == 0) {
+            checkEvidenceOf(node);
+        }
+    }
+
+    private boolean mayBeAccused(NodeId node, boolean ofVotingTwice) {
+        return !world.node(node).isHonest() || (ofVotingTwice && votes.forgottenThroughView(node) > 0);
+    }
+}

@@ -1,0 +1,67 @@
+package granary.testbed.sim.check;
+
+import granary.protocol.chain.Vote;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Signed;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.Violation;
+import granary.testbed.sim.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An honest orderer's vote is on its disk before it leaves, and never conflicts with another of its votes, whatever
+ * happened to the node in between. The one exception is the design's: a rollback that no peer could show.
+ */
+final class HonestVotes implements Observer {
+    private final World world;
+    private final Disks disks;
+    private final Map<Ballot, List<Vote>> cast = new HashMap<>();
+    private final long[] highestView;
+    private final long[] forgottenThroughView;
+
+    private record Ballot(int orderer, long view) {}
+
+    HonestVotes(World world, Disks disks) {
+        this.world = world;
+        this.disks = disks;
+        highestView = new long[world.genesis().ordering().size()];
+        forgottenThroughView = new long[highestView.length];
+    }
+
+    /** The last view in which the orderer may have voted without its disk showing it or the loss; zero if none. */
+    long forgottenThroughView(NodeId node) {
+        return node.layer() == Layer.ORDERING ? forgottenThroughView[node.index()] : 0;
+    }
+
+    @Override
+    public void diskReplaced(SimNode node) {
+        if (node.isIn(Layer.ORDERING) && !node.disk().isEmpty()) {
+            forgottenThroughView[node.id().index()] = highestView[node.id().index()];
+        }
+    }
+
+    void onVote(SimProcess firstSender, Signed<Vote> signed) {
+        SimNode voter = world.node(NodeId.ordering(signed.signer()));
+        if (!voter.isHonest()) {
+            return;
+        }
+        Vote vote = signed.statement();
+        Violation.unless(
+                disks.findSynced(voter, signed.signature().bytes()) != null,
+                () -> firstSender + " sent " + vote + " before " + voter + " had synced it");
+        List<Vote> earlier = cast.computeIfAbsent(new Ballot(signed.signer(), vote.view()), _ -> new ArrayList<>(2));
+        for (Vote other : earlier) {
+            Violation.unless(
+                    !vote.conflictsWith(other) || vote.view() <= forgottenThroughView(voter.id()),
+                    () -> voter + " voted both " + other + " and " + vote);
+        }
+        earlier.add(vote);
+        highestView[signed.signer()] = Math.max(highestView[signed.signer()], vote.view());
+    }
+}

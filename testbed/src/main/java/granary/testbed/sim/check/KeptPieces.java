@@ -1,0 +1,161 @@
+package granary.testbed.sim.check;
+
+import granary.protocol.batch.Piece;
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.chain.Block;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.port.Writes;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.Violation;
+import granary.testbed.sim.World;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An honest storage node signs only for a piece that it has synced, and keeps it unless the batch can never be ordered.
+ * So every ordered batch can be rebuilt from honest disks at every moment, even were all power lost.
+ */
+final class KeptPieces implements Observer {
+    private final World world;
+    private final Disks disks;
+    private final Batches batches;
+    private final OrderedCertificates ordered;
+    private final OneChain chain;
+    private final Map<SimNode, Shelf> shelves = new HashMap<>();
+
+    /** The batches that a node ever signed for, and the keys under which its present disk was seen to hold pieces. */
+    private record Shelf(Set<Hash> promised, Map<Hash, byte[]> keys) {}
+
+    KeptPieces(World world, Disks disks, Batches batches, OrderedCertificates ordered, OneChain chain) {
+        this.world = world;
+        this.disks = disks;
+        this.batches = batches;
+        this.ordered = ordered;
+        this.chain = chain;
+    }
+
+    @Override
+    public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
+        if (message instanceof StorageMessage.Stored(Hash batch, var _)
+                && from instanceof SimNode node
+                && node.isHonest()) {
+            checkPromise(node, batch);
+        } else if (message instanceof StorageMessage.Available(AvailabilityCertificate certificate)
+                && from instanceof SimNode node
+                && node.isHonest()
+                && node.isIn(Layer.STORAGE)
+                && certificate.holders().includes(node.id().index())) {
+            checkPromise(node, certificate.batch());
+        }
+    }
+
+    @Override
+    public void madeDurable(SimNode node, Writes writes) {
+        if (node.isIn(Layer.STORAGE)
+                && node.isHonest()
+                && !writes.changes().stream().allMatch(Writes.Put.class::isInstance)) {
+            Map<Hash, byte[]> keys = shelfOf(node).keys();
+            List<Hash> deleted = keys.keySet().stream()
+                    .filter(batch -> !node.disk().hasDurableKey(Objects.requireNonNull(keys.get(batch))))
+                    .toList();
+            for (Hash batch : deleted) {
+                keys.remove(batch);
+                Violation.unless(
+                        !matters(batch) || holds(node, batch),
+                        () -> node + " deleted its piece of " + batches.header(batch));
+            }
+        }
+    }
+
+    @Override
+    public void diskReplaced(SimNode node) {
+        if (node.isIn(Layer.STORAGE)) {
+            shelfOf(node).keys().clear();
+            checkAllRecoverable();
+        }
+    }
+
+    void onFinal(Block block) {
+        block.certificates().forEach(certificate -> checkRecoverable(certificate.batch()));
+    }
+
+    void checkAllRecoverable() {
+        ordered.batchesThrough(Long.MAX_VALUE).forEach(this::checkRecoverable);
+    }
+
+    /** The pieces that the node signed for and lacks, of batches that are ordered or may yet be. */
+    List<Hash> brokenPromises(SimNode node) {
+        return shelfOf(node).promised().stream()
+                .filter(batch -> matters(batch) && !holds(node, batch))
+                .toList();
+    }
+
+    /** Whether the node has synced its piece or, for a wrongly coded batch, any pieces that stand in for it. */
+    boolean holds(SimNode node, Hash batch) {
+        Map<Hash, byte[]> keys = shelfOf(node).keys();
+        byte[] known = keys.get(batch);
+        if (known != null) {
+            return node.disk().durableValue(known) != null;
+        }
+        byte[] key = find(node, node.id(), batch);
+        if (key == null && ordered.has(batch) && batches.isWronglyCoded(batch)) {
+            key = world.genesis().storage().nodes().stream()
+                    .map(other -> find(node, other, batch))
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
+        }
+        if (key != null) {
+            keys.put(batch, key);
+        }
+        return key != null;
+    }
+
+    private byte @Nullable [] find(SimNode node, NodeId owner, Hash batch) {
+        Piece piece = batches.pieceFor(owner, batch);
+        return piece == null
+                ? null
+                : disks.findSynced(node, batch.encode(), piece.data().array());
+    }
+
+    private void checkPromise(SimNode node, Hash batch) {
+        shelfOf(node).promised().add(batch);
+        Violation.unless(
+                holds(node, batch) || !matters(batch) || node.disk().hasRot(),
+                () -> node + " signed for a piece that it has not synced, of " + batches.header(batch));
+    }
+
+    private void checkRecoverable(Hash batch) {
+        int needed = world.genesis().piecesNeeded();
+        long found = world.nodes(Layer.STORAGE).stream()
+                .filter(node -> node.isHonest() && holds(node, batch))
+                .limit(needed)
+                .count();
+        Violation.unless(
+                found == needed,
+                () -> "honest disks hold only " + found + " pieces of ordered " + batches.header(batch));
+    }
+
+    private boolean matters(Hash batch) {
+        return ordered.has(batch)
+                || batches.header(batch).expiryMillis() > chain.tip().timeMillis();
+    }
+
+    private Shelf shelfOf(SimNode node) {
+        return shelves.computeIfAbsent(node, _ -> new Shelf(new LinkedHashSet<>(), new LinkedHashMap<>()));
+    }
+}

@@ -1,0 +1,128 @@
+package granary.testbed.sim.check;
+
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Segment;
+import granary.protocol.chain.Vote;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.ChainMessage;
+import granary.protocol.message.Message;
+import granary.protocol.message.OrderingMessage;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.Violation;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** There is one final block at each height, and no view is decided two ways. The other checkers read the chain here. */
+public final class OneChain implements Observer {
+    private final Map<Hash, Block> proposed = new HashMap<>();
+    private final Map<Long, List<Vote>> certifiedByView = new HashMap<>();
+    private final List<BlockHeader> headers = new ArrayList<>();
+    private final List<Block> blocks = new ArrayList<>();
+    private final List<Consumer<Block>> listeners = new ArrayList<>();
+
+    OneChain(Genesis genesis) {
+        headers.add(BlockHeader.first(genesis));
+    }
+
+    public BlockHeader tip() {
+        return headers.getLast();
+    }
+
+    public BlockHeader header(long height) {
+        return headers.get(Math.toIntExact(height));
+    }
+
+    /** Heights start at 1. */
+    public Block block(long height) {
+        return blocks.get(Math.toIntExact(height - 1));
+    }
+
+    public List<Block> blocks() {
+        return Collections.unmodifiableList(blocks);
+    }
+
+    boolean has(BlockHeader header) {
+        return header.height() >= 0
+                && header.height() <= tip().height()
+                && header(header.height()).equals(header);
+    }
+
+    void onFinal(Consumer<Block> listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
+        if (message instanceof OrderingMessage.Proposal(Block block, var _)) {
+            proposed.putIfAbsent(block.digest(), block);
+        }
+    }
+
+    void onQuorum(Vote vote) {
+        List<Vote> certified = certifiedByView.computeIfAbsent(vote.view(), _ -> new ArrayList<>());
+        for (Vote other : certified) {
+            Violation.unless(!vote.conflictsWith(other), () -> "a quorum voted both " + vote + " and " + other);
+        }
+        certified.add(vote);
+        if (vote.choice() == Vote.Choice.FINALIZE) {
+            finalizeUpTo(proposedBlock(vote.block()));
+        }
+    }
+
+    /** What honest orderers hand to followers must be the chain. */
+    void checkServed(SimProcess from, Message message) {
+        switch (message) {
+            case ChainMessage.Blocks(Segment segment) ->
+                segment.blocks().forEach(block -> checkServed(from, block.header()));
+            case OrderingMessage.History(Segment segment) ->
+                segment.blocks().forEach(block -> checkServed(from, block.header()));
+            case ChainMessage.Tip tip -> checkServed(from, tip.header());
+            default -> {}
+        }
+    }
+
+    private void checkServed(SimProcess from, BlockHeader header) {
+        Violation.unless(has(header), () -> from + " served a block that is not final: " + header);
+    }
+
+    private void finalizeUpTo(Block last) {
+        var news = new ArrayDeque<Block>();
+        BlockHeader header = last.header();
+        for (Block block = last;
+                block.height() > tip().height();
+                block = proposedBlock(block.header().parent())) {
+            news.addFirst(block);
+            if (block.height() == tip().height() + 1) {
+                break;
+            }
+        }
+        news.forEach(this::append);
+        Violation.unless(has(header), () -> "two blocks are final at height " + header.height());
+    }
+
+    private void append(Block block) {
+        Violation.unless(
+                block.header().follows(tip()), () -> "final " + block.header() + " does not follow final " + tip());
+        headers.add(block.header());
+        blocks.add(block);
+        listeners.forEach(listener -> listener.accept(block));
+    }
+
+    private Block proposedBlock(Hash digest) {
+        Block block = proposed.get(digest);
+        if (block == null) {
+            throw new Violation("block " + digest + " is final, but nobody proposed it");
+        }
+        return block;
+    }
+}

@@ -1,0 +1,119 @@
+package granary.testbed.sim.check;
+
+import granary.client.Answer;
+import granary.client.Reading;
+import granary.protocol.message.ClientMessage;
+import granary.protocol.message.Message;
+import granary.protocol.state.Account;
+import granary.protocol.state.AccountRange;
+import granary.protocol.state.Outcome;
+import granary.protocol.state.ProvenAccounts;
+import granary.protocol.state.Receipt;
+import granary.protocol.state.Seal;
+import granary.protocol.transaction.TransactionKey;
+import granary.protocol.verify.Verifier;
+import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.Violation;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+
+/**
+ * What a client concludes, and what an honest executor tells it, is what the model says. Since the model runs each body
+ * and each id once, and never changes its past, this is also exactly-once, and that nothing saved is lost or moved.
+ */
+public final class RightAnswers {
+    private final Verifier verifier;
+    private final OneChain chain;
+    private final Model model;
+    private final HonestRoots roots;
+
+    RightAnswers(Verifier verifier, OneChain chain, Model model, HonestRoots roots) {
+        this.verifier = verifier;
+        this.chain = chain;
+        this.model = model;
+        this.roots = roots;
+    }
+
+    public void checkAnswer(SimProcess client, TransactionKey asked, Answer answer) {
+        Violation.unless(
+                answer.key().equals(asked),
+                () -> client + " asked about " + asked + ", and was told of " + answer.key());
+        switch (answer) {
+            case Answer.Saved saved -> checkSaved(client, asked, saved);
+            case Answer.Expired _ -> checkNeverRan(client, asked);
+            case Answer.Unknown _ -> {}
+            case Answer.Invalid invalid ->
+                throw new Violation(client + " calls a sound transaction " + invalid.fault());
+        }
+    }
+
+    /** The floor is the highest height that this reader had seen saved when it asked. */
+    public void checkReading(SimProcess client, AccountRange range, long floorHeight, Reading reading) {
+        Violation.unless(
+                reading.height() >= floorHeight,
+                () -> client + " read at height " + reading.height() + ", having seen " + floorHeight + " saved");
+        roots.check(client, reading.seal().attestation());
+        checkAccounts(client, range, reading.accounts(), reading.height());
+    }
+
+    void onHonestMessage(SimProcess from, Message message) {
+        switch (message) {
+            case ClientMessage.Absent absent ->
+                checkNeverRan(from, absent.absence().statement().key());
+            case ClientMessage.Accounts(long _, Seal seal, ProvenAccounts proven) ->
+                checkAccounts(from, proven.range(), proven.accounts(), seal.height());
+            default -> {}
+        }
+    }
+
+    private void checkSaved(SimProcess client, TransactionKey asked, Answer.Saved saved) {
+        Receipt receipt = saved.receipt();
+        Violation.unless(
+                verifier.execution().receipt(receipt).holds(),
+                () -> client + " accepted a receipt that proves nothing");
+        roots.check(client, receipt.seal().attestation());
+        var place = new Model.Place(receipt.outcome(), receipt.height(), receipt.position());
+        Violation.unless(
+                model.placeOf(receipt.key()).equals(Optional.of(place)),
+                () -> client + " was told " + place + ", but the model has " + model.placeOf(receipt.key()));
+        boolean right = receipt.key().equals(asked)
+                ? saved.outcome() == receipt.outcome()
+                : saved.outcome() == Outcome.CONFLICT
+                        && canNeverRun(asked)
+                        && model.userOfId(asked).equals(Optional.of(receipt.key()));
+        Violation.unless(
+                right,
+                () -> client + " concluded " + saved + " of " + asked + " from "
+                        + receipt.proven().result());
+    }
+
+    private void checkNeverRan(SimProcess speaker, TransactionKey key) {
+        Violation.unless(
+                canNeverRun(key) && model.userOfId(key).isEmpty(),
+                () -> speaker + " calls " + key + " expired, but it or its id ran, or still may: "
+                        + model.placeOf(key));
+    }
+
+    private boolean canNeverRun(TransactionKey key) {
+        return model.placeOf(key).isEmpty()
+                && chain.tip().timeMillis()
+                        >= key.id().closesMillis(verifier.genesis().timing());
+    }
+
+    private void checkAccounts(SimProcess speaker, AccountRange range, List<Account> accounts, long height) {
+        List<Long> numbers = LongStream.range(range.first(), range.first() + (1L << range.level()))
+                .takeWhile(model::exists)
+                .boxed()
+                .toList();
+        Violation.unless(
+                accounts.stream().map(Account::number).toList().equals(numbers),
+                () -> speaker + " has the wrong accounts for " + range);
+        for (Account account : accounts) {
+            long balance = model.balance(account.number(), height);
+            Violation.unless(
+                    account.balance() == balance,
+                    () -> speaker + " has " + account + " at height " + height + ", but the model has " + balance);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package granary.testbed.sim.check;
+
+import granary.protocol.chain.Block;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Layer;
+import granary.protocol.port.Disk;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.Violation;
+import granary.testbed.sim.World;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * An operator wipes the next node when the last says that it is ready, so the word must be true. When a node first says
+ * it in a life, it has reached the tip that it must have heard of, and has got back what a lost disk held for others.
+ */
+final class TruthfulReadiness implements Observer {
+    private static final long POLL_MILLIS = 20;
+
+    private final World world;
+    private final OneChain chain;
+    private final KeptPieces pieces;
+    private final OrderedCertificates ordered;
+    private final Map<SimNode, Start> notYetReady = new LinkedHashMap<>();
+    private final Set<SimNode> wiped = new HashSet<>();
+
+    /** The height of each orderer when a node started, or zero for one that might since have told it less. */
+    private record Start(long[] ordererHeights) {}
+
+    TruthfulReadiness(World world, OneChain chain, KeptPieces pieces, OrderedCertificates ordered) {
+        this.world = world;
+        this.chain = chain;
+        this.pieces = pieces;
+        this.ordered = ordered;
+        world.after(POLL_MILLIS, this::poll);
+    }
+
+    @Override
+    public void diskReplaced(SimNode node) {
+        if (node.disk().isEmpty()) {
+            wiped.add(node);
+        } else {
+            wiped.remove(node);
+        }
+    }
+
+    @Override
+    public void started(SimProcess process) {
+        if (process instanceof SimNode node) {
+            var heights = new long[world.genesis().ordering().size()];
+            for (SimNode orderer : world.nodes(Layer.ORDERING)) {
+                heights[orderer.id().index()] = orderer.equals(node) ? 0 : orderer.height();
+            }
+            notYetReady.put(node, new Start(heights));
+        }
+    }
+
+    @Override
+    public void stopped(SimProcess process) {
+        notYetReady.remove(process);
+        if (process instanceof SimNode node && node.isIn(Layer.ORDERING)) {
+            notYetReady
+                    .values()
+                    .forEach(start -> start.ordererHeights()[node.id().index()] = 0);
+        }
+    }
+
+    private void poll() {
+        world.after(POLL_MILLIS, this::poll);
+        for (SimNode node : List.copyOf(notYetReady.keySet())) {
+            if (!node.isHonest()) {
+                notYetReady.remove(node);
+            } else if (node.isReady()) {
+                check(node, Objects.requireNonNull(notYetReady.remove(node)));
+            }
+        }
+    }
+
+    private void check(SimNode node, Start start) {
+        long heardOf = leastThatAQuorumShows(start);
+        Violation.unless(
+                node.height() >= heardOf,
+                () -> node + " is ready at height " + node.height() + ", yet the tip was " + heardOf
+                        + " when it started");
+        if (wiped.remove(node) && !node.disk().hasRot()) {
+            switch (node.id().layer()) {
+                case ORDERING -> checkHoldsChain(node, heardOf);
+                case STORAGE -> checkHoldsPromises(node);
+                case EXECUTION -> {}
+            }
+        }
+    }
+
+    /** Whichever orderers answered, one of them was at least this high. An orderer counts itself among them. */
+    private long leastThatAQuorumShows(Start start) {
+        long[] heights = start.ordererHeights();
+        world.nodes(Layer.ORDERING).stream()
+                .filter(orderer -> !orderer.isHonest())
+                .forEach(orderer -> heights[orderer.id().index()] = 0);
+        Arrays.sort(heights);
+        return heights[world.genesis().ordering().quorum() - 1];
+    }
+
+    private void checkHoldsChain(SimNode orderer, long throughHeight) {
+        List<Disk.Entry> entries = orderer.disk().inspect().scan(new byte[0], new byte[] {-1, -1}, Integer.MAX_VALUE);
+        int from = 0;
+        for (long height = 1; height <= throughHeight; height++) {
+            Block block = chain.block(height);
+            byte[] encoded = block.encode();
+            int start = from;
+            from = IntStream.range(0, entries.size())
+                    .map(offset -> (start + offset) % entries.size())
+                    .filter(at ->
+                            Disks.holds(new byte[0], entries.get(at).value().array(), encoded))
+                    .findFirst()
+                    .orElseThrow(() -> new Violation(orderer + " is ready without block " + block.height()));
+        }
+    }
+
+    private void checkHoldsPromises(SimNode node) {
+        for (Hash batch : pieces.brokenPromises(node)) {
+            Violation.unless(
+                    !ordered.has(batch),
+                    () -> node + " is ready without the piece of " + batch + " that it signed for");
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package granary.testbed.sim.ledger;
+
+import granary.client.Answer;
+import granary.client.Reading;
+import granary.execution.ExecutionNode;
+import granary.execution.ExecutionTuning;
+import granary.ordering.OrderingNode;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.state.AccountRange;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import granary.storage.StorageNode;
+import granary.testbed.sim.Program;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.Violation;
+import granary.testbed.sim.World;
+import granary.testbed.sim.check.Checkers;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A ledger for a scenario to act on. Every checker watches throughout, so a scenario asserts only what is its own. Time
+ * passes only inside the methods that wait.
+ */
+public final class Simulation {
+    /** Far longer than anything should take. Scenarios assert outcomes, not speed. */
+    public static final long PATIENCE_MILLIS = 120_000;
+
+    private final World world;
+    private final Checkers checkers;
+    private final List<CheckedClient> clients;
+
+    /** Fills every seat but starts nothing, so that nodes can first be wrapped. */
+    public Simulation(long seed, TestGenesis keys) {
+        this(seed, keys, ExecutionTuning.BRISK);
+    }
+
+    public Simulation(long seed, TestGenesis keys, ExecutionTuning tuning) {
+        world = new World(seed, keys);
+        world.genesis().nodes().forEach(node -> world.create(node, honestProgram(node.layer(), tuning)));
+        checkers = new Checkers(world);
+        clients = IntStream.range(0, TestGenesis.MEMBERS)
+                .mapToObj(member -> new CheckedClient(world, member, checkers.answers()))
+                .toList();
+    }
+
+    public static Simulation small(long seed) {
+        return of(seed, Size.SMALL);
+    }
+
+    public static Simulation full(long seed) {
+        return of(seed, Size.FULL);
+    }
+
+    /** A ledger whose nodes are all ready. */
+    public static Simulation of(long seed, Size size) {
+        return new Simulation(seed, new TestGenesis(size)).start().awaitReady();
+    }
+
+    /** Starts every node that is down. */
+    public Simulation start() {
+        world.nodes().forEach(SimNode::start);
+        return this;
+    }
+
+    public World world() {
+        return world;
+    }
+
+    public Checkers checkers() {
+        return checkers;
+    }
+
+    public List<SimNode> storage() {
+        return world.nodes(Layer.STORAGE);
+    }
+
+    public List<SimNode> ordering() {
+        return world.nodes(Layer.ORDERING);
+    }
+
+    public List<SimNode> execution() {
+        return world.nodes(Layer.EXECUTION);
+    }
+
+    public List<CheckedClient> clients() {
+        return clients;
+    }
+
+    public CheckedClient clientOf(long account) {
+        return clients.get(TestGenesis.memberOf(account));
+    }
+
+    /** The storage node at this place in the clients' ranking. */
+    public SimNode disperser(int rank) {
+        return world.node(world.genesis().disperserRanking().get(rank));
+    }
+
+    /** The leader of the highest view that any orderer is in. */
+    public SimNode leader() {
+        SimNode furthest = Collections.max(
+                ordering(), Comparator.comparingLong(node -> node.monitor().figure("view")));
+        return ordering().get((int) furthest.monitor().figure("leader"));
+    }
+
+    /** The storage nodes that certified the batch in which the transaction ran. */
+    public Stream<SimNode> signersOf(Answer.Saved saved) {
+        return checkers.certificateOf(saved.receipt()).holders().entries().stream()
+                .map(entry -> world.node(NodeId.storage(entry.signer())));
+    }
+
+    /** A signed transfer with a new id. */
+    public Transaction transfer(long from, long to, long amount) {
+        return world.keys().transfer(TransactionId.at(world.wallMillis(), world.random()), from, to, amount);
+    }
+
+    /** Sends it through its origin's client, without waiting. */
+    public CompletableFuture<Answer> submit(Transaction transaction, long timeoutMillis) {
+        var answer = new CompletableFuture<Answer>();
+        clientOf(transaction.key().origin()).submit(transaction, timeoutMillis, answer::complete);
+        return answer;
+    }
+
+    public <T> T await(CompletableFuture<T> reply) {
+        world.runUntil(reply::isDone, 2 * PATIENCE_MILLIS);
+        return reply.resultNow();
+    }
+
+    /** Waits for a receipt, which may be of a refusal. */
+    public Answer.Saved save(Transaction transaction) {
+        Answer answer = await(submit(transaction, PATIENCE_MILLIS));
+        if (answer instanceof Answer.Saved saved) {
+            return saved;
+        }
+        throw new Violation(transaction + " is " + answer + ", not saved\n" + world.describeNodes());
+    }
+
+    /** A verified read, by the account's own member. */
+    public long balance(long account) {
+        return read(clientOf(account), AccountRange.of(account))
+                .accounts()
+                .getFirst()
+                .balance();
+    }
+
+    public Reading read(CheckedClient client, AccountRange range) {
+        var reading = new CompletableFuture<Optional<Reading>>();
+        client.read(range, PATIENCE_MILLIS, reading::complete);
+        return await(reading).orElseThrow(() -> new Violation("a read went unanswered\n" + world.describeNodes()));
+    }
+
+    /** Waits until every honest node that is running says that it is ready. */
+    public Simulation awaitReady() {
+        return awaitReady(world.nodes().stream()
+                .filter(node -> node.isUp() && !node.isPaused() && node.isHonest())
+                .toList());
+    }
+
+    public Simulation awaitReady(Collection<SimNode> nodes) {
+        world.pollUntil(() -> "nodes to be ready", () -> nodes.stream().allMatch(SimNode::isReady), PATIENCE_MILLIS);
+        return this;
+    }
+
+    private Program honestProgram(Layer layer, ExecutionTuning tuning) {
+        return switch (layer) {
+            case ORDERING -> OrderingNode::new;
+            case STORAGE -> StorageNode::new;
+            case EXECUTION ->
+                (identity, host, disk) ->
+                        new ExecutionNode(identity, host, disk, world.keys().accounts(), tuning);
+        };
+    }
+}

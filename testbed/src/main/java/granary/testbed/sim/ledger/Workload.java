@@ -1,0 +1,124 @@
+package granary.testbed.sim.ledger;
+
+import granary.client.Answer;
+import granary.protocol.state.AccountRange;
+import granary.protocol.transaction.Transaction;
+import granary.testbed.sim.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/**
+ * Members at work. Each transaction is sent again until it has a proven outcome, and many are sent yet again by another
+ * client: at once, later in their window, or after it has closed. Members read the accounts that they have just used.
+ */
+public final class Workload {
+    private final Simulation ledger;
+    private final World world;
+    private final RandomGenerator random;
+    private final Transactions transactions;
+    private final List<Transaction> concluded = new ArrayList<>();
+    private final List<Transaction> open = new ArrayList<>();
+    private final SortedMap<String, Long> tally = new TreeMap<>();
+    private boolean running;
+
+    public Workload(Simulation ledger) {
+        this.ledger = ledger;
+        world = ledger.world();
+        random = world.random();
+        transactions = new Transactions(world);
+    }
+
+    /** Members act at random, about this often, until {@link #stop}. */
+    public Workload start(int meanGapMillis) {
+        running = true;
+        actAfter(meanGapMillis);
+        return this;
+    }
+
+    public void stop() {
+        running = false;
+    }
+
+    /** Stops, and waits until everything that was sent has a proven outcome. */
+    public void finish() {
+        stop();
+        world.pollUntil(() -> "outcomes for " + open, open::isEmpty, Simulation.PATIENCE_MILLIS);
+    }
+
+    /** Sends again some of those that have an outcome. The checkers insist on the same one. */
+    public void retryOld(int count) {
+        for (int i = 0; i < count && !concluded.isEmpty(); i++) {
+            pursue(concluded.get(random.nextInt(concluded.size())));
+        }
+    }
+
+    /** How often each answer was given, and how many reads were answered. */
+    public SortedMap<String, Long> tally() {
+        return Collections.unmodifiableSortedMap(tally);
+    }
+
+    private void actAfter(int meanGapMillis) {
+        // Bursts and lulls, since a busy ledger and an idle one take different paths.
+        int longestMillis = random.nextInt(8) == 0 ? 9 * meanGapMillis : meanGapMillis;
+        world.after(random.nextInt(longestMillis + 1), () -> {
+            if (running) {
+                act();
+                actAfter(meanGapMillis);
+            }
+        });
+    }
+
+    private void act() {
+        switch (random.nextInt(10)) {
+            case 0 -> read(anyClient(), new AccountRange(random.nextInt(7), random.nextInt(3)));
+            case 1 -> retryOld(1);
+            default -> transactions.draw().forEach(this::send);
+        }
+    }
+
+    private void send(Transaction transaction) {
+        pursue(transaction);
+        if (random.nextInt(4) == 0) {
+            long windowMillis = world.genesis().timing().idWindowMillis();
+            Transaction again = random.nextBoolean() ? transaction : transactions.signedAgain(transaction);
+            world.after(random.nextBoolean() ? 0 : random.nextLong(windowMillis), () -> {
+                if (running) {
+                    pursue(again);
+                }
+            });
+        }
+    }
+
+    private void pursue(Transaction transaction) {
+        CheckedClient client = anyClient();
+        open.add(transaction);
+        long timeoutMillis = random.nextInt(4) == 0 ? random.nextInt(3_000) : Simulation.PATIENCE_MILLIS;
+        client.submit(
+                transaction, timeoutMillis, answer -> world.after(0, () -> onAnswer(client, transaction, answer)));
+    }
+
+    private void onAnswer(CheckedClient client, Transaction transaction, Answer answer) {
+        open.remove(transaction);
+        tally.merge(answer.toString(), 1L, Long::sum);
+        if (answer instanceof Answer.Unknown) {
+            pursue(transaction);
+            return;
+        }
+        concluded.add(transaction);
+        if (random.nextInt(5) == 0) {
+            read(client, AccountRange.of(transaction.key().origin()));
+        }
+    }
+
+    private void read(CheckedClient client, AccountRange range) {
+        client.read(range, 5_000, reading -> tally.merge(reading.isPresent() ? "read" : "unread", 1L, Long::sum));
+    }
+
+    private CheckedClient anyClient() {
+        return ledger.clients().get(random.nextInt(ledger.clients().size()));
+    }
+}

@@ -1,0 +1,223 @@
+package granary.testbed.sim.check;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.client.Answer;
+import granary.client.Reading;
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Vote;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signatures;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Signed;
+import granary.protocol.message.ClientMessage;
+import granary.protocol.message.ExecutionMessage;
+import granary.protocol.message.Message;
+import granary.protocol.message.OrderingMessage;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Machine;
+import granary.protocol.port.Writes;
+import granary.protocol.state.Absence;
+import granary.protocol.state.AccountRange;
+import granary.protocol.state.Attestation;
+import granary.protocol.verify.Fault;
+import granary.testbed.sim.Program;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.Violation;
+import granary.testbed.sim.World;
+import granary.testbed.sim.ledger.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The checkers can fail. Each test makes a node misbehave without telling them that it is faulty. */
+class CheckersTest {
+    private final Simulation ledger = new Simulation(1, new TestGenesis(Size.SMALL));
+    private final World world = ledger.world();
+
+    @Test
+    void voteThatWasNotSynced() {
+        ledger.ordering().getFirst().wrap(CheckersTest::neverSyncing);
+
+        assertCaught("before ordering:0 had synced it", () -> ledger.start().save(ledger.transfer(0, 1, 1)));
+    }
+
+    @Test
+    void signatureOnAPieceThatWasNotSynced() {
+        ledger.storage().forEach(node -> node.wrap(CheckersTest::neverSyncing));
+
+        assertCaught(
+                "signed for a piece that it has not synced",
+                () -> ledger.start().save(ledger.transfer(0, 1, 1)));
+    }
+
+    @Test
+    void voteThatConflictsWithAnEarlierOne() {
+        ledger.start().save(ledger.transfer(0, 1, 1));
+        SimNode orderer = ledger.ordering().getFirst();
+
+        assertCaught("ordering:0 voted both", () -> {
+            castSynced(orderer, Vote.toFinalize(1_000, Hash.ZERO));
+            castSynced(orderer, Vote.toNullify(1_000));
+        });
+    }
+
+    @Test
+    void secondFinalBlockAtOneHeight() {
+        ledger.start().save(ledger.transfer(0, 1, 1));
+        ledger.ordering().forEach(SimNode::markFaulty);
+        SimNode liar = ledger.ordering().getFirst();
+        Block fork = Block.after(BlockHeader.first(world.genesis()), 1_000, world.wallMillis(), List.of());
+
+        assertCaught("two blocks are final at height 1", () -> finalizeByForce(liar, fork));
+    }
+
+    @Test
+    void finalBlockWithACertificateOneSignatureShort() {
+        Answer.Saved saved = ledger.start().save(ledger.transfer(0, 1, 1));
+        ledger.ordering().forEach(SimNode::markFaulty);
+        AvailabilityCertificate real = ledger.checkers().certificateOf(saved.receipt());
+        var shortOne = new AvailabilityCertificate(
+                real.signedHeader(), new Signatures(real.holders().entries().subList(0, 2)));
+        BlockHeader tip = ledger.checkers().chain().tip();
+        Block block = Block.after(tip, 1_000, tip.timeMillis() + 1, List.of(shortOne));
+
+        assertCaught(
+                "without a valid certificate",
+                () -> finalizeByForce(ledger.ordering().getFirst(), block));
+    }
+
+    @Test
+    void orderedBatchThatCannotBeRebuilt() {
+        ledger.start().save(ledger.transfer(0, 1, 1));
+
+        assertCaught("honest disks hold only", () -> ledger.storage().forEach(SimNode::wipe));
+    }
+
+    @Test
+    void rootThatOthersDoNotSign() {
+        Answer.Saved saved = ledger.start().save(ledger.transfer(0, 1, 1));
+        SimNode executor = ledger.execution().getFirst();
+        Attestation truth = saved.receipt().seal().attestation();
+        var lie = new Attestation(truth.height(), truth.block(), truth.timeMillis(), Hash.ZERO, truth.resultsRoot());
+
+        assertCaught(
+                "execution:0 vouches for",
+                () -> say(
+                        executor,
+                        new ExecutionMessage.Attested(executor.identity().signed(lie))));
+    }
+
+    @Test
+    void absenceOfATransferThatRan() {
+        Answer.Saved saved = ledger.start().save(ledger.transfer(0, 1, 1));
+        world.runFor(2 * TestGenesis.SHORT_TIMING.idWindowMillis());
+        SimNode executor = ledger.execution().getFirst();
+
+        assertCaught(
+                "expired, but it or its id ran",
+                () -> say(executor, new ClientMessage.Absent(executor.identity().signed(new Absence(saved.key())))));
+    }
+
+    @Test
+    void readBelowTheFloor() {
+        Reading old = ledger.start().read(ledger.clientOf(0), AccountRange.of(0));
+        Answer.Saved saved = ledger.save(ledger.transfer(0, 1, 1));
+
+        assertCaught(
+                "having seen " + saved.height() + " saved",
+                () -> ledger.checkers()
+                        .answers()
+                        .checkReading(ledger.clientOf(0).process(), AccountRange.of(0), saved.height(), old));
+    }
+
+    @Test
+    void readinessThatComesTooSoon() {
+        ledger.start().save(ledger.transfer(0, 1, 1));
+        world.runFor(2_000);
+        SimNode node = ledger.storage().getFirst();
+        // A machine with no status of its own is taken to be ready at height 0.
+        node.wrap(_ -> (_, _, _) -> new Mute());
+
+        assertCaught("storage:0 is ready at height 0", () -> {
+            node.wipe();
+            world.runFor(1_000);
+        });
+    }
+
+    @Test
+    void blameOfAnHonestNode() {
+        assertCaught(
+                "blames honest storage:1",
+                () -> ledger.execution().getFirst().monitor().blame(NodeId.storage(1), Fault.BAD_PIECE));
+    }
+
+    private void finalizeByForce(SimNode liar, Block block) {
+        long view = block.header().view();
+        Vote last = Vote.toFinalize(view, block.digest());
+        say(liar, new OrderingMessage.Proposal(block, liar.identity().signed(Vote.toNotarize(view, block.digest()))));
+        say(
+                liar,
+                new OrderingMessage.Certified(
+                        new VoteCertificate(last, world.keys().quorum(Layer.ORDERING, last))));
+    }
+
+    private void castSynced(SimNode orderer, Vote vote) {
+        Signed<Vote> signed = orderer.identity().signed(vote);
+        orderer.disk().tamper(new Writes().put(vote.encode(), signed.encode()));
+        say(orderer, new OrderingMessage.Cast(signed));
+    }
+
+    private static void say(SimNode node, Message message) {
+        node.send(NodeId.execution(1), message);
+    }
+
+    private static void assertCaught(String problem, Runnable misbehaviour) {
+        assertThatThrownBy(misbehaviour::run).isInstanceOf(Violation.class).hasMessageContaining(problem);
+    }
+
+    private static Program neverSyncing(Program honest) {
+        return (identity, host, disk) -> honest.create(identity, host, new NeverSyncing(disk));
+    }
+
+    private record Mute() implements Machine {
+        @Override
+        public void start() {}
+
+        @Override
+        public void receive(Peer sender, Message message) {}
+    }
+
+    private record NeverSyncing(Disk disk) implements Disk {
+        @Override
+        public byte[] get(byte[] key) {
+            return disk.get(key);
+        }
+
+        @Override
+        public List<Entry> scan(byte[] from, byte[] until, int limit) {
+            return disk.scan(from, until, limit);
+        }
+
+        @Override
+        public Entry last(byte[] from, byte[] until) {
+            return disk.last(from, until);
+        }
+
+        @Override
+        public void write(Writes writes, Runnable written) {
+            disk.write(writes, written);
+        }
+
+        @Override
+        public void sync(Writes writes, Runnable durable) {
+            disk.write(writes, durable);
+        }
+    }
+}
