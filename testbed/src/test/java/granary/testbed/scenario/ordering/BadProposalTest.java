@@ -1,0 +1,217 @@
+package granary.testbed.scenario.ordering;
+
+import static granary.testbed.scenario.ordering.Stage.notarize;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.Vote;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signatures;
+import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.Signed;
+import granary.protocol.message.OperatorMessage.EvidenceItem;
+import granary.protocol.message.OperatorMessage.EvidenceRequest;
+import granary.protocol.message.OrderingMessage.Cast;
+import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.message.StorageMessage.Available;
+import granary.protocol.verify.Fault;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nothing is ordered unless its data is certified recoverable, and nothing twice or out of its time. */
+class BadProposalTest {
+    private final Stage stage = new Stage();
+    private final AvailabilityCertificate genuine = stage.batches.next(0);
+
+    @Test
+    void blockWithAGenuineCertificateThatWasNeverSeenBeforeGetsAVote() {
+        Block block = stage.block(stage.first, 1, genuine);
+
+        stage.propose(block);
+
+        assertThat(stage.votesIn(1)).containsExactly(notarize(block));
+    }
+
+    @Test
+    void batchWithNoCertificate() {
+        assertRefused(stage.block(stage.first, 1, withHolders(new Signatures(List.of()))), Fault.UNCERTIFIED);
+    }
+
+    @Test
+    void certificateThatIsOneSignatureShort() {
+        List<Signatures.Entry> holders = genuine.holders().entries();
+
+        assertRefused(
+                stage.block(stage.first, 1, withHolders(new Signatures(holders.subList(1, holders.size())))),
+                Fault.UNCERTIFIED);
+    }
+
+    @Test
+    void forgedCertificateBehindAGenuineOne() {
+        assertRefused(
+                stage.block(
+                        stage.first,
+                        1,
+                        stage.batches.next(1),
+                        withHolders(stage.batches.next(0).holders())),
+                Fault.UNCERTIFIED);
+    }
+
+    @Test
+    void forgedCertificateOfABatchWhoseGenuineOneWasChecked() {
+        stage.send(1, new Available(genuine));
+
+        assertRefused(
+                stage.block(stage.first, 1, withHolders(stage.batches.next(0).holders())), Fault.UNCERTIFIED);
+    }
+
+    @Test
+    void batchTwiceInOneBlock() {
+        assertRefused(stage.block(stage.first, 1, genuine, genuine), Fault.BAD_PROPOSAL);
+    }
+
+    @Test
+    void batchThatAnUnfinalizedAncestorNames() {
+        Block one = stage.block(stage.first, 1, genuine);
+        Block two = stage.block(one.header(), 2);
+        stage.propose(one);
+        stage.show(notarize(one));
+        stage.propose(two);
+        stage.show(notarize(two));
+
+        assertRefused(stage.block(two.header(), 3, genuine), Fault.BAD_PROPOSAL);
+    }
+
+    @Test
+    void batchThatWasOrderedBeforeARestartEvenUnderAnotherCertificate() {
+        Block one = stage.block(stage.first, 1, genuine);
+        Block two = stage.block(one.header(), 2);
+        stage.propose(one);
+        stage.show(Stage.finalize(one));
+        stage.propose(two);
+        stage.show(notarize(two));
+        stage.cutPowerAndRestart();
+        Signatures everybody =
+                stage.world.keys().signedBy(Layer.STORAGE, 4, AvailabilityCertificate.held(genuine.batch()));
+
+        assertRefused(stage.block(two.header(), 3, withHolders(everybody)), Fault.BAD_PROPOSAL);
+    }
+
+    @Test
+    void blockTimeBeforeTheCutAlthoughTheVotersClockIsPastIt() {
+        assertRefused(
+                Block.after(stage.first, 1, genuine.header().cutMillis() - 1, List.of(genuine)), Fault.BAD_PROPOSAL);
+    }
+
+    @Test
+    void blockTimePastTheExpiryAlthoughTheVotersClockIsNot() {
+        AvailabilityCertificate brief = stage.batches.next(0, stage.world.wallMillis(), 500);
+
+        assertRefused(
+                Block.after(stage.first, 1, brief.header().expiryMillis() + 1, List.of(brief)), Fault.BAD_PROPOSAL);
+    }
+
+    @Test
+    void blockTimeAtTheExpiryGetsAVoteAlthoughTheVotersClockIsPastIt() {
+        AvailabilityCertificate brief = stage.batches.next(0, stage.world.wallMillis(), 500);
+        Block block = Block.after(stage.first, 1, brief.header().expiryMillis(), List.of(brief));
+        stage.node.setClockSkew(60_000);
+
+        stage.propose(block);
+
+        assertThat(stage.votesIn(1)).containsExactly(notarize(block));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, -1, Long.MIN_VALUE / 2})
+    void blockTimeNotAboveItsParents(long afterParentMillis) {
+        assertRefused(
+                Block.after(stage.first, 1, stage.first.timeMillis() + afterParentMillis, List.of()),
+                Fault.BAD_PROPOSAL);
+    }
+
+    @Test
+    void blockThatIsSlightlyEarlyIsWaitedOut() {
+        Block early = Block.after(stage.first, 1, stage.world.wallMillis() + 1200, List.of());
+
+        stage.propose(early);
+        assertThat(stage.votesIn(1)).isEmpty();
+
+        stage.world.runFor(200);
+        assertThat(stage.votesIn(1)).containsExactly(notarize(early));
+    }
+
+    @Test
+    void blockFromTheFarFutureGetsNoVote() {
+        stage.propose(Block.after(stage.first, 1, Long.MAX_VALUE, List.of()));
+        stage.world.runFor(5000);
+
+        assertThat(stage.votesIn(1)).containsExactly(Vote.toNullify(1));
+    }
+
+    @Test
+    void parentOtherThanTheOneThatWasNotarized() {
+        Block seen = stage.block(stage.first, 1);
+        stage.propose(seen);
+        stage.show(notarize(stage.block(stage.first, 1)));
+
+        assertRefused(stage.block(seen.header(), 2), Fault.BAD_PROPOSAL);
+    }
+
+    @Test
+    void proposalFromAnybodyButTheLeaderIsIgnoredAndDoesNotSpoilTheView() {
+        Block usurped = stage.block(stage.first, 1, genuine);
+        Block rightful = stage.block(stage.first, 1);
+
+        stage.send(2, new Proposal(usurped, stage.signed(2, notarize(usurped))));
+        stage.propose(rightful);
+
+        assertThat(stage.votesIn(1)).containsExactly(notarize(rightful));
+        assertThat(stage.hasBlamed(2, Fault.BAD_PROPOSAL)).isTrue();
+    }
+
+    @Test
+    void twoProposalsEndTheViewAndAreKeptAsEvidenceAcrossARestart() {
+        stage.propose(stage.block(stage.first, 1));
+        stage.propose(stage.block(stage.first, 1));
+        assertThat(stage.votesIn(1)).contains(Vote.toNullify(1));
+
+        stage.cutPowerAndRestart();
+        stage.send(2, new EvidenceRequest(1, 0));
+
+        Evidence evidence =
+                stage.peer(2).received(EvidenceItem.class).getFirst().evidence();
+        assertThat(stage.world.keys().verifier().evidence(evidence).holds()).isTrue();
+        assertThat(evidence.accused()).isEqualTo(stage.id(1));
+    }
+
+    @Test
+    void leaderCannotBeFramedWithAVoteThatItDidNotSign() {
+        Block block = stage.block(stage.first, 1);
+        Vote other = Vote.toNotarize(1, Hash.ZERO);
+        stage.propose(block);
+
+        stage.send(
+                2,
+                new Cast(new Signed<>(
+                        other, stage.id(1).index(), stage.signed(2, other).signature())));
+
+        assertThat(stage.votesIn(1)).containsExactly(notarize(block));
+        assertThat(stage.hasBlamed(1, Fault.EQUIVOCATION)).isFalse();
+    }
+
+    private AvailabilityCertificate withHolders(Signatures holders) {
+        return new AvailabilityCertificate(genuine.signedHeader(), holders);
+    }
+
+    private void assertRefused(Block block, Fault fault) {
+        long view = block.header().view();
+        stage.propose(block);
+        assertThat(stage.votesIn(view)).containsExactly(Vote.toNullify(view));
+        assertThat(stage.hasBlamed((int) view, fault)).isTrue();
+    }
+}
