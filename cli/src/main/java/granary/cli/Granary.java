@@ -22,6 +22,11 @@ import picocli.CommandLine.TypeConversionException;
             StatusCommand.class,
             NodeCommand.class,
             SimCommand.class,
+            TransferCommand.class,
+            BalanceCommand.class,
+            VerifyCommand.class,
+            AuditCommand.class,
+            EvidenceCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Granary {

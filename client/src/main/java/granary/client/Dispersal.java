@@ -218,7 +218,7 @@ final class Dispersal {
         }
         long quietMillis = now() - Math.max(offer.sentMillis, offer.disperser.dispersedMillis());
         if (quietMillis >= dispersing.millisAfter(fruitlessMoves)
-                || offer.disperser.struckMillis() > offer.sentMillis) {
+                || offer.disperser.struckMillis() >= offer.sentMillis) {
             strike(offer);
             offer.become(State.GIVEN_UP);
         }

@@ -49,7 +49,7 @@ final class Offers {
         }
 
         boolean isAtCensor() {
-            return sentMillis < disperser.passedOverMillis();
+            return sentMillis <= disperser.passedOverMillis();
         }
 
         void become(State next) {

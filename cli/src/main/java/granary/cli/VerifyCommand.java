@@ -1,0 +1,52 @@
+package granary.cli;
+
+import granary.client.ReceiptFile;
+import granary.protocol.state.Receipt;
+import granary.protocol.transaction.Operation;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "verify", description = "Check a receipt, with no network.")
+final class VerifyCommand implements Callable<Integer> {
+    @Mixin
+    CommonOptions common;
+
+    @Mixin
+    OfflineCheck check;
+
+    @Override
+    public Integer call() {
+        return check.run(common, ReceiptFile::check, (file, _) -> describe(file));
+    }
+
+    private static OfflineCheck.Proven describe(ReceiptFile file) {
+        Receipt receipt = file.receipt();
+        List<Operation> operations = file.transaction().body().operations();
+        var fields = new LinkedHashMap<String, Object>();
+        fields.put("id", receipt.key().id().toString());
+        fields.put("outcome", file.outcome().toString());
+        fields.put("height", receipt.height());
+        fields.put("position", receipt.position());
+        fields.put("operations", operations);
+
+        var lines = new ArrayList<String>();
+        lines.add("Transfer %s: %s at height %d, position %d."
+                .formatted(receipt.key().id(), file.outcome(), receipt.height(), receipt.position()));
+        for (Operation operation : operations) {
+            lines.add(
+                    switch (operation) {
+                        case Operation.Transfer(long from, long to, long amount) ->
+                            "  %,d from account %d to account %d".formatted(amount, from, to);
+                    });
+        }
+        lines.add("Signed by %d orderers and %d executors."
+                .formatted(
+                        receipt.seal().finalization().voters().count(),
+                        receipt.seal().executors().count()));
+        return new OfflineCheck.Proven(fields, String.join("\n", lines));
+    }
+}
