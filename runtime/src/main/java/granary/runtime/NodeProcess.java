@@ -26,8 +26,8 @@ public final class NodeProcess {
             throws InterruptedException {
         DefaultLogging.includeNews();
         NodeId self = identity.self();
-        Thread.setDefaultUncaughtExceptionHandler((_, cause) -> stopAtOnce(self, cause));
         NodeHost host = NodeHost.start(identity, dataDir, factory, cause -> stopAtOnce(self, cause));
+        Thread.setDefaultUncaughtExceptionHandler((_, cause) -> stopAtOnce(self, cause));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             host.close();
             LOG.info("{} has stopped", self);

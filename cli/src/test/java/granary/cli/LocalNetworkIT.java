@@ -1,0 +1,308 @@
+package granary.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.client.Answer;
+import granary.client.GranaryClient;
+import granary.client.Signing;
+import granary.client.SigningQueue;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Seat;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import granary.protocol.verify.Verifier;
+import granary.runtime.ClientRuntime;
+import granary.runtime.Operator;
+import granary.runtime.disk.Folders;
+import granary.testbed.local.Launcher;
+import granary.testbed.local.LocalNetwork;
+import granary.testbed.local.NodeReport;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** One small network of real processes, which every test leaves with its data whole. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(600)
+class LocalNetworkIT {
+    private static final Duration PATIENCE = Duration.ofSeconds(150);
+    private static final long OPENING_BALANCE = 1_000_000;
+
+    private Path dir;
+    private LocalNetwork network;
+    private ClientRuntime runtime;
+    private GranaryClient client;
+
+    private record Run(int exitCode, String out, String err) {
+        JsonNode json() {
+            assertThat(exitCode).as(err).isZero();
+            return JsonMapper.shared().readTree(out);
+        }
+
+        void wasBadInput(String because) {
+            assertThat(exitCode).as(err).isEqualTo(ExitCode.BAD_INPUT);
+            assertThat(err).contains(because).doesNotContain("\tat ");
+        }
+    }
+
+    @BeforeAll
+    void up(@TempDir Path temporary) {
+        dir = temporary;
+        granary("up", "--accounts", "100", "--opening-balance", Long.toString(OPENING_BALANCE), "--json")
+                .json();
+        network = LocalNetwork.open(dir);
+        runtime = new ClientRuntime(1);
+        client = GranaryClient.connect(runtime, verifier(), 0, network.keys().memberClient(0));
+    }
+
+    @BeforeEach
+    void everyNodeIsReady() {
+        network.start(network.genesis().nodes(), Launcher.PRODUCTION);
+        assertThat(network.awaitReady(network.genesis().nodes(), PATIENCE)).isEmpty();
+    }
+
+    @AfterAll
+    void down() {
+        assertThat(granary("down").exitCode()).isZero();
+        runtime.close();
+        network.close();
+        assertThat(network.genesis().nodes())
+                .allMatch(node -> network.process(node).isEmpty());
+        assertThat(network.lastWords(NodeId.ordering(0))).endsWith("ordering:0 has stopped");
+    }
+
+    @Test
+    void upOnARunningNetworkStartsNothingAndLeavesTheBalancesAlone() {
+        JsonNode before = granary("status", "--json").json();
+        JsonNode after = granary("up", "--json").json();
+
+        assertThat(after.findValues("pid")).hasSize(12).isEqualTo(before.findValues("pid"));
+        assertThat(Path.of(before.get("genesis").asString())).isRegularFile();
+        for (JsonNode node : before.get("nodes")) {
+            assertThat(node.propertyNames()).contains("layer", "index", "height");
+            assertThat(node.get("state").asString()).isEqualTo("ready");
+            assertThat(Path.of(node.get("data_dir").asString())).isDirectory();
+            assertThat(Integer.parseInt(node.get("address").asString().replace("127.0.0.1:", "")))
+                    .isLessThan(16384);
+        }
+        assertThat(List.of(balance(0), balance(1))).containsOnly(OPENING_BALANCE);
+    }
+
+    @Test
+    void everySavedTransferKeepsItsPlaceWhenAllNodesAreKilledUnderLoad() throws InterruptedException {
+        var sent = new LinkedHashMap<Transaction, CompletableFuture<Answer>>();
+        var answered = new AtomicInteger();
+        var inFlight = new Semaphore(50);
+        while (answered.get() < 200) {
+            inFlight.acquire();
+            Transaction transfer = transfer(10, 11);
+            sent.put(transfer, client.submit(transfer, PATIENCE).whenComplete((_, _) -> {
+                answered.incrementAndGet();
+                inFlight.release();
+            }));
+        }
+
+        network.kill(network.genesis().nodes());
+        assertThat(granary("status", "--json").json().findValuesAsString("state"))
+                .containsOnly("stopped");
+        granary("up", "--json").json();
+
+        try (var newcomer =
+                GranaryClient.connect(runtime, verifier(), 0, network.keys().memberClient(0))) {
+            var again = new HashMap<Transaction, CompletableFuture<Answer>>();
+            sent.keySet().forEach(transfer -> again.put(transfer, newcomer.submit(transfer, PATIENCE)));
+            sent.forEach((transfer, first) ->
+                    assertThat(place(again.get(transfer).join())).isEqualTo(place(first.join())));
+        }
+        assertThat(balance(10)).isEqualTo(OPENING_BALANCE - sent.size());
+        assertThat(balance(11)).isEqualTo(OPENING_BALANCE + sent.size());
+    }
+
+    @Test
+    void withoutAQuorumTheAnswerIsUnknownAndTheLedgerGoesOnByItselfAfterwards() {
+        network.kill(
+                List.of(NodeId.ordering(3), network.genesis().disperserRanking().getFirst(), NodeId.execution(0)));
+        assertThat(send(transfer(20, 21), PATIENCE)).isInstanceOf(Answer.Settled.class);
+        assertThat(granary("status").out()).contains("NO MARGIN");
+
+        network.kill(List.of(NodeId.ordering(2)));
+        Transaction stuck = transfer(20, 21);
+        assertThat(send(stuck, Duration.ofSeconds(3))).isInstanceOf(Answer.Unknown.class);
+        assertThat(granary("status").out()).containsPattern("ordering.*NO QUORUM");
+
+        assertThat(granary("node", "start", "ordering:2").exitCode()).isZero();
+        assertThat(send(stuck, PATIENCE)).isInstanceOf(Answer.Settled.class);
+        assertThat(balance(21)).isEqualTo(OPENING_BALANCE + 2);
+    }
+
+    @Test
+    void aPausedNodeIsReportedAndNotWaitedFor() {
+        List<NodeId> paused = List.of(NodeId.ordering(1), NodeId.storage(1), NodeId.execution(1));
+        network.pause(paused);
+        try {
+            assertThat(send(transfer(30, 31), PATIENCE)).isInstanceOf(Answer.Settled.class);
+            assertThat(network.status(paused, PATIENCE))
+                    .extracting(NodeReport::state)
+                    .containsOnly("paused");
+        } finally {
+            network.resume(paused);
+        }
+    }
+
+    @Test
+    void aNodeWhoseFolderIsGoneKnowsThatItHasLostItsDisk() throws IOException {
+        NodeId node = NodeId.ordering(1);
+        network.kill(List.of(node));
+        Folders.delete(network.dataDir(node));
+
+        assertThat(granary("node", "start", node.toString()).exitCode()).isZero();
+
+        assertThat(network.awaitReady(List.of(node), PATIENCE)).isEmpty();
+        assertThat(network.logFile(node)).content().contains("has lost its disk");
+    }
+
+    @Test
+    void strangersAndGarbageAreRefusedAndChangeNothing() throws IOException {
+        byte[] garbage = new byte[4096];
+        new Random(1).nextBytes(garbage);
+        List<Long> pids = pids();
+        for (NodeId node : network.genesis().nodes()) {
+            Seat seat = network.genesis().seat(node);
+            try (var socket = new Socket(seat.host(), seat.port())) {
+                socket.getOutputStream().write(garbage);
+            }
+        }
+        try (var stranger = Operator.connect(runtime, network.genesis(), Ed25519.SCHEME.signer(new byte[32]))) {
+            assertThatThrownBy(stranger.status(NodeId.storage(0), Duration.ofSeconds(2))::join)
+                    .hasCauseInstanceOf(TimeoutException.class);
+        }
+
+        assertThat(send(transfer(40, 41), PATIENCE)).isInstanceOf(Answer.Settled.class);
+        assertThat(network.logFile(NodeId.storage(0))).content().contains("refused a connection from 127.0.0.1");
+        assertThat(pids()).isEqualTo(pids);
+    }
+
+    @Test
+    void aPortInUseIsNamed() throws IOException {
+        NodeId node = NodeId.storage(2);
+        int port = network.genesis().seat(node).port();
+        network.stop(List.of(node));
+        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            granary("node", "start", "storage:2").wasBadInput("storage:2 cannot listen on 127.0.0.1:" + port);
+        }
+        assertThat(granary("node", "start", "storage:2").exitCode()).isZero();
+        assertThat(network.logFile(node)).content().doesNotContain("lost its disk");
+    }
+
+    @Test
+    void aSecondNodeOnAFolderIsRefused() {
+        Path data = network.dataDir(NodeId.storage(3));
+        String key = data.resolveSibling("key").toString();
+
+        granary("node", "run", "--genesis", network.genesisFile().toString(), "--key", key, "--data", data.toString())
+                .wasBadInput("is in use by another node");
+
+        assertThat(network.awaitReady(List.of(NodeId.storage(3)), PATIENCE)).isEmpty();
+    }
+
+    @Test
+    void aBrokenOrMissingGenesisFileIsNamedAndTheLedgerIsNotReplaced() throws IOException {
+        String whole = Files.readString(network.genesisFile());
+        try {
+            Files.writeString(network.genesisFile(), whole.substring(0, whole.length() / 2));
+            granary("up").wasBadInput("genesis.json is broken");
+            Files.writeString(network.genesisFile(), whole.replace("Bank 1", "Bank 9"));
+            granary("status").wasBadInput("it has been changed");
+            Files.delete(network.genesisFile());
+            granary("up").wasBadInput("genesis.json");
+        } finally {
+            Files.writeString(network.genesisFile(), whole);
+        }
+        assertThat(send(transfer(50, 51), PATIENCE)).isInstanceOf(Answer.Settled.class);
+    }
+
+    @Test
+    void mistakenOptionsAreExplained() {
+        granary("up", "--accounts", "101").wasBadInput("was created with --size small --accounts 100");
+        granary("up", "--size", "huge").wasBadInput("--size");
+        granary("node", "start", "storage:4").wasBadInput("storage:0 to storage:3");
+        granary("node", "start", "leader").wasBadInput("is not a node");
+    }
+
+    private Run granary(String... words) {
+        var out = new StringWriter();
+        var err = new StringWriter();
+        String[] args = Stream.concat(Stream.of(words), Stream.of("--dir", dir.toString()))
+                .toArray(String[]::new);
+        int exitCode = Granary.commandLine()
+                .setOut(new PrintWriter(out))
+                .setErr(new PrintWriter(err))
+                .execute(args);
+        return new Run(exitCode, out.toString(), err.toString());
+    }
+
+    private Verifier verifier() {
+        return new Verifier(network.genesis(), Ed25519.SCHEME);
+    }
+
+    private Transaction transfer(long from, long to) {
+        Signer payer = network.keys().account(from);
+        TransactionId id = TransactionId.at(System.currentTimeMillis(), ThreadLocalRandom.current());
+        Body body = Body.transfer(
+                network.genesis(), id, payer.publicKey(), new Operation.Transfer(from, to, 1), Bytes.EMPTY);
+        return new SigningQueue(network.genesis(), Signing.EACH, 0, Runnable::run)
+                .sign(body, payer)
+                .join();
+    }
+
+    private Answer send(Transaction transfer, Duration patience) {
+        return client.submit(transfer, patience).join();
+    }
+
+    private long balance(long account) {
+        return client.read(account, PATIENCE).join().accounts().getFirst().balance();
+    }
+
+    private List<Long> pids() {
+        return network.genesis().nodes().stream()
+                .map(node -> network.process(node).orElseThrow().pid())
+                .toList();
+    }
+
+    private static String place(Answer answer) {
+        assertThat(answer).isInstanceOf(Answer.Settled.class);
+        var settled = (Answer.Settled) answer;
+        return settled.height() + "/" + settled.position();
+    }
+}

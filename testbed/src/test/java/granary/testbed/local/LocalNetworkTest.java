@@ -1,0 +1,97 @@
+package granary.testbed.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.protocol.genesis.GenesisFile;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.OpeningAccounts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What needs a network's folder, but none of its nodes. */
+class LocalNetworkTest {
+    private static final NetworkPlan SHARED =
+            new NetworkPlan(NetworkPlan.Size.SMALL, 100, 7, NetworkPlan.Signing.SHARED);
+    private static final NodeId NODE = NodeId.storage(0);
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void theOpeningAccountsMatchTheKeysThatALaterCommandDerives() throws IOException {
+        LocalNetwork.create(dir, SHARED).close();
+        try (LocalNetwork network = LocalNetwork.open(dir)) {
+            OpeningAccounts accounts = GenesisFile.readAccounts(network.genesis(), network.genesisFile());
+
+            assertThat(network.plan()).isEqualTo(SHARED);
+            assertThat(accounts.get(47))
+                    .isEqualTo(new OpeningAccounts.Opening(
+                            2, network.keys().account(2).publicKey(), 7));
+            assertThat(accounts.get(48).key()).isNotEqualTo(accounts.get(47).key());
+            assertThat(network.genesis().ownershipWarnings()).isEmpty();
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(dir.resolve("secret"))))
+                    .isEqualTo("rw-------");
+        }
+    }
+
+    @Test
+    void anInterruptedCreationStartsOverButAFinishedOneIsNeverOverwritten() throws IOException {
+        LocalNetwork.create(dir, SHARED).close();
+        assertThatThrownBy(() -> LocalNetwork.create(dir, SHARED)).hasMessageContaining("already holds a ledger");
+
+        Files.createFile(new Layout(dir).unfinished());
+        assertThat(LocalNetwork.exists(dir)).isFalse();
+        LocalNetwork.create(dir, SHARED).close();
+        assertThat(LocalNetwork.exists(dir)).isTrue();
+    }
+
+    @Test
+    void networksMadeAtOnceShareNoPort() {
+        List<PortRange> ranges = IntStream.range(0, 20)
+                .parallel()
+                .mapToObj(_ -> PortRange.findFree(104))
+                .toList();
+        ranges.forEach(PortRange::close);
+        assertThat(ranges.stream().flatMap(range -> IntStream.range(0, 104).mapToObj(range::port)))
+                .doesNotHaveDuplicates()
+                .allMatch(port -> port < 16384);
+    }
+
+    @Test
+    void onlyTheVeryProcessThatThisFolderStartedIsStopped() throws IOException {
+        Process ours = new ProcessBuilder("cat").start();
+        Process stranger = new ProcessBuilder("cat").start();
+        try {
+            Path original = pidFile("original");
+            new PidFile(original).write(ours.toHandle());
+            Files.copy(original, pidFile("copy"));
+            Path stale = pidFile("stale");
+            new PidFile(stale).write(ProcessHandle.current());
+            Files.writeString(stale, Files.readString(stale).replaceFirst("\\d+", Long.toString(stranger.pid())));
+
+            assertThat(LocalNetwork.stopAll(dir.resolve("copy"))).isEmpty();
+            assertThat(LocalNetwork.stopAll(dir.resolve("stale"))).isEmpty();
+            assertThat(List.of(ours, stranger)).allMatch(Process::isAlive);
+
+            assertThat(LocalNetwork.stopAll(dir.resolve("original"))).containsExactly(NODE);
+            assertThat(ours.onExit()).succeedsWithin(Duration.ofMinutes(1));
+        } finally {
+            ours.destroyForcibly();
+            stranger.destroyForcibly();
+        }
+    }
+
+    private Path pidFile(String network) throws IOException {
+        var layout = new Layout(dir.resolve(network));
+        Files.createDirectories(layout.home(NODE));
+        return layout.pid(NODE);
+    }
+}
