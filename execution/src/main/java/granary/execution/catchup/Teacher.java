@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves learners from one ledger. They have their own queue and budget, so they cannot slow the running of blocks. */
 public final class Teacher {
-    private static final int QUEUED_PER_LEARNER = 8;
+    private static final int QUEUED_PER_LEARNER = 3;
     private static final int MAX_TASKS = 2;
     private static final long BYTES_PER_TICK = 12 << 20;
     private static final int MAX_ANSWER_BYTES = Chunk.MAX_PARTS * Chunk.MAX_PART_BYTES;

@@ -1,0 +1,93 @@
+package granary.execution.ledger;
+
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.MerklePath;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signature;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.Member;
+import granary.protocol.genesis.OpeningAccounts;
+import granary.protocol.genesis.Seat;
+import granary.protocol.genesis.Timing;
+import granary.protocol.state.Result;
+import granary.protocol.transaction.Authorisation;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A genesis and unsigned transactions, which will do because the ledger leaves signatures to its caller. */
+final class Fixture {
+    static final Timing TIMING = new Timing(8_000, 1_000, 4_000);
+    static final long START_MILLIS = 1_800_000_000_000L;
+
+    final OpeningAccounts opening;
+    final Genesis genesis;
+
+    private final RandomGenerator random = new SplittableRandom(1);
+
+    Fixture(List<Long> balances) {
+        opening = OpeningAccounts.of(IntStream.range(0, balances.size())
+                .mapToObj(account -> new OpeningAccounts.Opening(0, keyOf(account), balances.get(account)))
+                .toList());
+        List<Committee> committees = Stream.of(Layer.values())
+                .map(layer -> new Committee(
+                        layer,
+                        Stream.generate(() -> new Seat(0, keyOf(random.nextLong()), "nowhere", 0))
+                                .limit(4)
+                                .toList()))
+                .toList();
+        genesis = new Genesis(
+                "test", START_MILLIS, TIMING, List.of(new Member("member", keyOf(-1))), committees, opening.pin());
+    }
+
+    static PublicKey keyOf(long account) {
+        return PublicKey.of(
+                ByteBuffer.allocate(PublicKey.BYTES).putLong(account).array());
+    }
+
+    static BlockHeader after(BlockHeader parent, long timeMillis) {
+        return Block.after(parent, parent.view() + 1, timeMillis, List.of()).header();
+    }
+
+    static List<Result> resultsOf(RanBlock block) {
+        return IntStream.range(0, block.results().count())
+                .mapToObj(block.results()::get)
+                .toList();
+    }
+
+    Ledger open(long layoutSeed) {
+        return Ledger.open(genesis, opening, layoutSeed);
+    }
+
+    TransactionId idAt(long timeMillis) {
+        return TransactionId.at(timeMillis, random);
+    }
+
+    Transaction transfer(TransactionId id, long from, long to, long amount) {
+        return transaction(id, from, List.of(from), List.of(new Operation.Transfer(from, to, amount)));
+    }
+
+    Transaction transaction(TransactionId id, long origin, List<Long> signers, List<Operation> operations) {
+        var body = new Body(
+                Body.networkTag(genesis),
+                id,
+                origin,
+                signers.stream().map(Fixture::keyOf).toList(),
+                operations,
+                Bytes.EMPTY);
+        var blank = new Authorisation(Signature.of(new byte[Signature.BYTES]), 0, 1, MerklePath.EMPTY);
+        return Transaction.of(body, Collections.nCopies(signers.size(), blank));
+    }
+}

@@ -1,0 +1,100 @@
+package granary.execution.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.state.Attestation;
+import granary.protocol.state.Outcome;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+/** Hostile traffic must give the same results and roots as {@link NaiveLedger}, wherever the ids lie in memory. */
+class LedgerModelTest {
+    private static final List<Long> BALANCES =
+            List.of(0L, 100L, 1000L, 1000L, 5000L, Long.MAX_VALUE, Long.MAX_VALUE - 300);
+    private static final List<Long> ODD_ACCOUNTS = List.of(-1L, 7L, (1L << 32) + 1, Long.MIN_VALUE, Long.MAX_VALUE);
+    private static final List<Long> ODD_AMOUNTS = List.of(0L, -1L, Long.MIN_VALUE, Long.MAX_VALUE);
+
+    private final Fixture fixture = new Fixture(BALANCES);
+
+    @Property(tries = 150)
+    void agreesWithTheNaiveLedger(@ForAll long trafficSeed, @ForAll long layoutSeed) {
+        compare(trafficSeed, layoutSeed);
+    }
+
+    @Test
+    void theTrafficMeetsEveryOutcome() {
+        assertThat(compare(1, 1)).containsExactlyInAnyOrder(Outcome.values());
+    }
+
+    private Set<Outcome> compare(long trafficSeed, long layoutSeed) {
+        var random = new SplittableRandom(trafficSeed);
+        Ledger ledger = fixture.open(layoutSeed);
+        var naive = new NaiveLedger(fixture.opening);
+        var sent = new ArrayList<Transaction>();
+        var outcomes = new HashSet<Outcome>();
+        for (int blocks = 0; blocks < 60; blocks++) {
+            // Round times, so that blocks often fall on the very first or last millisecond of a window.
+            BlockHeader header =
+                    Fixture.after(ledger.head().header(), ledger.head().timeMillis() + 250L * random.nextInt(1, 5));
+            int before = sent.size();
+            for (int count = random.nextInt(30); count > 0; count--) {
+                sent.add(next(random, header.timeMillis(), sent));
+            }
+            List<Transaction> transactions = sent.subList(before, sent.size());
+
+            RanBlock block = ledger.apply(header, transactions);
+            Attestation expected = naive.apply(header, transactions);
+
+            assertThat(Fixture.resultsOf(block)).isEqualTo(naive.results());
+            assertThat(block.attestation()).isEqualTo(expected);
+            naive.results().forEach(result -> outcomes.add(result.outcome()));
+        }
+        return outcomes;
+    }
+
+    private Transaction next(RandomGenerator random, long nowMillis, List<Transaction> sent) {
+        int kind = sent.isEmpty() ? 9 : random.nextInt(10);
+        if (kind < 2) {
+            return pick(random, sent);
+        }
+        if (kind < 4) {
+            Body earlier = pick(random, sent).body();
+            return compose(random, earlier.id(), random.nextBoolean() ? earlier.origin() : account(random));
+        }
+        return compose(random, TransactionId.at(nowMillis + 250L * random.nextInt(-36, 8), random), account(random));
+    }
+
+    private Transaction compose(RandomGenerator random, TransactionId id, long origin) {
+        List<Long> signers = Stream.of(random.nextInt(8) == 0 ? account(random) : origin, account(random))
+                .distinct()
+                .toList();
+        List<Operation> operations = Stream.<Operation>generate(() -> new Operation.Transfer(
+                        random.nextInt(8) == 0 ? account(random) : pick(random, signers),
+                        account(random),
+                        random.nextInt(20) == 0 ? pick(random, ODD_AMOUNTS) : random.nextLong(1, 600)))
+                .limit(random.nextInt(1, 4))
+                .toList();
+        return fixture.transaction(id, origin, signers, operations);
+    }
+
+    private static long account(RandomGenerator random) {
+        return random.nextInt(20) == 0 ? pick(random, ODD_ACCOUNTS) : random.nextInt(BALANCES.size());
+    }
+
+    private static <T> T pick(RandomGenerator random, List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}

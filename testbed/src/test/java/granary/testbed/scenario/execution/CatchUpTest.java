@@ -1,0 +1,289 @@
+package granary.testbed.scenario.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.execution.ledger.RanBlock;
+import granary.protocol.codec.Bytes;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.ExecutionMessage;
+import granary.protocol.message.Message;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.message.Wanted;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Writes;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.verify.Fault;
+import granary.testbed.sim.Envelope;
+import granary.testbed.sim.Links;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** Executors that come back after a crash, with an old disk, or with none. */
+class CatchUpTest {
+    private static final long LONG_HISTORY_MILLIS = 300 * ExecutionLayer.BLOCK_MILLIS;
+
+    private final ExecutionLayer layer =
+            new ExecutionLayer(1, new TestGenesis(new Size(4, 4, 7), TestGenesis.SHORT_TIMING, 9000));
+    private final World world = layer.world;
+    private final Inquirer client = layer.inquirer(0);
+    private final SimNode learner = layer.executor(6);
+    private final Transaction ancient = layer.transfer(1, 2, 500);
+    private final long ancientHeight = layer.order(ancient).height();
+
+    @Test
+    void restartAfterAPowerCutReplaysOnlyWhatFollowedTheCheckpoint() {
+        runUnderLoad(20_000);
+        layer.setOrdering(false);
+        layer.awaitReady();
+        long resultsBefore = learner.monitor().figure("results");
+
+        layer.executors().forEach(SimNode::cutPower);
+        layer.executors().forEach(SimNode::start);
+        layer.awaitReady();
+
+        assertThat(learner.monitor().figure("results") - resultsBefore).isLessThan(resultsBefore / 10);
+        assertThat(client.receiptFrom(learner, ancient).height()).isEqualTo(ancientHeight);
+    }
+
+    @Test
+    void transferResentAfterASnapshotIsNotPaidTwice() {
+        runUnderLoad(LONG_HISTORY_MILLIS);
+        Transaction transfer = layer.transfer(3, 4, 700);
+        long height = layer.order(transfer).height();
+        world.runFor(1000);
+
+        learner.wipe();
+        world.runUntil(() -> learner.monitor().figure("snapshot.adopted") == 1, ExecutionLayer.DEADLINE_MILLIS);
+        RanBlock resent = layer.order(transfer);
+
+        assertThat(transfer.key()
+                        .id()
+                        .mayRunAt(resent.head().timeMillis(), world.genesis().timing()))
+                .isTrue();
+        assertThat(client.balanceFrom(learner, 4, resent.height())).isEqualTo(TestGenesis.OPENING_BALANCE + 700);
+        assertThat(client.receiptFrom(learner, transfer).height()).isEqualTo(height);
+    }
+
+    @Test
+    void noBlockRunsOnASnapshotWhoseIdWindowIsMissing() {
+        runUnderLoad(LONG_HISTORY_MILLIS);
+        long tip = layer.chain.tip().height();
+        Links.Rule noResults = dropRequests(Wanted.Results.class::isInstance);
+
+        learner.wipe();
+        world.runFor(3000);
+        assertThat(learner.status().detail()).contains("the id window");
+        assertThat(learner.height()).isLessThan(tip);
+
+        noResults.lift();
+        layer.awaitReady();
+    }
+
+    @Test
+    void nodeWithoutOlderResultsIsNotReadyAndSignsNoAbsenceForThem() {
+        runUnderLoad(LONG_HISTORY_MILLIS);
+        Links.Rule noOldRecords =
+                dropRequests(wanted -> wanted instanceof Wanted.Records records && records.first() == 1);
+        learner.wipe();
+        layer.awaitState(learner, NodeStatus.State.REFILLING);
+        learner.restart();
+        layer.awaitState(learner, NodeStatus.State.REFILLING);
+
+        client.watch(learner, ancient);
+        world.runFor(2000);
+        assertThat(client.absences()).isEmpty();
+        assertThat(client.receipts()).isEmpty();
+
+        noOldRecords.lift();
+        layer.awaitReady();
+        assertThat(client.receiptFrom(learner, ancient).height()).isEqualTo(ancientHeight);
+    }
+
+    @Test
+    void peersServeOneHeightAlthoughTheyHaveRunPastIt() {
+        runUnderLoad(10_000);
+        layer.setLoad(50);
+        Links.Rule slow = world.links()
+                .hold(envelope -> envelope.message() instanceof ExecutionMessage.ChunkRequest request
+                        && request.wanted() instanceof Wanted.Accounts);
+        learner.wipe();
+        world.runFor(3000);
+
+        slow.lift();
+        layer.awaitReady();
+
+        assertThat(learner.monitor().figure("snapshot.adopted")).isEqualTo(1);
+        assertThat(learner.monitor().figure("snapshot.abandoned")).isZero();
+        assertThat(learner.monitor().blames()).isEmpty();
+    }
+
+    @Test
+    void peerThatLiesIsBlamedWhicheverChunkItSpoils() {
+        runUnderLoad(10_000);
+        List<SimNode> peers = layer.executors().subList(0, 6);
+        for (Class<? extends Wanted> kind :
+                List.of(Wanted.Head.class, Wanted.Accounts.class, Wanted.Records.class, Wanted.Results.class)) {
+            var spoiler = new Spoiler(kind);
+            Links.Rule lie = world.links().rewrite(spoiler::spoilFirstAnswer);
+
+            learner.wipe();
+            layer.awaitReady();
+            lie.lift();
+
+            assertThat(spoiler.liar).isIn(peers);
+            assertThat(spoiler.blamed).as("blamed for %s", kind).containsExactly(spoiler.liar.id());
+        }
+    }
+
+    @Test
+    void snapshotArrivesAlthoughOnePeerStallsAndOneSendsRubbish() {
+        runUnderLoad(LONG_HISTORY_MILLIS);
+        layer.corrupt(
+                layer.executor(0),
+                envelope -> envelope.carries(ExecutionMessage.Chunk.class) ? null : envelope.message());
+        layer.corrupt(
+                layer.executor(1),
+                envelope -> envelope.message() instanceof ExecutionMessage.Chunk chunk
+                        ? spoilt(chunk)
+                        : envelope.message());
+
+        learner.wipe();
+        layer.awaitReady();
+
+        assertThat(learner.monitor().figure("snapshot.adopted")).isEqualTo(1);
+        assertThat(client.receiptFrom(learner, ancient).height()).isEqualTo(ancientHeight);
+    }
+
+    @Test
+    void runningNodeThatFellFarBehindTakesASnapshotWithoutARestart() {
+        runUnderLoad(3000);
+        Links.Rule noPieces = world.links()
+                .drop(envelope -> envelope.to().equals(learner) && envelope.carries(StorageMessage.Pieces.class));
+
+        world.runUntil(() -> learner.monitor().figure("snapshot.adopted") > 0, ExecutionLayer.DEADLINE_MILLIS);
+        noPieces.lift();
+        layer.awaitReady();
+
+        assertThat(client.receiptFrom(learner, ancient).height()).isEqualTo(ancientHeight);
+    }
+
+    @Test
+    void executorsThatWereAllWipedReplayFromStorage() {
+        runUnderLoad(20_000);
+
+        layer.executors().forEach(SimNode::wipe);
+        layer.awaitReady();
+
+        assertThat(client.receiptFrom(learner, ancient).height()).isEqualTo(ancientHeight);
+        assertThat(layer.executors())
+                .anyMatch(node -> client.rootsOf(node).getFirst().statement().height() == 1);
+    }
+
+    @Test
+    void offerThatNobodyHonoursDoesNotStopTheReplay() {
+        runUnderLoad(20_000);
+        dropRequests(Wanted.Accounts.class::isInstance);
+
+        learner.wipe();
+        layer.awaitReady();
+
+        assertThat(learner.monitor().figure("snapshot.adopted")).isZero();
+        assertThat(client.rootsOf(learner).getFirst().statement())
+                .isEqualTo(layer.blockAt(1).attestation());
+    }
+
+    @Test
+    void resultsThatNoExecutorHoldsAnyMoreAreReplayedFromStorage() {
+        runUnderLoad(LONG_HISTORY_MILLIS);
+        Links.Rule noOldRecords =
+                dropRequests(wanted -> wanted instanceof Wanted.Records records && records.first() == 1);
+        for (SimNode node : layer.executors()) {
+            node.wipe();
+            layer.awaitState(node, NodeStatus.State.REFILLING);
+        }
+
+        noOldRecords.lift();
+        layer.awaitReady();
+
+        assertThat(layer.executors()).anyMatch(node -> node.monitor().figure("replays_from_genesis") == 1);
+        assertThat(client.receiptFrom(learner, ancient).height()).isEqualTo(ancientHeight);
+    }
+
+    @Test
+    void checkpointThatDoesNotMatchItsRootCountsAsDamage() {
+        runUnderLoad(5000);
+        learner.crash();
+        Disk.Entry delta = learner.disk().copy().entries().stream()
+                .filter(entry -> entry.key().array()[0] == 4)
+                .toList()
+                .getLast();
+        byte[] changed = delta.value().array().clone();
+        changed[changed.length - 1] ^= 1;
+        learner.disk().tamper(new Writes().put(delta.key().array(), changed));
+        // The simulator lets only a faulty node find damage that the simulator did not put there itself.
+        learner.markFaulty();
+
+        learner.start();
+        layer.awaitState(learner, NodeStatus.State.READY);
+
+        assertThat(learner.monitor().figure("snapshot.adopted")).isEqualTo(1);
+    }
+
+    private void runUnderLoad(long millis) {
+        layer.setLoad(3);
+        world.runFor(millis);
+    }
+
+    private Links.Rule dropRequests(Predicate<Wanted> matches) {
+        return world.links()
+                .drop(envelope -> envelope.message() instanceof ExecutionMessage.ChunkRequest request
+                        && matches.test(request.wanted()));
+    }
+
+    private static ExecutionMessage.Chunk spoilt(ExecutionMessage.Chunk chunk) {
+        byte[] bytes = chunk.bytes().array().clone();
+        if (bytes.length > 0) {
+            bytes[bytes.length - 2] ^= 1;
+        }
+        return new ExecutionMessage.Chunk(chunk.request(), chunk.part(), chunk.parts(), Bytes.wrap(bytes));
+    }
+
+    /** Changes one bit in the answer to the first request of one kind, and notes who is blamed. */
+    private final class Spoiler implements Observer {
+        private final Class<? extends Wanted> kind;
+        private final List<Peer> blamed = new ArrayList<>();
+        private SimNode liar;
+        private long request;
+
+        Spoiler(Class<? extends Wanted> kind) {
+            this.kind = kind;
+            world.observe(this);
+        }
+
+        Message spoilFirstAnswer(Envelope envelope) {
+            if (liar == null
+                    && envelope.message() instanceof ExecutionMessage.ChunkRequest asked
+                    && kind.isInstance(asked.wanted())) {
+                liar = (SimNode) envelope.to();
+                request = asked.request();
+            }
+            return envelope.message() instanceof ExecutionMessage.Chunk chunk && chunk.request() == request
+                    ? spoilt(chunk)
+                    : envelope.message();
+        }
+
+        @Override
+        public void blamed(SimProcess accuser, Peer accused, Fault fault) {
+            blamed.add(accused);
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package granary.testbed.scenario.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.crypto.Hash;
+import granary.protocol.message.ChainMessage;
+import granary.protocol.message.ClientMessage;
+import granary.protocol.message.ExecutionMessage;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.state.AccountRange;
+import granary.protocol.state.Outcome;
+import granary.protocol.state.Receipt;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionKey;
+import granary.protocol.verify.Fault;
+import granary.testbed.sim.Links;
+import granary.testbed.sim.SimMonitor;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.World;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** When an executor answers reads, and what it does about clients that ask too much or do not listen. */
+class ClientLimitsTest {
+    private final ExecutionLayer layer = ExecutionLayer.small();
+    private final World world = layer.world;
+    private final Inquirer client = layer.inquirer(0);
+    private final SimNode executor = layer.executor(0);
+
+    @Test
+    void readWaitsForItsFloor() {
+        long floor = layer.chain.tip().height() + 5;
+        long request = client.sendRead(executor, AccountRange.of(2), floor);
+        layer.order(layer.transfer(1, 2, 500));
+
+        world.runUntil(() -> client.answerTo(request).isPresent(), ExecutionLayer.DEADLINE_MILLIS);
+
+        ClientMessage.Accounts answer = client.answerTo(request).orElseThrow();
+        assertThat(answer.seal().height()).isGreaterThanOrEqualTo(floor);
+        assertThat(answer.accounts().accounts().getFirst().balance()).isEqualTo(TestGenesis.OPENING_BALANCE + 500);
+    }
+
+    @Test
+    void readIsProvenUnderASealThatArrivesAfterTheLedgerHasRunPastIt() {
+        layer.setLoad(10);
+        Links.Rule slowSeals = world.links().hold(envelope -> envelope.carries(ExecutionMessage.Attested.class));
+        world.runFor(500);
+        long request = client.sendRead(executor, new AccountRange(AccountRange.MAX_LEVEL, 0), 0);
+        world.runFor(2000);
+        assertThat(client.answerTo(request)).isEmpty();
+        layer.setOrdering(false);
+
+        slowSeals.lift();
+        world.runUntil(() -> client.answerTo(request).isPresent(), ExecutionLayer.DEADLINE_MILLIS);
+
+        assertThat(client.answerTo(request).orElseThrow().accounts().accounts()).hasSize(TestGenesis.ACCOUNTS);
+    }
+
+    @Test
+    void readOfAnAccountThatDoesNotExistIsAnsweredWithNone() {
+        long request = client.sendRead(executor, AccountRange.of(Long.MAX_VALUE), 0);
+
+        world.runUntil(() -> client.answerTo(request).isPresent(), ExecutionLayer.DEADLINE_MILLIS);
+
+        assertThat(client.answerTo(request).orElseThrow().accounts().accounts()).isEmpty();
+    }
+
+    @Test
+    void restartedNodeAnswersNothingUntilItHasHeardTheTip() {
+        Transaction transfer = layer.transfer(1, 2, 500);
+        layer.order(transfer);
+        world.runFor(3000);
+        Links.Rule noTips = world.links().drop(envelope -> envelope.carries(ChainMessage.Tip.class));
+        executor.restart();
+        world.runFor(1000);
+
+        long request = client.sendRead(executor, AccountRange.of(2), 0);
+        client.watch(executor, transfer);
+        world.runFor(2000);
+        assertThat(executor.status().state()).isEqualTo(NodeStatus.State.CATCHING_UP);
+        assertThat(client.puppet.received()).isEmpty();
+
+        noTips.lift();
+        world.runUntil(
+                () -> client.answerTo(request).isPresent() && !client.receipts().isEmpty(),
+                ExecutionLayer.DEADLINE_MILLIS);
+    }
+
+    @Test
+    void memberOverItsQuotaLosesOnlyItsOwnWatches() {
+        Inquirer greedy = layer.inquirer(1);
+        long farOffMillis = world.wallMillis() + 1_000_000;
+        for (int sent = 0; executor.monitor().blames().isEmpty(); sent += ClientMessage.MAX_ITEMS) {
+            assertThat(sent).as("watches taken without complaint").isLessThan(300_000);
+            greedy.puppet.send(
+                    executor.id(),
+                    new ClientMessage.Watch(
+                            Stream.generate(() -> new TransactionKey(1, layer.idAt(farOffMillis), Hash.ZERO))
+                                    .limit(ClientMessage.MAX_ITEMS)
+                                    .toList()));
+            world.runFor(10);
+        }
+
+        Transaction transfer = layer.transfer(1, 2, 500);
+        layer.order(transfer);
+
+        assertThat(executor.monitor().blames())
+                .extracting(SimMonitor.Blame::fault)
+                .containsOnly(Fault.OVER_QUOTA);
+        assertThat(client.receiptFrom(executor, transfer).outcome()).isEqualTo(Outcome.SETTLED);
+    }
+
+    @Test
+    void watchesOfAClientThatStoppedReadingAreKeptUntilItReadsAgain() {
+        Transaction transfer = layer.transfer(1, 2, 500);
+        client.watch(executor, transfer);
+        world.runFor(100);
+        for (int i = 0; i < 2000; i++) {
+            client.sendRead(executor, AccountRange.of(1), 0);
+        }
+        client.puppet.process().pause();
+        world.runFor(1000);
+        layer.order(transfer);
+        world.runFor(3000);
+
+        client.puppet.process().resume();
+
+        world.runUntil(() -> !client.receipts().isEmpty(), ExecutionLayer.DEADLINE_MILLIS);
+        assertThat(client.receipts()).extracting(Receipt::key).containsExactly(transfer.key());
+    }
+}

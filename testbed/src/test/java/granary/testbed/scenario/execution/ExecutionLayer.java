@@ -1,0 +1,174 @@
+package granary.testbed.scenario.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.execution.ExecutionNode;
+import granary.execution.ExecutionTuning;
+import granary.execution.ledger.Ledger;
+import granary.execution.ledger.RanBlock;
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.ExecutionMessage;
+import granary.protocol.message.Message;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import granary.testbed.sim.Envelope;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.World;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Real executors under a scripted chain, which gains a block five times a second. A reference ledger runs beside them,
+ * never restarts and never takes a snapshot, and whatever an honest executor attests must be what that gave.
+ */
+final class ExecutionLayer implements Observer {
+    static final long BLOCK_MILLIS = 200;
+    static final long DEADLINE_MILLIS = 120_000;
+    static final long WINDOW_MILLIS = TestGenesis.SHORT_TIMING.idWindowMillis();
+
+    final World world;
+    final ScriptedChain chain;
+
+    private final Ledger reference;
+    private final Map<Long, RanBlock> ran = new HashMap<>();
+    private boolean ordering = true;
+    private int transfersPerBlock;
+
+    ExecutionLayer(long seed, TestGenesis keys) {
+        world = new World(seed, keys);
+        chain = new ScriptedChain(world);
+        reference = Ledger.open(keys.genesis(), keys.accounts(), seed);
+        world.observe(this);
+        for (NodeId id : keys.genesis().execution().nodes()) {
+            world.start(
+                    id,
+                    (identity, host, disk) ->
+                            new ExecutionNode(identity, host, disk, keys.accounts(), ExecutionTuning.BRISK));
+        }
+        world.after(BLOCK_MILLIS, this::beat);
+        world.runFor(2 * BLOCK_MILLIS);
+        awaitReady();
+    }
+
+    static ExecutionLayer small() {
+        return new ExecutionLayer(1, new TestGenesis(Size.SMALL));
+    }
+
+    /** Thirteen executors, and more accounts than fit in two pages. */
+    static ExecutionLayer withThirteenExecutors() {
+        return new ExecutionLayer(1, new TestGenesis(new Size(4, 4, 13), TestGenesis.SHORT_TIMING, 9000));
+    }
+
+    @Override
+    public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
+        if (from.isHonest() && message instanceof ExecutionMessage.Attested(var signed)) {
+            assertThat(signed.statement())
+                    .as("what %s attested", from)
+                    .isEqualTo(blockAt(signed.statement().height()).attestation());
+        }
+    }
+
+    SimNode executor(int index) {
+        return world.node(NodeId.execution(index));
+    }
+
+    List<SimNode> executors() {
+        return world.nodes(Layer.EXECUTION);
+    }
+
+    Inquirer inquirer(int member) {
+        return new Inquirer(world, member);
+    }
+
+    RanBlock blockAt(long height) {
+        return ran.get(height);
+    }
+
+    long balance(int account) {
+        return reference.accounts().balance(account);
+    }
+
+    TransactionId idAt(long timeMillis) {
+        return TransactionId.at(timeMillis, world.random());
+    }
+
+    Transaction transfer(long from, long to, long amount) {
+        return world.keys().transfer(idAt(world.wallMillis()), from, to, amount);
+    }
+
+    AvailabilityCertificate certify(Transaction... transactions) {
+        return chain.certify(chain.encode(List.of(transactions)), world.wallMillis());
+    }
+
+    RanBlock order(Transaction... transactions) {
+        return order(List.of(certify(transactions)), List.of(transactions));
+    }
+
+    /** Finalizes a block of these certificates, in which the executors should find just these transactions. */
+    RanBlock order(List<AvailabilityCertificate> certificates, List<Transaction> expected) {
+        long timeMillis = Math.max(world.wallMillis(), chain.tip().timeMillis() + 1);
+        RanBlock block = reference.apply(chain.append(timeMillis, certificates), expected);
+        ran.put(block.height(), block);
+        return block;
+    }
+
+    void setOrdering(boolean ordering) {
+        this.ordering = ordering;
+    }
+
+    /** From now on each block holds this many transfers between random accounts. */
+    void setLoad(int transfersPerBlock) {
+        this.transfersPerBlock = transfersPerBlock;
+    }
+
+    /** Until every honest executor that is up is ready, and has run what is final now. */
+    void awaitReady() {
+        long height = chain.tip().height();
+        world.runUntil(
+                () -> executors().stream()
+                        .filter(node -> node.isUp() && node.isHonest())
+                        .allMatch(node -> node.isReady() && node.height() >= height),
+                DEADLINE_MILLIS);
+    }
+
+    void awaitState(SimNode node, NodeStatus.State state) {
+        world.runUntil(() -> node.status().state() == state, DEADLINE_MILLIS);
+    }
+
+    /** Lets the node's messages be changed or lost, and expects nothing of it any more. */
+    void corrupt(SimNode liar, Function<Envelope, @Nullable Message> lie) {
+        liar.markFaulty();
+        world.links().rewrite(envelope -> envelope.from().equals(liar) ? lie.apply(envelope) : envelope.message());
+    }
+
+    private void beat() {
+        world.after(BLOCK_MILLIS, this::beat);
+        if (ordering && transfersPerBlock == 0) {
+            order(List.of(), List.of());
+        } else if (ordering) {
+            order(Stream.generate(this::randomTransfer).limit(transfersPerBlock).toArray(Transaction[]::new));
+        }
+    }
+
+    /** The first ten accounts are left to the tests. */
+    private Transaction randomTransfer() {
+        int accounts = world.keys().accounts().count();
+        return transfer(
+                world.random().nextInt(10, accounts),
+                world.random().nextInt(10, accounts),
+                world.random().nextInt(1000));
+    }
+}
