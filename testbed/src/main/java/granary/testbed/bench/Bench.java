@@ -1,0 +1,109 @@
+package granary.testbed.bench;
+
+import granary.runtime.SetupException;
+import granary.testbed.bench.drive.Members;
+import granary.testbed.bench.fault.Switchboard;
+import granary.testbed.bench.report.HtmlReport;
+import granary.testbed.bench.report.RecordFiles;
+import granary.testbed.bench.report.RunRecord;
+import granary.testbed.bench.report.Summary;
+import granary.testbed.history.HistoryChecker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A benchmark from its options to its files. */
+public final class Bench {
+    private final BenchOptions options;
+    private final Consumer<String> progress;
+    private volatile @Nullable Run run;
+
+    public Bench(BenchOptions options, Consumer<String> progress) {
+        this.options = options;
+        this.progress = progress;
+    }
+
+    /**
+     * @throws SetupException for bad input, before anything has started
+     * @throws TimeoutException if the network never got as far as time 0
+     */
+    public Summary run() throws TimeoutException, IOException {
+        RunRecord record;
+        try (Venue venue = Venue.choose(options)) {
+            Programme programme = Programme.of(options, venue);
+            clearOut();
+            var onInterrupt = new Thread(() -> leave(venue), "bench-cleanup");
+            Runtime.getRuntime().addShutdownHook(onInterrupt);
+            try {
+                record = perform(programme, venue);
+            } finally {
+                leave(venue);
+                forget(onInterrupt);
+            }
+        }
+        return judge(record);
+    }
+
+    private RunRecord perform(Programme programme, Venue venue) throws TimeoutException {
+        progress.accept(venue.isFresh() ? "starting a fresh network" : "using the network running in " + options.dir());
+        venue.open();
+        try (var members = new Members(venue.network(), options.transactionBytes())) {
+            Switchboard switchboard = (node, switches) -> {
+                throw new IllegalStateException(node + " has no switch for " + switches);
+            };
+            var started = new Run(options, programme, venue, members, switchboard, progress);
+            run = started;
+            return started.perform();
+        }
+    }
+
+    /** A network that was running before gets its nodes back. A fresh one is about to go, faults and all. */
+    private void leave(Venue venue) {
+        Run started = run;
+        try (venue) {
+            if (started != null && !venue.isFresh()) {
+                started.endFaults();
+            }
+        }
+    }
+
+    private Summary judge(RunRecord record) throws IOException {
+        progress.accept("writing and checking the record");
+        RecordFiles.write(record, options.out());
+        List<String> violations = new ArrayList<>(record.end().violations());
+        HistoryChecker.check(options.out()).forEach(violation -> violations.add(violation.toString()));
+        var summary = new Summary(record, violations);
+        Files.writeString(options.out().resolve(RecordFiles.SUMMARY), summary.prettyJson());
+        Files.writeString(options.out().resolve(RecordFiles.REPORT), new HtmlReport(summary).render());
+        return summary;
+    }
+
+    /** An earlier run's files must not pass for this one's if it fails. */
+    private void clearOut() {
+        Path out = options.out();
+        try {
+            Files.createDirectories(out);
+            for (String name : RecordFiles.ALL) {
+                Files.deleteIfExists(out.resolve(name));
+            }
+        } catch (IOException e) {
+            throw new SetupException("cannot write to the folder " + out, e);
+        }
+        if (!Files.isWritable(out)) {
+            throw new SetupException("cannot write to the folder " + out);
+        }
+    }
+
+    private static void forget(Thread shutdownHook) {
+        try {
+            Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        } catch (IllegalStateException _) {
+            // The process is exiting, and the hook has its turn.
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package granary.testbed.bench;
+
+import granary.protocol.transaction.Transaction;
+import granary.runtime.SetupException;
+import granary.testbed.bench.load.LoadShape;
+import granary.testbed.local.NetworkPlan;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * What to run.
+ *
+ * @param warmUpSeconds empty to choose by the network's size
+ * @param patience how long to wait for one more outcome, once the load and the faults are over
+ */
+public record BenchOptions(
+        Path dir,
+        Path out,
+        Wishes network,
+        Source source,
+        Optional<Path> faults,
+        Optional<Double> warmUpSeconds,
+        double readsPerSecond,
+        int transactionBytes,
+        Duration patience) {
+
+    /** A signed transfer with an empty memo. */
+    static final int MIN_TRANSACTION_BYTES = 156;
+
+    public sealed interface Source {}
+
+    public record Generated(LoadShape shape, long seed) implements Source {}
+
+    public record Recorded(Path trace) implements Source {}
+
+    /** What the user asked of the network. Whatever is left open is the running network's, or else the default. */
+    public record Wishes(
+            Optional<NetworkPlan.Size> size,
+            Optional<Integer> accounts,
+            Optional<Long> openingBalance,
+            Optional<NetworkPlan.Signing> signing) {
+
+        NetworkPlan freshPlan() {
+            return new NetworkPlan(
+                    size.orElse(NetworkPlan.Size.SMALL),
+                    accounts.orElse(2_000_000),
+                    openingBalance.orElse(1_000_000_000_000L),
+                    signing.orElse(NetworkPlan.Signing.EACH));
+        }
+
+        void requireMetBy(NetworkPlan running) {
+            requireSame("--size", size, running.size());
+            requireSame("--accounts", accounts, running.accounts());
+            requireSame("--opening-balance", openingBalance, running.openingBalance());
+            requireSame("--signing", signing, running.signing());
+        }
+
+        private static <T> void requireSame(String option, Optional<T> wished, T actual) {
+            if (wished.isPresent() && !wished.get().equals(actual)) {
+                throw new SetupException("the running network has %s %s. Leave that option out, or give another --dir"
+                        .formatted(option, actual));
+            }
+        }
+    }
+
+    public BenchOptions {
+        require(warmUpSeconds.stream().allMatch(seconds -> seconds >= 0 && seconds <= 3600), "--warmup must be between 0 and 3600");
+        require(readsPerSecond >= 0 && readsPerSecond <= 100_000, "--reads-per-second must be between 0 and 100000");
+        require(
+                transactionBytes >= MIN_TRANSACTION_BYTES && transactionBytes <= Transaction.MAX_BYTES,
+                "--bytes must be between " + MIN_TRANSACTION_BYTES + " and " + Transaction.MAX_BYTES);
+        require(patience.isPositive(), "--patience must be above 0");
+    }
+
+    private static void require(boolean holds, String problem) {
+        if (!holds) {
+            throw new SetupException(problem);
+        }
+    }
+}

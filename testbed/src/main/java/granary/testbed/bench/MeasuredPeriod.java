@@ -1,0 +1,72 @@
+package granary.testbed.bench;
+
+import granary.testbed.bench.drive.Driver;
+import granary.testbed.bench.measure.Meter;
+import granary.testbed.bench.measure.RunClock;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Waits from time 0 until the last outcome, taking a sample and telling the news every second. */
+final class MeasuredPeriod {
+    private static final long SECOND_MICROS = 1_000_000;
+    private static final long POLL_MICROS = 20_000;
+    private static final int SECONDS_PER_NEWS = 5;
+
+    /** Outcomes that a fault holds up are awaited if it ends within this time of the load. */
+    private static final long FAULT_OVERTIME_MICROS = 600 * SECOND_MICROS;
+
+    private final RunClock clock;
+    private final Driver driver;
+    private final Meter meter;
+    private final Runnable everySecond;
+    private final Consumer<String> progress;
+    private long answeredAtLastNews;
+
+    MeasuredPeriod(RunClock clock, Driver driver, Meter meter, Runnable everySecond, Consumer<String> progress) {
+        this.clock = clock;
+        this.driver = driver;
+        this.meter = meter;
+        this.everySecond = everySecond;
+        this.progress = progress;
+    }
+
+    /** Gives up once the load and the faults are over and no outcome has come for as long as the patience lasts. */
+    void await(Programme programme, Duration patience) {
+        long loadEnd = programme.loadMicros();
+        long quietSince = Math.max(loadEnd, programme.lastFaultEndBy(loadEnd + FAULT_OVERTIME_MICROS));
+        long answered = 0;
+        long seconds = 0;
+        while (clock.micros() < loadEnd || !driver.isDone()) {
+            clock.sleepUntil(clock.micros() + POLL_MICROS);
+            if (clock.micros() / SECOND_MICROS > seconds) {
+                seconds = clock.micros() / SECOND_MICROS;
+                onSecond(seconds, programme);
+            }
+            if (driver.answered() > answered) {
+                answered = driver.answered();
+                quietSince = Math.max(quietSince, clock.micros());
+            } else if (clock.micros() - quietSince > patience.toMillis() * 1000) {
+                progress.accept("no outcome for " + patience.toSeconds() + " s: the rest are unknown");
+                return;
+            }
+        }
+    }
+
+    private void onSecond(long seconds, Programme programme) {
+        // It also throws if the members have broken down, which should not wait for the end of the load.
+        driver.isDone();
+        if (seconds % SECONDS_PER_NEWS == 0) {
+            long answered = driver.answered();
+            progress.accept("%d s: %,d of %,d answered, %,d/s, %,d waiting"
+                    .formatted(
+                            seconds,
+                            answered,
+                            programme.load().rows(),
+                            (answered - answeredAtLastNews) / SECONDS_PER_NEWS,
+                            driver.due() - answered));
+            answeredAtLastNews = answered;
+        }
+        everySecond.run();
+        meter.sample(clock);
+    }
+}

@@ -1,0 +1,60 @@
+package granary.testbed.bench;
+
+import granary.runtime.SetupException;
+import granary.testbed.bench.fault.FaultFile;
+import granary.testbed.bench.fault.PlannedFault;
+import granary.testbed.bench.load.Load;
+import granary.testbed.bench.load.LoadGenerator;
+import granary.testbed.bench.load.TraceFile;
+import granary.testbed.local.NetworkPlan;
+import java.util.List;
+
+/**
+ * All that a run will do, read and checked before anything starts.
+ *
+ * @param loadMicros how long the load is meant to last
+ */
+record Programme(Load load, long loadMicros, double warmUpSeconds, List<PlannedFault> faults) {
+    /** Below the first, too little code gets hot. The second is the most that the ledger is meant to carry. */
+    private static final double MIN_WARM_UP_RATE = 500;
+
+    private static final double MAX_WARM_UP_RATE = 40_000;
+
+    static Programme of(BenchOptions options, Venue venue) {
+        NetworkPlan plan = venue.plan();
+        List<PlannedFault> faults = options.faults()
+                .map(file -> FaultFile.read(file, plan.size()::of))
+                .orElse(List.of());
+        if (!venue.isFresh() && faults.stream().anyMatch(PlannedFault::needsSwitchboard)) {
+            throw new SetupException("the nodes running in " + options.dir()
+                    + " are production nodes, which cannot lie or isolate themselves. Give another --dir");
+        }
+        double warmUp = options.warmUpSeconds().orElse(plan.size() == NetworkPlan.Size.FULL ? 45.0 : 10.0);
+        return switch (options.source()) {
+            case BenchOptions.Recorded(var trace) -> {
+                Load load = TraceFile.read(trace);
+                yield new Programme(load, load.lastMicros(), warmUp, faults);
+            }
+            case BenchOptions.Generated(var shape, long seed) -> {
+                Load load = new LoadGenerator(plan.accounts(), seed).generate(shape, plan.openingBalance());
+                yield new Programme(load, (long) (shape.seconds() * 1e6), warmUp, faults);
+            }
+        };
+    }
+
+    /** It climbs to the load's mean rate. */
+    Load warmUp(int accounts) {
+        double meanRate = load.rows() / Math.max(1, loadMicros / 1e6);
+        return new LoadGenerator(accounts, -1)
+                .warmUp(Math.clamp(meanRate, MIN_WARM_UP_RATE, MAX_WARM_UP_RATE), warmUpSeconds);
+    }
+
+    /** When the last fault ends, of those that end by the deadline. A fault may be written to last for ever. */
+    long lastFaultEndBy(long deadlineMicros) {
+        return faults.stream()
+                .mapToLong(fault -> 1000 * fault.endMillis())
+                .filter(end -> end <= deadlineMicros)
+                .max()
+                .orElse(0);
+    }
+}

@@ -1,0 +1,198 @@
+package granary.testbed.bench;
+
+import granary.client.NodeQueries;
+import granary.client.Reading;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.verify.Verifier;
+import granary.testbed.bench.drive.Driver;
+import granary.testbed.bench.drive.Members;
+import granary.testbed.bench.drive.Readers;
+import granary.testbed.bench.drive.WarmUp;
+import granary.testbed.bench.drive.Witness;
+import granary.testbed.bench.fault.ExecutedFault;
+import granary.testbed.bench.fault.FaultSchedule;
+import granary.testbed.bench.fault.Lie;
+import granary.testbed.bench.fault.Switchboard;
+import granary.testbed.bench.measure.Meter;
+import granary.testbed.bench.measure.ReadRecord;
+import granary.testbed.bench.measure.RunClock;
+import granary.testbed.bench.measure.SignedRoots;
+import granary.testbed.bench.measure.TransferLog;
+import granary.testbed.bench.measure.Usage;
+import granary.testbed.bench.report.RunRecord;
+import granary.testbed.local.LocalNetwork;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One run on a network that is up: warm up, load and break it, let it recover, and read what it holds at the end. */
+final class Run {
+    /** As many as a client sends ahead of its receipts. More would only wait there, signed and ageing. */
+    private static final int WINDOW = 16_384;
+
+    private static final Duration RECOVERY_PATIENCE = Duration.ofMinutes(2);
+    private static final long ROOTS_PATIENCE_MICROS = 10_000_000;
+    private static final long SETTLE_MICROS = 2_000_000;
+    private static final long POLL_MICROS = 200_000;
+
+    private final BenchOptions options;
+    private final Programme programme;
+    private final Venue venue;
+    private final LocalNetwork network;
+    private final Members members;
+    private final Consumer<String> progress;
+    private final Witness witness = new Witness();
+    private final Meter meter;
+    private final Saboteur saboteur;
+    private volatile @Nullable FaultSchedule schedule;
+
+    Run(BenchOptions options, Programme programme, Venue venue, Members members, Switchboard switchboard, Consumer<String> progress) {
+        this.options = options;
+        this.programme = programme;
+        this.venue = venue;
+        this.network = venue.network();
+        this.members = members;
+        this.progress = progress;
+        meter = new Meter(network, members::figures);
+        saboteur = new Saboteur(venue, meter, switchboard);
+    }
+
+    RunRecord perform() throws TimeoutException {
+        RunRecord.Start start = prepare();
+        var queries = new NodeQueries(network.operator(), new Verifier(network.genesis(), Ed25519.SCHEME));
+        var roots = new SignedRoots(queries, venue.isFresh() ? 1 : start.height());
+        RunRecord.Measured measured = measure(roots);
+        List<ExecutedFault> faults = awaitFaults(measured.clock(), roots);
+        List<NodeId> notReady = awaitRecovery(faults);
+        progress.accept("reading every balance");
+        Optional<Reading> balances = allAccounts();
+        collectRoots(roots, balances.map(Reading::height).orElse(0L), faults);
+        var end = new RunRecord.End(faults, notReady, balances, roots.all(), meter.soFar(measured.clock()), witness.violations());
+        return new RunRecord(network.genesis(), venue.plan(), options.transactionBytes(), start, measured, end);
+    }
+
+    /** Undoes whatever faults are open. For a run that is cut short, from any thread. */
+    void endFaults() {
+        FaultSchedule running = schedule;
+        if (running != null) {
+            running.finish();
+        }
+    }
+
+    private RunRecord.Start prepare() throws TimeoutException {
+        int accounts = venue.plan().accounts();
+        if (programme.warmUpSeconds() > 0 && accounts > 1) {
+            new WarmUp(members, witness, options.patience(), progress)
+                    .run(programme.warmUp(accounts), accounts, options.readsPerSecond());
+        }
+        if (saboteur.copyOlderDisks(programme.faults())) {
+            // The paused nodes catch up, and their disks move on from the copies.
+            RunClock.startingNow().sleepUntil(SETTLE_MICROS);
+        }
+        if (venue.isFresh()) {
+            return new RunRecord.Start(members.highestFloor(), Optional.empty());
+        }
+        progress.accept("reading the starting balances");
+        Reading balances = allAccounts().orElseThrow(() -> new TimeoutException("the running network does not answer reads"));
+        long[] starting = balances.accounts().stream().mapToLong(account -> account.balance()).toArray();
+        return new RunRecord.Start(balances.height(), Optional.of(starting));
+    }
+
+    private RunRecord.Measured measure(SignedRoots roots) {
+        var log = new TransferLog(programme.load());
+        // No member may read from before the start, where a warm-up transfer might not yet be undone.
+        members.shareFloor();
+        long signaturesBefore = members.signaturesMade();
+        meter.begin();
+        RunClock clock = RunClock.startingNow();
+        var driver = new Driver(log, members, witness, clock, WINDOW);
+        var readers = new Readers(driver, members, witness, clock, venue.plan().accounts());
+        var faults = new FaultSchedule(clock, saboteur::aim, saboteur::controls, progress);
+        schedule = faults;
+        driver.start();
+        readers.start(options.readsPerSecond());
+        faults.start(programme.faults());
+        new MeasuredPeriod(clock, driver, meter, () -> askForNewRoots(roots), progress).await(programme, options.patience());
+        driver.stop();
+        readers.stop();
+        Usage usage = meter.soFar(clock);
+        long signatures = members.signaturesMade() - signaturesBefore;
+        List<ReadRecord> reads = readers.finish();
+        return new RunRecord.Measured(clock, programme.loadMicros(), log, reads, usage, signatures, driver.meanSigningMillis());
+    }
+
+    /** Faults that outlast the load run their course, unless that would take long. */
+    private List<ExecutedFault> awaitFaults(RunClock clock, SignedRoots roots) {
+        FaultSchedule faults = Objects.requireNonNull(schedule);
+        long lastEnd = programme.lastFaultEndBy(clock.micros() + RECOVERY_PATIENCE.toMillis() * 1000);
+        if (clock.micros() < lastEnd) {
+            progress.accept("waiting for the last faults");
+        }
+        while (clock.micros() < lastEnd) {
+            clock.sleepUntil(Math.min(lastEnd, clock.micros() + 1_000_000));
+            askForNewRoots(roots);
+        }
+        return faults.finish();
+    }
+
+    private List<NodeId> awaitRecovery(List<ExecutedFault> faults) {
+        List<NodeId> struck = faults.stream().flatMap(fault -> fault.nodes().stream()).distinct().toList();
+        if (struck.isEmpty()) {
+            return List.of();
+        }
+        progress.accept("waiting for the " + struck.size() + " nodes that were struck to be ready");
+        return network.awaitReady(struck, RECOVERY_PATIENCE);
+    }
+
+    private Optional<Reading> allAccounts() {
+        members.shareFloor();
+        try {
+            Reading reading = members.client(0).allAccounts(options.patience()).join();
+            witness.seeSeal(reading.seal());
+            members.client(0).raiseFloor(reading.height());
+            return Optional.of(reading);
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof TimeoutException) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
+    private void askForNewRoots(SignedRoots roots) {
+        runningExecutors().forEach(roots::askForNew);
+    }
+
+    /** Gives the slower executors a moment to reach the height of the balances, so that all are compared there. */
+    private void collectRoots(SignedRoots roots, long height, List<ExecutedFault> faults) {
+        RunClock clock = RunClock.startingNow();
+        runningExecutors().stream().map(roots::askForAll).toList().forEach(CompletableFuture::join);
+        while (clock.micros() < ROOTS_PATIENCE_MICROS
+                && !runningExecutors().stream().allMatch(node -> roots.hasReached(node, height))) {
+            askForNewRoots(roots);
+            clock.sleepUntil(clock.micros() + POLL_MICROS);
+        }
+        Set<NodeId> liars = faults.stream()
+                .filter(fault -> fault.planned().action() instanceof Lie)
+                .flatMap(fault -> fault.nodes().stream())
+                .collect(Collectors.toSet());
+        roots.all().stream()
+                .filter(root -> !liars.contains(root.node()))
+                .forEach(root -> witness.seeHonestRoot(root.node().toString(), root.height(), root.stateRoot()));
+    }
+
+    private List<NodeId> runningExecutors() {
+        return network.genesis().execution().nodes().stream()
+                .filter(node -> network.process(node).isPresent())
+                .toList();
+    }
+}

@@ -1,0 +1,153 @@
+package granary.testbed.bench;
+
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.OperatorMessage;
+import granary.testbed.bench.fault.DiskImage;
+import granary.testbed.bench.fault.Mishap;
+import granary.testbed.bench.fault.NodeControls;
+import granary.testbed.bench.fault.PlannedFault;
+import granary.testbed.bench.fault.Switchboard;
+import granary.testbed.bench.fault.Target;
+import granary.testbed.bench.measure.Meter;
+import granary.testbed.bench.measure.RunClock;
+import granary.testbed.local.LocalNetwork;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Does faults to the processes and folders of a local network. */
+final class Saboteur {
+    private static final Duration LEADER_PATIENCE = Duration.ofMillis(500);
+
+    /** A signal is not instant, and a write that is in the kernel already runs to its end. */
+    private static final long STOPPING_MICROS = 50_000;
+
+    private final Venue venue;
+    private final LocalNetwork network;
+    private final Meter meter;
+    private final Switchboard switchboard;
+
+    Saboteur(Venue venue, Meter meter, Switchboard switchboard) {
+        this.venue = venue;
+        this.network = venue.network();
+        this.meter = meter;
+        this.switchboard = switchboard;
+    }
+
+    /**
+     * Copies the disk of every node that may be rolled back. The node is paused meanwhile, so the copy is what a power
+     * cut would have left. This comes before time 0, where the pause disturbs nothing that is measured.
+     */
+    boolean copyOlderDisks(List<PlannedFault> faults) {
+        List<NodeId> nodes = faults.stream()
+                .filter(fault -> fault.action() == Mishap.ROLLBACK)
+                .flatMap(fault -> fault.target().candidates(network.genesis()).stream())
+                .distinct()
+                .toList();
+        for (NodeId node : nodes) {
+            venue.unlessClosed(() -> copyDisk(node));
+        }
+        return !nodes.isEmpty();
+    }
+
+    List<NodeId> aim(Target target) {
+        return switch (target) {
+            case Target.Range range -> range.candidates(network.genesis());
+            case Target.Leader _ -> List.of(leader());
+        };
+    }
+
+    NodeControls controls(NodeId node) {
+        return new Controls(node);
+    }
+
+    private void copyDisk(NodeId node) {
+        network.pause(List.of(node));
+        try {
+            RunClock.startingNow().sleepUntil(STOPPING_MICROS);
+            DiskImage.copy(network.dataDir(node), venue.olderDiskOf(node));
+        } finally {
+            network.resume(List.of(node));
+        }
+    }
+
+    /** Views are short, so it waits only for more answers than there can be faults, and believes the newest view. */
+    private NodeId leader() {
+        var ordering = network.genesis().ordering();
+        var answers = new ConcurrentLinkedQueue<OperatorMessage.Status>();
+        var needed = new AtomicInteger(ordering.faults() + 1);
+        var enough = new CompletableFuture<Void>();
+        CompletableFuture<?>[] asked = ordering.nodes().stream()
+                .map(node -> network.operator().status(node, LEADER_PATIENCE).thenAccept(status -> {
+                    answers.add(status);
+                    if (needed.decrementAndGet() == 0) {
+                        enough.complete(null);
+                    }
+                }))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.anyOf(enough, CompletableFuture.allOf(asked).exceptionally(_ -> null)).join();
+        return answers.stream()
+                .map(OperatorMessage.Status::figures)
+                .max(Comparator.comparing(figures -> figures.getOrDefault("view", 0L)))
+                .map(figures -> ordering.node(figures.getOrDefault("leader", 0L).intValue()))
+                // No orderer answers, so none leads, and one is as good as another.
+                .orElse(ordering.node(0));
+    }
+
+    private final class Controls implements NodeControls {
+        private final NodeId node;
+        private SortedSet<String> switchesOn = Collections.emptySortedSet();
+
+        Controls(NodeId node) {
+            this.node = node;
+        }
+
+        @Override
+        public void kill() {
+            meter.readCpu(node);
+            network.kill(List.of(node));
+        }
+
+        @Override
+        public void start() {
+            venue.start(List.of(node));
+        }
+
+        @Override
+        public void pause() {
+            network.pause(List.of(node));
+        }
+
+        @Override
+        public void resume() {
+            network.resume(List.of(node));
+        }
+
+        @Override
+        public void emptyDisk() {
+            venue.unlessClosed(() -> DiskImage.empty(network.dataDir(node)));
+        }
+
+        @Override
+        public void restoreOlderDisk() {
+            venue.unlessClosed(() -> {
+                DiskImage.delete(network.dataDir(node));
+                DiskImage.copy(venue.olderDiskOf(node), network.dataDir(node));
+            });
+        }
+
+        /** A node that has never had a switch on is left alone: it may be a production node, which has none. */
+        @Override
+        public void setSwitches(SortedSet<String> switches) {
+            if (!switches.isEmpty() || !switchesOn.isEmpty()) {
+                switchboard.set(node, switches);
+            }
+            switchesOn = switches;
+        }
+    }
+}

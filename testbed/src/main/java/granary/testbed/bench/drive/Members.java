@@ -1,0 +1,91 @@
+package granary.testbed.bench.drive;
+
+import granary.client.GranaryClient;
+import granary.client.Signing;
+import granary.client.SigningQueue;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.Signer;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import granary.protocol.verify.Verifier;
+import granary.runtime.ClientRuntime;
+import granary.testbed.local.LocalNetwork;
+import granary.testbed.local.NetworkPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+
+/** The 45 members, each with a client and a signing queue of its own. They share nothing but threads. */
+public final class Members implements AutoCloseable {
+    private static final Bytes NO_MEMO = Bytes.wrap(new byte[0]);
+
+    private final LocalNetwork network;
+    private final ClientRuntime runtime;
+    private final ForkJoinPool signingThreads;
+    private final KeyRing keys;
+    private final List<GranaryClient> clients = new ArrayList<>();
+    private final List<SigningQueue> queues = new ArrayList<>();
+
+    public Members(LocalNetwork network, int transactionBytes) {
+        this.network = network;
+        int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
+        runtime = new ClientRuntime(threads);
+        signingThreads = new ForkJoinPool(threads, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+        keys = new KeyRing(network);
+        Signing signing = network.plan().signing() == NetworkPlan.Signing.EACH ? Signing.EACH : Signing.SHARED;
+        for (int member = 0; member < NetworkPlan.MEMBERS; member++) {
+            var verifier = new Verifier(network.genesis(), Ed25519.SCHEME);
+            clients.add(GranaryClient.connect(runtime, verifier, member, network.keys().memberClient(member)));
+            queues.add(new SigningQueue(network.genesis(), signing, transactionBytes, signingThreads));
+        }
+    }
+
+    public GranaryClient client(int member) {
+        return clients.get(member);
+    }
+
+    public long signaturesMade() {
+        return queues.stream().mapToLong(SigningQueue::signaturesMade).sum();
+    }
+
+    /** The figures of all clients, added up. */
+    public Map<String, Long> figures() {
+        var sums = new TreeMap<String, Long>();
+        clients.forEach(client -> client.figures().forEach((name, value) -> sums.merge(name, value, Long::sum)));
+        return sums;
+    }
+
+    /** The highest height that any member has seen saved. */
+    public long highestFloor() {
+        return clients.stream().mapToLong(GranaryClient::floor).max().orElse(0);
+    }
+
+    /** Tells every member of the highest height that any has seen. Never inside the measured period. */
+    public void shareFloor() {
+        long floor = highestFloor();
+        clients.forEach(client -> client.raiseFloor(floor));
+    }
+
+    Executor threads() {
+        return signingThreads;
+    }
+
+    CompletableFuture<Transaction> sign(int member, TransactionId id, Operation.Transfer transfer) {
+        Signer payer = keys.of(transfer.from());
+        return queues.get(member).sign(Body.transfer(network.genesis(), id, payer.publicKey(), transfer, NO_MEMO), payer);
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(GranaryClient::close);
+        runtime.close();
+        signingThreads.shutdown();
+    }
+}

@@ -1,0 +1,114 @@
+package granary.testbed.bench.drive;
+
+import granary.client.Reading;
+import granary.protocol.transaction.Operation;
+import granary.testbed.bench.measure.ReadRecord;
+import granary.testbed.bench.measure.RunClock;
+import granary.testbed.local.NetworkPlan;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Verified reads at a steady rate, by each member in turn. Nine in ten are of the payer or the payee of that member's
+ * latest saved transfer, which is where a stale answer would show.
+ */
+public final class Readers {
+    private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+    private final Driver driver;
+    private final Members members;
+    private final Witness witness;
+    private final RunClock clock;
+    private final int accounts;
+    private final SplittableRandom random = new SplittableRandom(0);
+    private final List<CompletableFuture<ReadRecord>> reads = new ArrayList<>();
+    private int turn;
+    private boolean stopped;
+
+    public Readers(Driver driver, Members members, Witness witness, RunClock clock, int accounts) {
+        this.driver = driver;
+        this.members = members;
+        this.witness = witness;
+        this.clock = clock;
+        this.accounts = accounts;
+    }
+
+    public void start(double perSecond) {
+        if (perSecond == 0) {
+            return;
+        }
+        Thread.ofPlatform().name("readers").daemon().start(() -> {
+            for (long count = 1; readUnlessStopped(); count++) {
+                clock.sleepUntil((long) (count * 1e6 / perSecond));
+            }
+        });
+    }
+
+    public synchronized void stop() {
+        stopped = true;
+    }
+
+    /** Waits until every read has been answered or has timed out. */
+    public List<ReadRecord> finish() {
+        stop();
+        return reads.stream().map(CompletableFuture::join).toList();
+    }
+
+    private synchronized boolean readUnlessStopped() {
+        if (stopped) {
+            return false;
+        }
+        int member = nextMember();
+        long account = accountFor(member);
+        long sentMicros = clock.micros();
+        reads.add(members.client(member)
+                .read(account, TIMEOUT)
+                .thenApply(reading -> answered(member, account, sentMicros, reading))
+                .exceptionally(_ -> ReadRecord.unanswered(member, account, sentMicros)));
+        return true;
+    }
+
+    /** Skips members that have saved nothing yet, unless none has. */
+    private int nextMember() {
+        for (int tried = 0; tried <= NetworkPlan.MEMBERS; tried++) {
+            turn = (turn + 1) % NetworkPlan.MEMBERS;
+            if (driver.lastSavedRow(turn) != Driver.NO_ROW) {
+                break;
+            }
+        }
+        return turn;
+    }
+
+    private long accountFor(int member) {
+        int row = driver.lastSavedRow(member);
+        int draw = random.nextInt(10);
+        if (row != Driver.NO_ROW && draw > 0) {
+            Operation.Transfer used = driver.load().transfer(row);
+            if (draw <= 3 && exists(used.to())) {
+                return used.to();
+            }
+            if (exists(used.from())) {
+                return used.from();
+            }
+        }
+        return random.nextInt(accounts);
+    }
+
+    private boolean exists(long account) {
+        return account >= 0 && account < accounts;
+    }
+
+    private ReadRecord answered(int member, long account, long sentMicros, Reading reading) {
+        long doneMicros = clock.micros();
+        witness.seeSeal(reading.seal());
+        if (reading.accounts().size() != 1 || reading.accounts().getFirst().number() != account) {
+            witness.report("member " + member + " read account " + account + " and got " + reading.accounts());
+            return ReadRecord.unanswered(member, account, sentMicros);
+        }
+        return new ReadRecord(
+                member, account, sentMicros, doneMicros, reading.height(), reading.accounts().getFirst().balance());
+    }
+}

@@ -1,0 +1,107 @@
+package granary.testbed.bench.drive;
+
+import granary.protocol.transaction.Operation;
+import granary.testbed.bench.load.IdLinks;
+import granary.testbed.bench.load.Load;
+import granary.testbed.bench.measure.RunClock;
+import granary.testbed.bench.measure.TransferLog;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Gets the nodes and the clients compiled with real transfers, and leaves every balance exactly as it was. */
+public final class WarmUp {
+    /** Small, so that cold nodes are never handed more than they can finish soon after the warm-up's end. */
+    private static final int WINDOW = 1024;
+
+    private static final long POLL_MICROS = 20_000;
+    private static final long PROGRESS_MICROS = 5_000_000;
+
+    private final Members members;
+    private final Witness witness;
+    private final Duration patience;
+    private final Consumer<String> progress;
+
+    public WarmUp(Members members, Witness witness, Duration patience, Consumer<String> progress) {
+        this.members = members;
+        this.witness = witness;
+        this.patience = patience;
+        this.progress = progress;
+    }
+
+    /** @throws TimeoutException if some transfer got no outcome, so that the balances are not known */
+    public void run(Load thereAndBack, int accounts, double readsPerSecond) throws TimeoutException {
+        var log = new TransferLog(thereAndBack);
+        RunClock clock = RunClock.startingNow();
+        var driver = new Driver(log, members, witness, clock, WINDOW);
+        var readers = new Readers(driver, members, witness, clock, accounts);
+        driver.start();
+        readers.start(readsPerSecond);
+        for (long at = PROGRESS_MICROS; at < thereAndBack.lastMicros(); at += PROGRESS_MICROS) {
+            clock.sleepUntil(at);
+            progress.accept("warming up, %d s: %,d due, %,d answered".formatted(at / 1_000_000, driver.due(), driver.answered()));
+        }
+        clock.sleepUntil(thereAndBack.lastMicros() + POLL_MICROS);
+        readers.stop();
+        driver.stopSending();
+        awaitOutcomes(driver, clock);
+        readers.finish();
+        settle(stillToUndo(log));
+    }
+
+    /** The opposite of each transfer that settled and whose own opposite did not, or the other way round. */
+    static Load stillToUndo(TransferLog log) {
+        Load load = log.load();
+        var unmatched = new BitSet();
+        for (int row = 0; row < load.rows(); row++) {
+            int there = load.links().awaited(row);
+            if (log.isSettled(row) && there != IdLinks.NO_ROW && log.isSettled(there)) {
+                unmatched.clear(there);
+            } else if (log.isSettled(row)) {
+                unmatched.set(row);
+            }
+        }
+        var undo = new Load();
+        unmatched.stream()
+                .mapToObj(load::transfer)
+                .forEach(done -> undo.add(0, new Operation.Transfer(done.to(), done.from(), done.amount())));
+        return undo;
+    }
+
+    /** In nearly empty accounts, one of these may be refused until another has brought the money back. */
+    private void settle(Load transfers) throws TimeoutException {
+        Load left = transfers;
+        while (left.rows() > 0) {
+            var log = new TransferLog(left);
+            RunClock clock = RunClock.startingNow();
+            var driver = new Driver(log, members, witness, clock, WINDOW);
+            driver.start();
+            awaitOutcomes(driver, clock);
+            left = only(row -> !log.isSettled(row), left);
+            if (left.rows() == log.rows()) {
+                throw new TimeoutException("the warm-up could not be undone: " + log.outcome(0));
+            }
+        }
+    }
+
+    private static Load only(IntPredicate keep, Load load) {
+        var kept = new Load();
+        IntStream.range(0, load.rows()).filter(keep).forEach(row -> kept.add(0, load.transfer(row)));
+        return kept;
+    }
+
+    private void awaitOutcomes(Driver driver, RunClock clock) throws TimeoutException {
+        long deadline = clock.micros() + patience.toMillis() * 1000;
+        while (!driver.isDone()) {
+            if (clock.micros() > deadline) {
+                driver.stop();
+                throw new TimeoutException("warm-up transfers got no outcome in " + patience.toSeconds() + " s");
+            }
+            clock.sleepUntil(clock.micros() + POLL_MICROS);
+        }
+        driver.stop();
+    }
+}

@@ -1,0 +1,69 @@
+package granary.testbed.bench.fault;
+
+import granary.protocol.genesis.Layer;
+import granary.testbed.bench.load.CsvInput;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Reads a faults file, and checks it against the sizes of the layers. Its lines may come in any order. */
+public final class FaultFile {
+    private static final List<String> COLUMNS = List.of("at_ms", "action", "target", "duration_ms");
+    private static final Pattern RANGE = Pattern.compile("([a-z]+):(\\d{1,6})(?:-(\\d{1,6}))?");
+
+    /** Some thirty years: for ever, yet small enough to count in nanoseconds. */
+    private static final long MAX_MILLIS = 1_000_000_000_000L;
+
+    private FaultFile() {}
+
+    public static List<PlannedFault> read(Path file, ToIntFunction<Layer> sizeOf) {
+        var faults = new ArrayList<PlannedFault>();
+        new CsvInput(file, COLUMNS).forEachLine(line -> {
+            long at = line.integer("at_ms", 0, MAX_MILLIS);
+            Target target = target(line, sizeOf);
+            faults.add(new PlannedFault(at, action(line, target.role()), target, line.integer("duration_ms", 0, MAX_MILLIS)));
+        });
+        faults.sort(Comparator.comparingLong(PlannedFault::atMillis));
+        return List.copyOf(faults);
+    }
+
+    private static Target target(CsvInput.Line line, ToIntFunction<Layer> sizeOf) {
+        var leader = new Target.Leader();
+        if (line.text("target").equals(leader.toString())) {
+            return leader;
+        }
+        Matcher range = RANGE.matcher(line.text("target"));
+        Role role = Arrays.stream(Role.values())
+                .filter(candidate -> range.matches() && candidate.toString().equals(range.group(1)))
+                .findFirst()
+                .orElseThrow(() -> line.mustBe("target", "like storage:0-18, execution:3, ordering:leader or disperser:0"));
+        int first = Integer.parseInt(range.group(2));
+        int last = range.group(3) == null ? first : Integer.parseInt(range.group(3));
+        int size = sizeOf.applyAsInt(role.layer());
+        if (first > last || last >= size) {
+            throw line.mustBe("target", "a rising range within " + new Target.Range(role, 0, size - 1));
+        }
+        return new Target.Range(role, first, last);
+    }
+
+    /** A storage node can tell a disperser's lies and the other way round. Where a name is both, the target decides. */
+    private static Action action(CsvInput.Line line, Role role) {
+        Stream<Lie> lies = Arrays.stream(Lie.values())
+                .filter(lie -> lie.role().layer() == role.layer())
+                .sorted(Comparator.comparing(lie -> lie.role() != role));
+        List<Action> possible = Stream.<Action>concat(Arrays.stream(Mishap.values()), lies).toList();
+        for (Action action : possible) {
+            if (action.word().equals(line.text("action"))) {
+                return action;
+            }
+        }
+        List<String> words = possible.stream().map(Action::word).distinct().toList();
+        throw line.mustBe("action", "one of " + String.join(", ", words) + " for that target");
+    }
+}

@@ -1,0 +1,102 @@
+package granary.testbed.bench.fault;
+
+import granary.protocol.genesis.NodeId;
+import granary.testbed.bench.measure.RunClock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/** Runs faults on time. Each fault has a thread and so has each node, so that a slow step delays no other node. */
+public final class FaultSchedule {
+    private final RunClock clock;
+    private final Function<Target, List<NodeId>> aim;
+    private final Function<NodeId, NodeControls> controls;
+    private final Consumer<String> progress;
+    private final Map<NodeId, Victim> victims = new ConcurrentHashMap<>();
+    private final List<CompletableFuture<Optional<ExecutedFault>>> runs = new ArrayList<>();
+    private final CompletableFuture<Boolean> cutShort = new CompletableFuture<>();
+
+    private record Victim(FaultedNode node, ExecutorService thread) {}
+
+    /** @param aim says which nodes a target means at this moment */
+    public FaultSchedule(
+            RunClock clock,
+            Function<Target, List<NodeId>> aim,
+            Function<NodeId, NodeControls> controls,
+            Consumer<String> progress) {
+        this.clock = clock;
+        this.aim = aim;
+        this.controls = controls;
+        this.progress = progress;
+    }
+
+    public synchronized void start(List<PlannedFault> faults) {
+        for (PlannedFault fault : faults) {
+            runs.add(CompletableFuture.supplyAsync(() -> run(fault), Thread::startVirtualThread));
+        }
+    }
+
+    /** Ends the faults that are still open, drops those that have not begun, and says what was done. */
+    public synchronized List<ExecutedFault> finish() {
+        cutShort.complete(true);
+        CompletableFuture.allOf(runs.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> victims.values().forEach(victim -> victim.thread().shutdown()))
+                .join();
+        return runs.stream().flatMap(run -> run.join().stream()).toList();
+    }
+
+    private Optional<ExecutedFault> run(PlannedFault fault) {
+        if (!waitUntil(fault.atMillis())) {
+            return Optional.empty();
+        }
+        Action action = fault.action();
+        List<NodeId> nodes = aim.apply(fault.target());
+        long start = clock.micros();
+        long end;
+        try {
+            onEach(nodes, node -> node.begin(action));
+            progress.accept("%.1f s: %s %s".formatted(start / 1e6, action.word(), describe(fault.target(), nodes)));
+            waitUntil(fault.endMillis());
+        } finally {
+            onEach(nodes, node -> node.end(action));
+            end = clock.micros();
+        }
+        progress.accept("%.1f s: end of %s %s".formatted(end / 1e6, action.word(), fault.target()));
+        return Optional.of(new ExecutedFault(fault, nodes, start, end));
+    }
+
+    /** False if the schedule was cut short first. */
+    private boolean waitUntil(long atMillis) {
+        long leftMicros = Math.max(0, atMillis * 1000 - clock.micros());
+        return !cutShort.copy()
+                .completeOnTimeout(false, leftMicros, TimeUnit.MICROSECONDS)
+                .join();
+    }
+
+    private void onEach(List<NodeId> nodes, Consumer<FaultedNode> step) {
+        CompletableFuture.allOf(nodes.stream()
+                        .map(node -> victims.computeIfAbsent(node, this::victim))
+                        .map(victim -> CompletableFuture.runAsync(() -> step.accept(victim.node()), victim.thread()))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+    }
+
+    private Victim victim(NodeId node) {
+        return new Victim(
+                new FaultedNode(controls.apply(node)),
+                Executors.newSingleThreadExecutor(Thread.ofPlatform().name("fault-" + node).daemon().factory()));
+    }
+
+    private static String describe(Target target, List<NodeId> nodes) {
+        return target instanceof Target.Leader || target.role() == Role.DISPERSER ? target + " " + nodes : target.toString();
+    }
+}

@@ -1,0 +1,43 @@
+package granary.testbed.bench.fault;
+
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import java.util.List;
+
+/** Whom a fault strikes. */
+public sealed interface Target {
+    Role role();
+
+    /** Every node that the fault could strike. */
+    List<NodeId> candidates(Genesis genesis);
+
+    record Range(Role role, int first, int last) implements Target {
+        @Override
+        public List<NodeId> candidates(Genesis genesis) {
+            return role.nodes(genesis).subList(first, last + 1);
+        }
+
+        @Override
+        public String toString() {
+            return role + ":" + first + (last == first ? "" : "-" + last);
+        }
+    }
+
+    /** Whichever orderer leads when the fault begins. */
+    record Leader() implements Target {
+        @Override
+        public Role role() {
+            return Role.ORDERING;
+        }
+
+        @Override
+        public List<NodeId> candidates(Genesis genesis) {
+            return genesis.ordering().nodes();
+        }
+
+        @Override
+        public String toString() {
+            return "ordering:leader";
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package granary.testbed.bench.load;
+
+import granary.protocol.transaction.Operation;
+import granary.runtime.SetupException;
+import granary.testbed.local.NetworkPlan;
+import java.util.SplittableRandom;
+
+/** Makes a load from a seed: Poisson arrivals, with payers and payees drawn by Zipf's law. */
+public final class LoadGenerator {
+    private static final long MAX_AMOUNT = 100_000;
+
+    /** A warm-up transfer is undone this long after it was due, or once it is saved if that is later. */
+    private static final long UNDO_AFTER_MICROS = 500_000;
+
+    private final int accounts;
+    private final SplittableRandom random;
+    private final Popularity popularity;
+
+    public LoadGenerator(int accounts, long seed) {
+        if (accounts < 2) {
+            throw new SetupException("a transfer needs at least 2 accounts");
+        }
+        this.accounts = accounts;
+        this.random = new SplittableRandom(seed);
+        this.popularity = new Popularity(accounts, random);
+    }
+
+    /** Amounts are so small that the busiest payer would not run dry even if it were never paid. */
+    public Load generate(LoadShape shape, long openingBalance) {
+        double busiestPayments = 2 * shape.rowsAtMost() * popularity.topShare() + 10;
+        long maxAmount = Math.clamp((long) (openingBalance / busiestPayments), 1, MAX_AMOUNT);
+        var load = new Load();
+        double start = 0;
+        while (start < shape.seconds()) {
+            for (LoadShape.Dump dump : shape.dumps()) {
+                if (dump.atSeconds() == start) {
+                    addDump(load, dump, maxAmount);
+                }
+            }
+            double end = shape.nextChangeAfter(start);
+            double rate = shape.rateAt(start);
+            for (double at = start + gapSeconds(rate); at < end; at += gapSeconds(rate)) {
+                load.add(micros(at), transferFrom(popularity.draw(random), maxAmount));
+            }
+            start = end;
+        }
+        return load;
+    }
+
+    /**
+     * Transfers of one unit, each followed by its opposite once it is saved. The rate climbs from a twentieth of the
+     * peak, which cold nodes can bear, and stays at the peak for the last third.
+     */
+    public Load warmUp(double peakRate, double seconds) {
+        var load = new Load();
+        var after = new Column();
+        int nextToUndo = 0;
+        double at = 0;
+        while (at < seconds) {
+            for (; nextToUndo < load.rows() && load.atMicros(nextToUndo) + UNDO_AFTER_MICROS <= micros(at); nextToUndo++) {
+                if (after.get(nextToUndo) == 0) {
+                    Operation.Transfer done = load.transfer(nextToUndo);
+                    load.add(micros(at), new Operation.Transfer(done.to(), done.from(), done.amount()));
+                    after.add(nextToUndo + 1L);
+                }
+            }
+            load.add(micros(at), transferFrom(popularity.draw(random), 1));
+            after.add(0);
+            at += gapSeconds(peakRate / 2 * Math.clamp(1.5 * at / seconds, 0.05, 1));
+        }
+        load.link(after);
+        return load;
+    }
+
+    private void addDump(Load load, LoadShape.Dump dump, long maxAmount) {
+        int owned = Math.ceilDiv(accounts - dump.member(), NetworkPlan.MEMBERS);
+        if (owned <= 0) {
+            throw new SetupException("member " + dump.member() + " has no account to pay from");
+        }
+        for (int i = 0; i < dump.count(); i++) {
+            int payer = dump.member() + NetworkPlan.MEMBERS * random.nextInt(owned);
+            load.add(micros(dump.atSeconds()), transferFrom(payer, maxAmount));
+        }
+    }
+
+    private Operation.Transfer transferFrom(int payer, long maxAmount) {
+        return new Operation.Transfer(payer, popularity.drawOtherThan(payer, random), 1 + random.nextLong(maxAmount));
+    }
+
+    private double gapSeconds(double rate) {
+        return rate == 0 ? Double.POSITIVE_INFINITY : random.nextExponential() / rate;
+    }
+
+    private static long micros(double seconds) {
+        return (long) (seconds * 1e6);
+    }
+}

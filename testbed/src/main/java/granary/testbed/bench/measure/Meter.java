@@ -1,0 +1,158 @@
+package granary.testbed.bench.measure;
+
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.OperatorMessage;
+import granary.testbed.local.LocalNetwork;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** Follows what each process uses: its CPU time as the operating system counts it, and the rest by asking it. */
+public final class Meter {
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+    private static final String CPU = "cpu_millis";
+
+    private final LocalNetwork network;
+    private final Supplier<Map<String, Long>> clientFigures;
+    private final Map<NodeId, Gauges> nodes = new LinkedHashMap<>();
+    private final Gauges clients = new Gauges(Usage.CLIENT, Usage.CLIENT);
+    private final List<Usage.Moment> timeline = new ArrayList<>();
+    private final LongAccumulator height = new LongAccumulator(Math::max, 0);
+    private final LongAccumulator view = new LongAccumulator(Math::max, 0);
+    private long firstHeight;
+    private long firstView;
+
+    private record Gauges(String name, String layer, Tally cpu, Tally figures, LongAccumulator maxRssBytes) {
+        Gauges(String name, String layer) {
+            this(name, layer, new Tally(), new Tally(), new LongAccumulator(Math::max, 0));
+        }
+
+        void readCpu(ProcessHandle process) {
+            process.info().totalCpuDuration().ifPresent(time -> cpu.observe(process.pid(), Map.of(CPU, time.toMillis())));
+        }
+    }
+
+    public Meter(LocalNetwork network, Supplier<Map<String, Long>> clientFigures) {
+        this.network = network;
+        this.clientFigures = clientFigures;
+        for (NodeId node : network.genesis().nodes()) {
+            nodes.put(node, new Gauges(node.toString(), node.layer().toString()));
+        }
+    }
+
+    /** Takes the readings from which all else is counted. CPU comes last, because a dead node delays the others. */
+    public void begin() {
+        askAll().join();
+        readAllCpu();
+        all().forEach(gauges -> {
+            gauges.cpu().begin();
+            gauges.figures().begin();
+        });
+        firstHeight = height.get();
+        firstView = view.get();
+        timeline.add(moment(0));
+    }
+
+    /** For one thread at a time, about once a second. */
+    public void sample(RunClock clock) {
+        readAllCpu();
+        long micros = clock.micros();
+        askAll().completeOnTimeout(null, 500, TimeUnit.MILLISECONDS).join();
+        timeline.add(moment(micros));
+    }
+
+    /** Also for just before a kill, since a dead process's CPU time cannot be read. */
+    public void readCpu(NodeId node) {
+        network.process(node).ifPresent(gaugesOf(node)::readCpu);
+    }
+
+    public Usage soFar(RunClock clock) {
+        readAllCpu();
+        long micros = clock.micros();
+        List<Long> cpuMillis = all().map(gauges -> gauges.cpu().growth(CPU)).toList();
+        askAll().join();
+        var parties = new ArrayList<Usage.Party>();
+        all().forEach(gauges -> parties.add(new Usage.Party(
+                gauges.name(),
+                gauges.layer(),
+                cpuMillis.get(parties.size()),
+                gauges.maxRssBytes().get(),
+                gauges.figures().growth())));
+        return new Usage(micros / 1e6, parties, List.copyOf(timeline), height.get() - firstHeight, view.get() - firstView);
+    }
+
+    private CompletableFuture<Void> askAll() {
+        clients.figures().observe(0, clientFigures.get());
+        clients.maxRssBytes().accumulate(ownMaxRssBytes());
+        return CompletableFuture.allOf(nodes.keySet().stream()
+                .filter(node -> network.process(node).isPresent())
+                .map(node -> network.operator()
+                        .status(node, PATIENCE)
+                        .thenAccept(status -> observe(node, status))
+                        // A node that is silent now counts on, and says the rest when it answers again.
+                        .exceptionally(_ -> null))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private void observe(NodeId node, OperatorMessage.Status status) {
+        Gauges gauges = gaugesOf(node);
+        gauges.figures().observe(status.figures().getOrDefault("process.pid", 0L), status.figures());
+        gauges.maxRssBytes().accumulate(gauges.figures().latest("process.max_rss_bytes"));
+        height.accumulate(status.status().height());
+        view.accumulate(gauges.figures().latest("view"));
+    }
+
+    private void readAllCpu() {
+        nodes.keySet().forEach(this::readCpu);
+        clients.readCpu(ProcessHandle.current());
+    }
+
+    private Usage.Moment moment(long micros) {
+        return new Usage.Moment(
+                micros / 1e6,
+                sums(gauges -> gauges.cpu().growth(CPU)),
+                sums(gauges -> gauges.figures().growth("sent_bytes")),
+                Usage.LAYERS.stream()
+                        .map(layer -> of(layer).mapToLong(gauges -> gauges.maxRssBytes().get()).max().orElse(0))
+                        .toList());
+    }
+
+    private List<Long> sums(ToLongFunction<Gauges> measure) {
+        return Usage.LAYERS.stream().map(layer -> of(layer).mapToLong(measure).sum()).toList();
+    }
+
+    private Stream<Gauges> of(String layer) {
+        return all().filter(gauges -> gauges.layer().equals(layer));
+    }
+
+    private Stream<Gauges> all() {
+        return Stream.concat(nodes.values().stream(), Stream.of(clients));
+    }
+
+    private Gauges gaugesOf(NodeId node) {
+        return Objects.requireNonNull(nodes.get(node));
+    }
+
+    private static long ownMaxRssBytes() {
+        try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"))) {
+            return lines.filter(line -> line.startsWith("VmHWM:"))
+                    .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+                    .sum();
+        } catch (IOException e) {
+            // Not Linux. The heap is most of it.
+            return Runtime.getRuntime().totalMemory();
+        }
+    }
+}

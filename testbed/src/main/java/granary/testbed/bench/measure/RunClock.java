@@ -1,0 +1,20 @@
+package granary.testbed.bench.measure;
+
+import java.util.concurrent.locks.LockSupport;
+
+/** Microseconds from a run's time 0. */
+public record RunClock(long zeroNanos) {
+    public static RunClock startingNow() {
+        return new RunClock(System.nanoTime());
+    }
+
+    public long micros() {
+        return (System.nanoTime() - zeroNanos) / 1000;
+    }
+
+    public void sleepUntil(long atMicros) {
+        for (long left = atMicros - micros(); left > 0; left = atMicros - micros()) {
+            LockSupport.parkNanos(left * 1000);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package granary.testbed.bench.measure;
+
+import granary.protocol.state.Outcome;
+import granary.testbed.bench.load.Load;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** What became of each row of a load, at 37 bytes a row. Threads may write different rows at once. */
+public final class TransferLog {
+    /** The time of what never happened. It sorts after every real time. */
+    public static final long NEVER = Long.MAX_VALUE;
+
+    // A saved row has its outcome's code, which is never negative.
+    private static final byte UNKNOWN = -1;
+    private static final byte EXPIRED = -2;
+    private static final byte INVALID = -3;
+
+    private static final List<String> WORDS = IntStream.range(0, Outcome.values().length).mapToObj(code -> Outcome.ofCode(code).toString()).toList();
+
+    private final Load load;
+    private final long[] dueMicros;
+    private final long[] sentMicros;
+    private final long[] savedMicros;
+    private final long[] height;
+    private final int[] position;
+    private final byte[] ending;
+
+    public TransferLog(Load load) {
+        this.load = load;
+        int rows = load.rows();
+        dueMicros = new long[rows];
+        sentMicros = new long[rows];
+        savedMicros = new long[rows];
+        height = new long[rows];
+        position = new int[rows];
+        ending = new byte[rows];
+        Arrays.setAll(dueMicros, load::atMicros);
+        Arrays.fill(sentMicros, NEVER);
+        Arrays.fill(savedMicros, NEVER);
+        Arrays.fill(ending, UNKNOWN);
+    }
+
+    /** The row waited for another, which was saved at this time. */
+    public void notDueBefore(int row, long micros) {
+        dueMicros[row] = Math.max(dueMicros[row], micros);
+    }
+
+    public void sent(int row, long micros) {
+        sentMicros[row] = micros;
+    }
+
+    public void saved(int row, long micros, Outcome outcome, long atHeight, int atPosition) {
+        savedMicros[row] = micros;
+        ending[row] = (byte) outcome.code();
+        height[row] = atHeight;
+        position[row] = atPosition;
+    }
+
+    public void expired(int row) {
+        ending[row] = EXPIRED;
+    }
+
+    public void invalid(int row) {
+        ending[row] = INVALID;
+    }
+
+    public Load load() {
+        return load;
+    }
+
+    public int rows() {
+        return ending.length;
+    }
+
+    public long dueMicros(int row) {
+        return dueMicros[row];
+    }
+
+    public long sentMicros(int row) {
+        return sentMicros[row];
+    }
+
+    public long savedMicros(int row) {
+        return savedMicros[row];
+    }
+
+    public long latencyMicros(int row) {
+        return isSaved(row) ? savedMicros[row] - dueMicros[row] : NEVER;
+    }
+
+    public long height(int row) {
+        return height[row];
+    }
+
+    public int position(int row) {
+        return position[row];
+    }
+
+    public boolean isSaved(int row) {
+        return ending[row] >= 0;
+    }
+
+    public boolean isSettled(int row) {
+        return ending[row] == Outcome.SETTLED.code();
+    }
+
+    public boolean isUnknown(int row) {
+        return ending[row] == UNKNOWN;
+    }
+
+    public boolean isInvalid(int row) {
+        return ending[row] == INVALID;
+    }
+
+    /** The word that transfers.csv has for it. */
+    public String outcome(int row) {
+        return switch (ending[row]) {
+            case UNKNOWN -> "unknown";
+            case EXPIRED -> "expired";
+            case INVALID -> "invalid";
+            default -> WORDS.get(ending[row]);
+        };
+    }
+}

@@ -1,0 +1,50 @@
+package granary.testbed.bench.report;
+
+import granary.client.Reading;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.testbed.bench.fault.ExecutedFault;
+import granary.testbed.bench.measure.ReadRecord;
+import granary.testbed.bench.measure.RunClock;
+import granary.testbed.bench.measure.SignedRoots;
+import granary.testbed.bench.measure.TransferLog;
+import granary.testbed.bench.measure.Usage;
+import granary.testbed.local.NetworkPlan;
+import java.util.List;
+import java.util.Optional;
+
+/** All that one run saw. */
+public record RunRecord(Genesis genesis, NetworkPlan plan, int transactionBytes, Start start, Measured measured, End end) {
+
+    /** @param balances by account; empty on a fresh network, where each has its opening balance */
+    public record Start(long height, Optional<long[]> balances) {}
+
+    /** From time 0 to the last outcome. */
+    public record Measured(
+            RunClock clock,
+            long loadMicros,
+            TransferLog transfers,
+            List<ReadRecord> reads,
+            Usage usage,
+            long signatures,
+            double meanSigningMillis) {
+
+        public long endMicros() {
+            return (long) (usage.seconds() * 1e6);
+        }
+    }
+
+    /**
+     * After the last fault, and the recovery from it.
+     *
+     * @param balances empty if they could not be read
+     * @param usage from time 0 until now, since a lie may be told or caught after the last outcome
+     */
+    public record End(
+            List<ExecutedFault> faults,
+            List<NodeId> notReady,
+            Optional<Reading> balances,
+            List<SignedRoots.Root> roots,
+            Usage usage,
+            List<String> violations) {}
+}

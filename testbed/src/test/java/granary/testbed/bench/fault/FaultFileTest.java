@@ -1,0 +1,62 @@
+package granary.testbed.bench.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.runtime.SetupException;
+import granary.testbed.local.NetworkPlan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class FaultFileTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void readsEveryKindOfTargetInOrderOfTime() throws IOException {
+        assertThat(read("9000,wipe,storage:0-18,100\n0,kill,ordering:leader,0\n5,isolate,disperser:2,7"))
+                .containsExactly(
+                        new PlannedFault(0, Mishap.KILL, new Target.Leader(), 0),
+                        new PlannedFault(5, Mishap.ISOLATE, new Target.Range(Role.DISPERSER, 2, 2), 7),
+                        new PlannedFault(9000, Mishap.WIPE, new Target.Range(Role.STORAGE, 0, 18), 100));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theTargetDecidesWhichLieANameMeans(Lie lie) throws IOException {
+        assertThat(read("0," + lie.word() + "," + lie.role() + ":1,5").getFirst().action()).isEqualTo(lie);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "0,explode,storage:0,5|action must be one of kill",
+                "0,lie:false-root,ordering:0,5|lie:equivocate",
+                "0,kill,storage:60,5|within storage:0-59",
+                "0,kill,execution:5-3,5|rising range",
+                "0,kill,storage:leader,5|target must be like",
+                "0,kill,client:0,5|target must be like",
+                "-1,kill,storage:0,5|at_ms must be between",
+                "0,kill,storage:0,|duration_ms must be",
+                "0,kill,storage:0|expected the 4 fields"
+            })
+    void namesTheMalformedLine(String line, String problem) {
+        assertThatThrownBy(() -> read("0,kill,storage:0,5\n" + line))
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining("line 3: ")
+                .hasMessageContaining(problem);
+    }
+
+    private List<PlannedFault> read(String lines) throws IOException {
+        Path file = Files.writeString(folder.resolve("faults.csv"), "at_ms,action,target,duration_ms\n" + lines);
+        return FaultFile.read(file, NetworkPlan.Size.FULL::of);
+    }
+}

@@ -1,0 +1,123 @@
+package granary.testbed.bench.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.genesis.NodeId;
+import granary.testbed.bench.measure.RunClock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class FaultScheduleTest {
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    private final BlockingQueue<String> done = new LinkedBlockingQueue<>();
+    private final FaultedNode node = new FaultedNode(new Recorder());
+
+    @Test
+    void aNodeStaysDownUntilTheLastFaultLetsGo() {
+        node.begin(Mishap.KILL);
+        node.begin(Mishap.WIPE);
+        node.end(Mishap.KILL);
+        assertThat(steps()).containsExactly("kill", "empty");
+
+        node.end(Mishap.WIPE);
+        assertThat(steps()).containsExactly("start", "switches []");
+    }
+
+    @Test
+    void aRestartedLiarLiesOn() {
+        node.begin(Lie.DISPERSER_WITHHOLD);
+        node.begin(Mishap.ROLLBACK);
+        node.begin(Mishap.ISOLATE);
+        node.end(Mishap.ROLLBACK);
+        node.end(Lie.DISPERSER_WITHHOLD);
+
+        assertThat(steps())
+                .containsExactly(
+                        "switches [lie:disperser-withhold]",
+                        "kill",
+                        "restore",
+                        "start",
+                        "switches [isolate, lie:disperser-withhold]",
+                        "switches [isolate]");
+    }
+
+    @Test
+    void aPauseOutlastsARestartAndAShorterPause() {
+        node.begin(Mishap.PAUSE);
+        node.begin(Mishap.PAUSE);
+        node.begin(Mishap.KILL);
+        node.end(Mishap.KILL);
+        node.begin(Lie.CORRUPT);
+        node.end(Mishap.PAUSE);
+        assertThat(steps()).containsExactly("pause", "kill", "start", "pause");
+
+        node.end(Mishap.PAUSE);
+        assertThat(steps()).containsExactly("resume", "switches [lie:corrupt]");
+    }
+
+    @Test
+    void finishingEndsOpenFaultsAndDropsThoseToCome() throws InterruptedException {
+        var open = new PlannedFault(20, Mishap.KILL, new Target.Leader(), HOUR_MILLIS);
+        var toCome = new PlannedFault(HOUR_MILLIS, Mishap.PAUSE, new Target.Leader(), 1);
+        var schedule = new FaultSchedule(RunClock.startingNow(), _ -> List.of(NodeId.ordering(2)), _ -> new Recorder(), _ -> {});
+
+        schedule.start(List.of(open, toCome));
+        assertThat(done.take()).isEqualTo("kill");
+
+        assertThat(schedule.finish()).singleElement().satisfies(fault -> {
+            assertThat(fault.nodes()).containsExactly(NodeId.ordering(2));
+            assertThat(fault.startMicros()).isBetween(20_000L, fault.endMicros());
+        });
+        assertThat(steps()).containsExactly("start", "switches []");
+    }
+
+    private List<String> steps() {
+        var steps = new ArrayList<String>();
+        done.drainTo(steps);
+        return steps;
+    }
+
+    private final class Recorder implements NodeControls {
+        @Override
+        public void kill() {
+            done.add("kill");
+        }
+
+        @Override
+        public void start() {
+            done.add("start");
+        }
+
+        @Override
+        public void pause() {
+            done.add("pause");
+        }
+
+        @Override
+        public void resume() {
+            done.add("resume");
+        }
+
+        @Override
+        public void emptyDisk() {
+            done.add("empty");
+        }
+
+        @Override
+        public void restoreOlderDisk() {
+            done.add("restore");
+        }
+
+        @Override
+        public void setSwitches(SortedSet<String> switches) {
+            done.add("switches " + switches);
+        }
+    }
+}
