@@ -36,7 +36,10 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--opening-balance", paramLabel = "N", description = "Of each account (default: 10^12).")
     private @Nullable Long openingBalance;
 
-    @Option(names = "--signing", paramLabel = "each|shared", description = "A key for each account, or for each member (default: each).")
+    @Option(
+            names = "--signing",
+            paramLabel = "each|shared",
+            description = "A key for each account, or for each member (default: each).")
     private NetworkPlan.@Nullable Signing signing;
 
     @Option(names = "--rate", paramLabel = "N", description = "Generated transfers a second (default: 1000).")
@@ -48,19 +51,31 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--seed", paramLabel = "S", description = "Of the generated load (default: 1).")
     private long seed = 1;
 
-    @Option(names = "--burst", paramLabel = "AT:SECONDS:RATE", description = "Another rate for a while. May be repeated.")
+    @Option(
+            names = "--burst",
+            paramLabel = "AT:SECONDS:RATE",
+            description = "Another rate for a while. May be repeated.")
     private List<String> bursts = new ArrayList<>();
 
-    @Option(names = "--dump", paramLabel = "AT:MEMBER:COUNT", description = "A member hands over many transfers at once. May be repeated.")
+    @Option(
+            names = "--dump",
+            paramLabel = "AT:MEMBER:COUNT",
+            description = "A member hands over many transfers at once. May be repeated.")
     private List<String> dumps = new ArrayList<>();
 
-    @Option(names = "--trace", paramLabel = "FILE", description = "A recorded load instead: at_us,id,from,to,amount,after.")
+    @Option(
+            names = "--trace",
+            paramLabel = "FILE",
+            description = "A recorded load instead: at_us,id,from,to,amount,after.")
     private @Nullable Path trace;
 
     @Option(names = "--faults", paramLabel = "FILE", description = "Faults to inject: at_ms,action,target,duration_ms.")
     private @Nullable Path faults;
 
-    @Option(names = "--warmup", paramLabel = "SECONDS", description = "Before time 0 (default: 10, or 45 at full size).")
+    @Option(
+            names = "--warmup",
+            paramLabel = "SECONDS",
+            description = "Before time 0 (default: 10, or 45 at full size).")
     private @Nullable Double warmUp;
 
     @Option(names = "--reads-per-second", paramLabel = "N", description = "Verified reads (default: 200).")
@@ -69,7 +84,10 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--bytes", paramLabel = "N", description = "The size of each signed transaction (default: 500).")
     private int bytes = 500;
 
-    @Option(names = "--patience", paramLabel = "SECONDS", description = "After the load and the faults, give up when no outcome comes for this long (default: 180).")
+    @Option(
+            names = "--patience",
+            paramLabel = "SECONDS",
+            description = "After the load and the faults, give up when no outcome comes for this long (default: 180).")
     private int patienceSeconds = 180;
 
     @Option(names = "--out", paramLabel = "DIR", description = "Where the files go (default: bench-out).")

@@ -27,6 +27,7 @@ import picocli.CommandLine.TypeConversionException;
             VerifyCommand.class,
             AuditCommand.class,
             EvidenceCommand.class,
+            BenchCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Granary {

@@ -7,7 +7,6 @@ import granary.testbed.bench.report.HtmlReport;
 import granary.testbed.bench.report.RecordFiles;
 import granary.testbed.bench.report.RunRecord;
 import granary.testbed.bench.report.Summary;
-import granary.testbed.history.HistoryChecker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +28,8 @@ public final class Bench {
     }
 
     /**
+     * Runs it, writes its files, and leaves nothing behind of a network that it started.
+     *
      * @throws SetupException for bad input, before anything has started
      * @throws TimeoutException if the network never got as far as time 0
      */
@@ -76,7 +77,6 @@ public final class Bench {
         progress.accept("writing and checking the record");
         RecordFiles.write(record, options.out());
         List<String> violations = new ArrayList<>(record.end().violations());
-        HistoryChecker.check(options.out()).forEach(violation -> violations.add(violation.toString()));
         var summary = new Summary(record, violations);
         Files.writeString(options.out().resolve(RecordFiles.SUMMARY), summary.prettyJson());
         Files.writeString(options.out().resolve(RecordFiles.REPORT), new HtmlReport(summary).render());

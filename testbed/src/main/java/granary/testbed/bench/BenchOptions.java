@@ -6,7 +6,6 @@ import granary.testbed.bench.load.LoadShape;
 import granary.testbed.local.NetworkPlan;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Locale;
 import java.util.Optional;
 
 /**
@@ -66,7 +65,9 @@ public record BenchOptions(
     }
 
     public BenchOptions {
-        require(warmUpSeconds.stream().allMatch(seconds -> seconds >= 0 && seconds <= 3600), "--warmup must be between 0 and 3600");
+        require(
+                warmUpSeconds.stream().allMatch(seconds -> seconds >= 0 && seconds <= 3600),
+                "--warmup must be between 0 and 3600");
         require(readsPerSecond >= 0 && readsPerSecond <= 100_000, "--reads-per-second must be between 0 and 100000");
         require(
                 transactionBytes >= MIN_TRANSACTION_BYTES && transactionBytes <= Transaction.MAX_BYTES,

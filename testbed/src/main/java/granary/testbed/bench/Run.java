@@ -55,7 +55,13 @@ final class Run {
     private final Saboteur saboteur;
     private volatile @Nullable FaultSchedule schedule;
 
-    Run(BenchOptions options, Programme programme, Venue venue, Members members, Switchboard switchboard, Consumer<String> progress) {
+    Run(
+            BenchOptions options,
+            Programme programme,
+            Venue venue,
+            Members members,
+            Switchboard switchboard,
+            Consumer<String> progress) {
         this.options = options;
         this.programme = programme;
         this.venue = venue;
@@ -76,7 +82,8 @@ final class Run {
         progress.accept("reading every balance");
         Optional<Reading> balances = allAccounts();
         collectRoots(roots, balances.map(Reading::height).orElse(0L), faults);
-        var end = new RunRecord.End(faults, notReady, balances, roots.all(), meter.soFar(measured.clock()), witness.violations());
+        var end = new RunRecord.End(
+                faults, notReady, balances, roots.all(), meter.soFar(measured.clock()), witness.violations());
         return new RunRecord(network.genesis(), venue.plan(), options.transactionBytes(), start, measured, end);
     }
 
@@ -102,8 +109,11 @@ final class Run {
             return new RunRecord.Start(members.highestFloor(), Optional.empty());
         }
         progress.accept("reading the starting balances");
-        Reading balances = allAccounts().orElseThrow(() -> new TimeoutException("the running network does not answer reads"));
-        long[] starting = balances.accounts().stream().mapToLong(account -> account.balance()).toArray();
+        Reading balances =
+                allAccounts().orElseThrow(() -> new TimeoutException("the running network does not answer reads"));
+        long[] starting = balances.accounts().stream()
+                .mapToLong(account -> account.balance())
+                .toArray();
         return new RunRecord.Start(balances.height(), Optional.of(starting));
     }
 
@@ -121,13 +131,15 @@ final class Run {
         driver.start();
         readers.start(options.readsPerSecond());
         faults.start(programme.faults());
-        new MeasuredPeriod(clock, driver, meter, () -> askForNewRoots(roots), progress).await(programme, options.patience());
+        new MeasuredPeriod(clock, driver, meter, () -> askForNewRoots(roots), progress)
+                .await(programme, options.patience());
         driver.stop();
         readers.stop();
         Usage usage = meter.soFar(clock);
         long signatures = members.signaturesMade() - signaturesBefore;
         List<ReadRecord> reads = readers.finish();
-        return new RunRecord.Measured(clock, programme.loadMicros(), log, reads, usage, signatures, driver.meanSigningMillis());
+        return new RunRecord.Measured(
+                clock, programme.loadMicros(), log, reads, usage, signatures, driver.meanSigningMillis());
     }
 
     /** Faults that outlast the load run their course, unless that would take long. */
@@ -145,7 +157,10 @@ final class Run {
     }
 
     private List<NodeId> awaitRecovery(List<ExecutedFault> faults) {
-        List<NodeId> struck = faults.stream().flatMap(fault -> fault.nodes().stream()).distinct().toList();
+        List<NodeId> struck = faults.stream()
+                .flatMap(fault -> fault.nodes().stream())
+                .distinct()
+                .toList();
         if (struck.isEmpty()) {
             return List.of();
         }

@@ -90,7 +90,8 @@ final class Saboteur {
                     }
                 }))
                 .toArray(CompletableFuture<?>[]::new);
-        CompletableFuture.anyOf(enough, CompletableFuture.allOf(asked).exceptionally(_ -> null)).join();
+        CompletableFuture.anyOf(enough, CompletableFuture.allOf(asked).exceptionally(_ -> null))
+                .join();
         return answers.stream()
                 .map(OperatorMessage.Status::figures)
                 .max(Comparator.comparing(figures -> figures.getOrDefault("view", 0L)))

@@ -55,7 +55,8 @@ final class Venue implements AutoCloseable {
         Path dir = options.dir();
         if (LocalNetwork.exists(dir)) {
             LocalNetwork found = LocalNetwork.open(dir);
-            if (found.genesis().nodes().stream().anyMatch(node -> found.process(node).isPresent())) {
+            if (found.genesis().nodes().stream()
+                    .anyMatch(node -> found.process(node).isPresent())) {
                 options.network().requireMetBy(found.plan());
                 return new Venue(dir, options.out(), found.plan(), found);
             }
@@ -63,7 +64,8 @@ final class Venue implements AutoCloseable {
         }
         // A stopped ledger, or anything else that is there, is left alone.
         boolean isFree = entries(dir).isEmpty() && !options.out().startsWith(dir);
-        Path home = isFree ? dir : dir.resolve("bench-" + ProcessHandle.current().pid() + "-" + System.currentTimeMillis());
+        Path home =
+                isFree ? dir : dir.resolve("bench-" + ProcessHandle.current().pid() + "-" + System.currentTimeMillis());
         return new Venue(home, options.out(), options.network().freshPlan(), null);
     }
 
@@ -94,7 +96,8 @@ final class Venue implements AutoCloseable {
         start(network().genesis().nodes());
         List<NodeId> late = network().awaitReady(network().genesis().nodes(), START_PATIENCE);
         if (!late.isEmpty()) {
-            throw new TimeoutException("%s did not get ready (%s). The logs are in %s".formatted(late, network().lastWords(late.getFirst()), out.resolve("logs")));
+            throw new TimeoutException("%s did not get ready (%s). The logs are in %s"
+                    .formatted(late, network().lastWords(late.getFirst()), out.resolve("logs")));
         }
     }
 

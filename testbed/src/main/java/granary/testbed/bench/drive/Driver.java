@@ -134,12 +134,14 @@ public final class Driver {
         signed.increment();
         signingMicros.add(clock.micros() - sentMicros);
         var key = transaction.key();
-        return members.client(load.member(row)).submit(transaction, CLIENT_TIMEOUT).thenAccept(answer -> {
-            if (answer instanceof Answer.Saved saved) {
-                witness.seeReceipt(key, saved);
-            }
-            end(row, answer);
-        });
+        return members.client(load.member(row))
+                .submit(transaction, CLIENT_TIMEOUT)
+                .thenAccept(answer -> {
+                    if (answer instanceof Answer.Saved saved) {
+                        witness.seeReceipt(key, saved);
+                    }
+                    end(row, answer);
+                });
     }
 
     private void end(int row, Answer answer) {
@@ -149,7 +151,8 @@ public final class Driver {
                 return;
             }
             switch (answer) {
-                case Answer.Saved saved -> log.saved(row, clock.micros(), saved.outcome(), saved.height(), saved.position());
+                case Answer.Saved saved ->
+                    log.saved(row, clock.micros(), saved.outcome(), saved.height(), saved.position());
                 case Answer.Expired _ -> log.expired(row);
                 case Answer.Invalid _ -> log.invalid(row);
                 case Answer.Unknown _ -> {}

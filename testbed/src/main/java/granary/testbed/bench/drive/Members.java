@@ -42,7 +42,8 @@ public final class Members implements AutoCloseable {
         Signing signing = network.plan().signing() == NetworkPlan.Signing.EACH ? Signing.EACH : Signing.SHARED;
         for (int member = 0; member < NetworkPlan.MEMBERS; member++) {
             var verifier = new Verifier(network.genesis(), Ed25519.SCHEME);
-            clients.add(GranaryClient.connect(runtime, verifier, member, network.keys().memberClient(member)));
+            clients.add(GranaryClient.connect(
+                    runtime, verifier, member, network.keys().memberClient(member)));
             queues.add(new SigningQueue(network.genesis(), signing, transactionBytes, signingThreads));
         }
     }
@@ -79,7 +80,8 @@ public final class Members implements AutoCloseable {
 
     CompletableFuture<Transaction> sign(int member, TransactionId id, Operation.Transfer transfer) {
         Signer payer = keys.of(transfer.from());
-        return queues.get(member).sign(Body.transfer(network.genesis(), id, payer.publicKey(), transfer, NO_MEMO), payer);
+        return queues.get(member)
+                .sign(Body.transfer(network.genesis(), id, payer.publicKey(), transfer, NO_MEMO), payer);
     }
 
     @Override

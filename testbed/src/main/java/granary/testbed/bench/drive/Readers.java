@@ -109,6 +109,11 @@ public final class Readers {
             return ReadRecord.unanswered(member, account, sentMicros);
         }
         return new ReadRecord(
-                member, account, sentMicros, doneMicros, reading.height(), reading.accounts().getFirst().balance());
+                member,
+                account,
+                sentMicros,
+                doneMicros,
+                reading.height(),
+                reading.accounts().getFirst().balance());
     }
 }

@@ -42,7 +42,8 @@ public final class WarmUp {
         readers.start(readsPerSecond);
         for (long at = PROGRESS_MICROS; at < thereAndBack.lastMicros(); at += PROGRESS_MICROS) {
             clock.sleepUntil(at);
-            progress.accept("warming up, %d s: %,d due, %,d answered".formatted(at / 1_000_000, driver.due(), driver.answered()));
+            progress.accept("warming up, %d s: %,d due, %,d answered"
+                    .formatted(at / 1_000_000, driver.due(), driver.answered()));
         }
         clock.sleepUntil(thereAndBack.lastMicros() + POLL_MICROS);
         readers.stop();

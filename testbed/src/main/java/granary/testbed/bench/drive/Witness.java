@@ -21,10 +21,11 @@ public final class Witness {
         TransactionKey proven = answer.receipt().key();
         // After the id's window, a conflict is proven by the receipt of the body that did run.
         boolean isOfRival = answer.outcome() == Outcome.CONFLICT && proven.sharesIdWith(sent);
-        boolean isOwn = proven.equals(sent) && answer.outcome() == answer.receipt().outcome();
+        boolean isOwn =
+                proven.equals(sent) && answer.outcome() == answer.receipt().outcome();
         if (!isOwn && !isOfRival) {
-            report("the answer to " + sent + " is " + answer.outcome() + ", but its receipt is of " + proven + " and says "
-                    + answer.receipt().outcome());
+            report("the answer to " + sent + " is " + answer.outcome() + ", but its receipt is of " + proven
+                    + " and says " + answer.receipt().outcome());
         }
         seeSeal(answer.receipt().seal());
     }

@@ -27,7 +27,8 @@ public final class FaultFile {
         new CsvInput(file, COLUMNS).forEachLine(line -> {
             long at = line.integer("at_ms", 0, MAX_MILLIS);
             Target target = target(line, sizeOf);
-            faults.add(new PlannedFault(at, action(line, target.role()), target, line.integer("duration_ms", 0, MAX_MILLIS)));
+            faults.add(new PlannedFault(
+                    at, action(line, target.role()), target, line.integer("duration_ms", 0, MAX_MILLIS)));
         });
         faults.sort(Comparator.comparingLong(PlannedFault::atMillis));
         return List.copyOf(faults);
@@ -42,7 +43,8 @@ public final class FaultFile {
         Role role = Arrays.stream(Role.values())
                 .filter(candidate -> range.matches() && candidate.toString().equals(range.group(1)))
                 .findFirst()
-                .orElseThrow(() -> line.mustBe("target", "like storage:0-18, execution:3, ordering:leader or disperser:0"));
+                .orElseThrow(
+                        () -> line.mustBe("target", "like storage:0-18, execution:3, ordering:leader or disperser:0"));
         int first = Integer.parseInt(range.group(2));
         int last = range.group(3) == null ? first : Integer.parseInt(range.group(3));
         int size = sizeOf.applyAsInt(role.layer());
@@ -57,7 +59,8 @@ public final class FaultFile {
         Stream<Lie> lies = Arrays.stream(Lie.values())
                 .filter(lie -> lie.role().layer() == role.layer())
                 .sorted(Comparator.comparing(lie -> lie.role() != role));
-        List<Action> possible = Stream.<Action>concat(Arrays.stream(Mishap.values()), lies).toList();
+        List<Action> possible =
+                Stream.<Action>concat(Arrays.stream(Mishap.values()), lies).toList();
         for (Action action : possible) {
             if (action.word().equals(line.text("action"))) {
                 return action;

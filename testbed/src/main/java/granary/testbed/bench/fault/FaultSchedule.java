@@ -13,7 +13,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 
 /** Runs faults on time. Each fault has a thread and so has each node, so that a slow step delays no other node. */
 public final class FaultSchedule {
@@ -49,7 +48,8 @@ public final class FaultSchedule {
     public synchronized List<ExecutedFault> finish() {
         cutShort.complete(true);
         CompletableFuture.allOf(runs.toArray(CompletableFuture<?>[]::new))
-                .whenComplete((_, _) -> victims.values().forEach(victim -> victim.thread().shutdown()))
+                .whenComplete((_, _) ->
+                        victims.values().forEach(victim -> victim.thread().shutdown()))
                 .join();
         return runs.stream().flatMap(run -> run.join().stream()).toList();
     }
@@ -93,10 +93,13 @@ public final class FaultSchedule {
     private Victim victim(NodeId node) {
         return new Victim(
                 new FaultedNode(controls.apply(node)),
-                Executors.newSingleThreadExecutor(Thread.ofPlatform().name("fault-" + node).daemon().factory()));
+                Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().name("fault-" + node).daemon().factory()));
     }
 
     private static String describe(Target target, List<NodeId> nodes) {
-        return target instanceof Target.Leader || target.role() == Role.DISPERSER ? target + " " + nodes : target.toString();
+        return target instanceof Target.Leader || target.role() == Role.DISPERSER
+                ? target + " " + nodes
+                : target.toString();
     }
 }

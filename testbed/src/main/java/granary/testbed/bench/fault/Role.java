@@ -25,7 +25,9 @@ public enum Role {
     }
 
     List<NodeId> nodes(Genesis genesis) {
-        return this == DISPERSER ? genesis.disperserRanking() : genesis.committee(layer).nodes();
+        return this == DISPERSER
+                ? genesis.disperserRanking()
+                : genesis.committee(layer).nodes();
     }
 
     @Override

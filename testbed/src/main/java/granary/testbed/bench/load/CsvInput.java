@@ -52,7 +52,8 @@ public record CsvInput(Path file, List<String> columns) {
 
         public SetupException mustBe(String column, String expected) {
             String text = text(column);
-            String quoted = text.length() > MAX_QUOTED_CHARACTERS ? text.substring(0, MAX_QUOTED_CHARACTERS) + "..." : text;
+            String quoted =
+                    text.length() > MAX_QUOTED_CHARACTERS ? text.substring(0, MAX_QUOTED_CHARACTERS) + "..." : text;
             return malformed(column + " must be " + expected + ", not '" + quoted + "'");
         }
 
@@ -73,8 +74,10 @@ public record CsvInput(Path file, List<String> columns) {
                     continue;
                 }
                 if (fields.length != columns.size()) {
-                    throw malformed(number, "expected the " + columns.size() + " fields " + String.join(",", columns)
-                            + ", but found " + fields.length);
+                    throw malformed(
+                            number,
+                            "expected the " + columns.size() + " fields " + String.join(",", columns) + ", but found "
+                                    + fields.length);
                 }
                 action.accept(new Line(number, fields));
             }

@@ -57,7 +57,9 @@ public final class LoadGenerator {
         int nextToUndo = 0;
         double at = 0;
         while (at < seconds) {
-            for (; nextToUndo < load.rows() && load.atMicros(nextToUndo) + UNDO_AFTER_MICROS <= micros(at); nextToUndo++) {
+            for (;
+                    nextToUndo < load.rows() && load.atMicros(nextToUndo) + UNDO_AFTER_MICROS <= micros(at);
+                    nextToUndo++) {
                 if (after.get(nextToUndo) == 0) {
                     Operation.Transfer done = load.transfer(nextToUndo);
                     load.add(micros(at), new Operation.Transfer(done.to(), done.from(), done.amount()));

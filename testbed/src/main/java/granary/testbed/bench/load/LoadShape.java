@@ -85,6 +85,8 @@ public record LoadShape(double rate, double seconds, List<Burst> bursts, List<Du
         if (!text.matches("\\d+(\\.\\d+)?(:\\d+(\\.\\d+)?){2}")) {
             throw new SetupException(usage + ", not '" + text + "'");
         }
-        return List.of(text.split(":")).stream().mapToDouble(Double::parseDouble).toArray();
+        return List.of(text.split(":")).stream()
+                .mapToDouble(Double::parseDouble)
+                .toArray();
     }
 }

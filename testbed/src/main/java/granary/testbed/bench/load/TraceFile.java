@@ -29,7 +29,8 @@ public final class TraceFile {
             throw input.malformed(trace.lineNumbers.get(row), "after names an id that no row has");
         });
         trace.load.links().firstRowNeverDue().ifPresent(row -> {
-            throw input.malformed(trace.lineNumbers.get(row), "this row can never be due: its after leads into a circle");
+            throw input.malformed(
+                    trace.lineNumbers.get(row), "this row can never be due: its after leads into a circle");
         });
         return trace.load;
     }
@@ -55,6 +56,8 @@ public final class TraceFile {
         if (id.signum() <= 0) {
             throw line.mustBe(column, "a positive integer");
         }
-        return id.bitLength() < Long.SIZE ? id.longValueExact() : standIns.computeIfAbsent(id.toString(), load::standInFor);
+        return id.bitLength() < Long.SIZE
+                ? id.longValueExact()
+                : standIns.computeIfAbsent(id.toString(), load::standInFor);
     }
 }

@@ -7,7 +7,8 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Exact percentiles, by nearest rank. What never ended is infinitely slow, and nothing at all took no time. */
-public record Latencies(int count, double p50Millis, double p90Millis, double p99Millis, double p999Millis, double maxMillis) {
+public record Latencies(
+        int count, double p50Millis, double p90Millis, double p99Millis, double p999Millis, double maxMillis) {
     static final int NO_GROUP = -1;
 
     private static final Latencies NONE = new Latencies(0, 0, 0, 0, 0, 0);

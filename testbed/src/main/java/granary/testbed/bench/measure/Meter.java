@@ -40,7 +40,9 @@ public final class Meter {
         }
 
         void readCpu(ProcessHandle process) {
-            process.info().totalCpuDuration().ifPresent(time -> cpu.observe(process.pid(), Map.of(CPU, time.toMillis())));
+            process.info()
+                    .totalCpuDuration()
+                    .ifPresent(time -> cpu.observe(process.pid(), Map.of(CPU, time.toMillis())));
         }
     }
 
@@ -90,7 +92,8 @@ public final class Meter {
                 cpuMillis.get(parties.size()),
                 gauges.maxRssBytes().get(),
                 gauges.figures().growth())));
-        return new Usage(micros / 1e6, parties, List.copyOf(timeline), height.get() - firstHeight, view.get() - firstView);
+        return new Usage(
+                micros / 1e6, parties, List.copyOf(timeline), height.get() - firstHeight, view.get() - firstView);
     }
 
     private CompletableFuture<Void> askAll() {
@@ -125,12 +128,17 @@ public final class Meter {
                 sums(gauges -> gauges.cpu().growth(CPU)),
                 sums(gauges -> gauges.figures().growth("sent_bytes")),
                 Usage.LAYERS.stream()
-                        .map(layer -> of(layer).mapToLong(gauges -> gauges.maxRssBytes().get()).max().orElse(0))
+                        .map(layer -> of(layer)
+                                .mapToLong(gauges -> gauges.maxRssBytes().get())
+                                .max()
+                                .orElse(0))
                         .toList());
     }
 
     private List<Long> sums(ToLongFunction<Gauges> measure) {
-        return Usage.LAYERS.stream().map(layer -> of(layer).mapToLong(measure).sum()).toList();
+        return Usage.LAYERS.stream()
+                .map(layer -> of(layer).mapToLong(measure).sum())
+                .toList();
     }
 
     private Stream<Gauges> of(String layer) {

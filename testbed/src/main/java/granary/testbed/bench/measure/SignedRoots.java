@@ -48,8 +48,8 @@ public final class SignedRoots {
 
     private CompletableFuture<Void> ask(NodeId node, long fromHeight) {
         return queries.roots(node, fromHeight, PATIENCE)
-                .thenAccept(attestations -> attestations.forEach(signed -> roots.add(
-                        new Root(node, signed.statement().height(), signed.statement().stateRoot()))))
+                .thenAccept(attestations -> attestations.forEach(signed -> roots.add(new Root(
+                        node, signed.statement().height(), signed.statement().stateRoot()))))
                 .exceptionally(_ -> null);
     }
 }

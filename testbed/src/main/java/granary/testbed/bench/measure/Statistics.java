@@ -85,9 +85,11 @@ public final class Statistics {
         int windows = (int) (lastOf(sortedDue) / WINDOW_MICROS) + 1;
         List<Latencies> cells = grouped(
                 windows * MEMBERS,
-                row -> (int) (log.dueMicros(row) / WINDOW_MICROS) * MEMBERS + log.load().member(row));
+                row -> (int) (log.dueMicros(row) / WINDOW_MICROS) * MEMBERS
+                        + log.load().member(row));
         return IntStream.range(0, cells.size())
-                .mapToObj(cell -> new Worst(cell % MEMBERS, cell / MEMBERS * 10L, cells.get(cell).p99Millis()))
+                .mapToObj(cell -> new Worst(
+                        cell % MEMBERS, cell / MEMBERS * 10L, cells.get(cell).p99Millis()))
                 .max(Comparator.comparingDouble(Worst::p99Millis))
                 .orElseThrow();
     }
@@ -126,7 +128,10 @@ public final class Statistics {
     /** A row that the client would not send has no latency. */
     private List<Latencies> grouped(int groups, IntUnaryOperator groupOf) {
         return Latencies.byGroup(
-                log.rows(), groups, row -> log.isInvalid(row) ? Latencies.NO_GROUP : groupOf.applyAsInt(row), log::latencyMicros);
+                log.rows(),
+                groups,
+                row -> log.isInvalid(row) ? Latencies.NO_GROUP : groupOf.applyAsInt(row),
+                log::latencyMicros);
     }
 
     private LongStream waitsToSend() {

@@ -16,7 +16,9 @@ public final class TransferLog {
     private static final byte EXPIRED = -2;
     private static final byte INVALID = -3;
 
-    private static final List<String> WORDS = IntStream.range(0, Outcome.values().length).mapToObj(code -> Outcome.ofCode(code).toString()).toList();
+    private static final List<String> WORDS = IntStream.range(0, Outcome.values().length)
+            .mapToObj(code -> Outcome.ofCode(code).toString())
+            .toList();
 
     private final Load load;
     private final long[] dueMicros;

@@ -42,8 +42,12 @@ public final class HtmlReport {
                 + wide("Transfers a second", rates())
                 + wide("Latency, by when the transfer was due", latencies())
                 + faults()
-                + card("CPU by layer, in cores", growth(Usage.Moment::cpuMillis, 1e-3).linear(Units::brief))
-                + card("Bytes sent by layer, a second", growth(Usage.Moment::sentBytes, 1).linear(Units::bytes))
+                + card(
+                        "CPU by layer, in cores",
+                        growth(Usage.Moment::cpuMillis, 1e-3).linear(Units::brief))
+                + card(
+                        "Bytes sent by layer, a second",
+                        growth(Usage.Moment::sentBytes, 1).linear(Units::bytes))
                 + wide("Layers", layers())
                 + card("Time by stage", stages())
                 + card("Bytes by kind of message", kinds())
@@ -57,7 +61,8 @@ public final class HtmlReport {
     private String heading() {
         Genesis genesis = run.genesis();
         String verdict = summary.violations().isEmpty()
-                ? "<p class='verdict good'>No violation" + (summary.hasBalances() ? "" : ", but no final balances") + "</p>"
+                ? "<p class='verdict good'>No violation" + (summary.hasBalances() ? "" : ", but no final balances")
+                        + "</p>"
                 : "<p class='verdict bad'>" + summary.violations().size() + " violations</p>";
         return String.format(
                 Locale.ROOT,
@@ -78,11 +83,23 @@ public final class HtmlReport {
         Latencies all = summary.latencies();
         Statistics.Worst worst = summary.worst();
         return "<div class=tiles>"
-                + tile("Saved a second", Units.brief(statistics.savedPerSecond()), Units.brief(statistics.saved()) + " of " + Units.brief(statistics.offered()))
+                + tile(
+                        "Saved a second",
+                        Units.brief(statistics.savedPerSecond()),
+                        Units.brief(statistics.saved()) + " of " + Units.brief(statistics.offered()))
                 + tile("p99", Units.millis(all.p99Millis()), "median " + Units.millis(all.p50Millis()))
-                + tile("Worst p99", Units.millis(worst.p99Millis()), "member " + worst.member() + ", from " + worst.fromSeconds() + " s")
-                + tile("Longest gap", Units.millis(summary.longestGapMillis()), Units.brief(statistics.unanswered()) + " unanswered")
-                + tile("Read p99", Units.millis(summary.readLatencies().p99Millis()), Units.brief(summary.readLatencies().count()) + " reads")
+                + tile(
+                        "Worst p99",
+                        Units.millis(worst.p99Millis()),
+                        "member " + worst.member() + ", from " + worst.fromSeconds() + " s")
+                + tile(
+                        "Longest gap",
+                        Units.millis(summary.longestGapMillis()),
+                        Units.brief(statistics.unanswered()) + " unanswered")
+                + tile(
+                        "Read p99",
+                        Units.millis(summary.readLatencies().p99Millis()),
+                        Units.brief(summary.readLatencies().count()) + " reads")
                 + tile("CPU", Units.brief(summary.cpuSecondsPerMillion()) + " s", "a million transfers")
                 + "</div>";
     }
@@ -90,9 +107,11 @@ public final class HtmlReport {
     private String violations() {
         return summary.violations().isEmpty()
                 ? ""
-                : wide("Violations", summary.violations().stream()
-                        .map(violation -> "<li>" + Units.escaped(violation))
-                        .collect(Collectors.joining("", "<ol>", "</ol>")));
+                : wide(
+                        "Violations",
+                        summary.violations().stream()
+                                .map(violation -> "<li>" + Units.escaped(violation))
+                                .collect(Collectors.joining("", "<ol>", "</ol>")));
     }
 
     private String rates() {
@@ -103,11 +122,27 @@ public final class HtmlReport {
     }
 
     private String latencies() {
-        List<Step> busy = steps.stream().filter(step -> step.latencies().count() > 0).toList();
+        List<Step> busy =
+                steps.stream().filter(step -> step.latencies().count() > 0).toList();
         return chart(WIDE)
-                .line("slowest (a dot at the top: never)", "faint", busy, Step::seconds, step -> step.latencies().maxMillis())
-                .line("p99", "storage", busy, Step::seconds, step -> step.latencies().p99Millis())
-                .line("median", "ordering", busy, Step::seconds, step -> step.latencies().p50Millis())
+                .line(
+                        "slowest (a dot at the top: never)",
+                        "faint",
+                        busy,
+                        Step::seconds,
+                        step -> step.latencies().maxMillis())
+                .line(
+                        "p99",
+                        "storage",
+                        busy,
+                        Step::seconds,
+                        step -> step.latencies().p99Millis())
+                .line(
+                        "median",
+                        "ordering",
+                        busy,
+                        Step::seconds,
+                        step -> step.latencies().p50Millis())
                 .logarithmic(Units::millis);
     }
 
@@ -120,14 +155,19 @@ public final class HtmlReport {
         for (int index = 0; index < faults.size(); index++) {
             ExecutedFault fault = faults.get(index);
             table.row(
-                    "<b class=mark>" + (index + 1) + "</b> " + fault.planned().action().word(),
+                    "<b class=mark>" + (index + 1) + "</b> "
+                            + fault.planned().action().word(),
                     fault.planned().target().toString(),
-                    fault.nodes().size() == 1 ? fault.nodes().getFirst().toString() : fault.nodes().size() + " nodes",
+                    fault.nodes().size() == 1
+                            ? fault.nodes().getFirst().toString()
+                            : fault.nodes().size() + " nodes",
                     Units.brief(fault.startMicros() / 1e6) + " s",
                     Units.brief(fault.endMicros() / 1e6) + " s");
         }
         var lies = new HtmlTable("Lie", "Told", "Caught");
-        summary.lies().forEach(lie -> lies.row(lie.name(), Units.brief((double) lie.told()), Units.brief((double) lie.caught())));
+        summary.lies()
+                .forEach(lie ->
+                        lies.row(lie.name(), Units.brief((double) lie.told()), Units.brief((double) lie.caught())));
         return wide("Faults", table + (summary.lies().isEmpty() ? "" : lies.toString()));
     }
 
@@ -141,7 +181,8 @@ public final class HtmlReport {
             chart.line(layer, layer, ends, end -> moments.get(end).seconds(), end -> {
                 Usage.Moment before = moments.get(end - 1);
                 Usage.Moment after = moments.get(end);
-                long grown = totals.apply(after).get(place) - totals.apply(before).get(place);
+                long grown =
+                        totals.apply(after).get(place) - totals.apply(before).get(place);
                 return scale * grown / (after.seconds() - before.seconds());
             });
         }
@@ -152,13 +193,19 @@ public final class HtmlReport {
         TimeChart chart = chart(NARROW);
         for (String layer : Usage.LAYERS) {
             int place = Usage.LAYERS.indexOf(layer);
-            chart.line(layer, layer, usage.timeline(), Usage.Moment::seconds, moment -> moment.maxRssBytes().get(place).doubleValue());
+            chart.line(
+                    layer,
+                    layer,
+                    usage.timeline(),
+                    Usage.Moment::seconds,
+                    moment -> moment.maxRssBytes().get(place).doubleValue());
         }
         return chart.linear(Units::bytes);
     }
 
     private String layers() {
-        var table = new HtmlTable("Layer", "CPU seconds", "Cores", "Busiest process", "Sent", "Busiest sender", "Peak memory");
+        var table = new HtmlTable(
+                "Layer", "CPU seconds", "Cores", "Busiest process", "Sent", "Busiest sender", "Peak memory");
         for (String layer : Usage.LAYERS) {
             table.row(
                     HtmlTable.swatch(layer, layer),
@@ -169,17 +216,19 @@ public final class HtmlReport {
                     Units.bytes(usage.largest(layer, Usage.Party::sentBytes) / usage.seconds()) + "/s",
                     Units.bytes((double) usage.largest(layer, Usage.Party::maxRssBytes)));
         }
-        return table + "<p class=note>%s batches, %s blocks and %s views a second. The members made %s signatures."
-                .formatted(
-                        Units.brief(usage.figure("batches_cut") / usage.seconds()),
-                        Units.brief(usage.blocks() / usage.seconds()),
-                        Units.brief(usage.views() / usage.seconds()),
-                        Units.brief((double) run.measured().signatures()));
+        return table
+                + "<p class=note>%s batches, %s blocks and %s views a second. The members made %s signatures."
+                        .formatted(
+                                Units.brief(usage.figure("batches_cut") / usage.seconds()),
+                                Units.brief(usage.blocks() / usage.seconds()),
+                                Units.brief(usage.views() / usage.seconds()),
+                                Units.brief((double) run.measured().signatures()));
     }
 
     private String stages() {
         List<Usage.Stage> stages = summary.stages();
-        double longest = stages.stream().mapToDouble(Usage.Stage::meanMillis).max().orElse(0);
+        double longest =
+                stages.stream().mapToDouble(Usage.Stage::meanMillis).max().orElse(0);
         var table = new HtmlTable("Stage", "Mean", "", "Times");
         stages.forEach(stage -> table.row(
                 HtmlTable.swatch(stage.layer(), stage.name().replace('_', ' ')),
@@ -193,7 +242,8 @@ public final class HtmlReport {
         record Kind(String layer, String name, double bytes) {}
         List<Kind> kinds = Usage.LAYERS.stream()
                 .flatMap(layer -> usage.figures(layer, "sent_bytes.").entrySet().stream()
-                        .map(kind -> new Kind(layer, kind.getKey(), kind.getValue().doubleValue())))
+                        .map(kind ->
+                                new Kind(layer, kind.getKey(), kind.getValue().doubleValue())))
                 .sorted(Comparator.comparingDouble(Kind::bytes).reversed())
                 .limit(MAX_KINDS)
                 .toList();
@@ -207,7 +257,8 @@ public final class HtmlReport {
 
     private String members() {
         List<Latencies> members = summary.byMember();
-        double slowest = members.stream().mapToDouble(Latencies::p99Millis).max().orElse(0);
+        double slowest =
+                members.stream().mapToDouble(Latencies::p99Millis).max().orElse(0);
         var html = new StringBuilder("<div class=columns>");
         for (int member = 0; member < members.size(); member++) {
             double p99 = members.get(member).p99Millis();
@@ -218,8 +269,8 @@ public final class HtmlReport {
                     member,
                     Units.millis(p99)));
         }
-        return html + "</div><p class=note>Members 0 to " + (members.size() - 1) + ", over the whole run. The tallest is "
-                + Units.millis(slowest) + ".";
+        return html + "</div><p class=note>Members 0 to " + (members.size() - 1)
+                + ", over the whole run. The tallest is " + Units.millis(slowest) + ".";
     }
 
     private TimeChart chart(int width) {

@@ -21,7 +21,8 @@ final class HtmlTable {
 
     static String bar(String colour, double value, double longest) {
         double share = value >= longest ? 1 : value / longest;
-        return String.format(Locale.ROOT, "<div class='bar %s'><b style='width:%.1f%%'></b></div>", colour, 100 * share);
+        return String.format(
+                Locale.ROOT, "<div class='bar %s'><b style='width:%.1f%%'></b></div>", colour, 100 * share);
     }
 
     static String swatch(String layer, String text) {

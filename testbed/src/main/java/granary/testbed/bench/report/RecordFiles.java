@@ -14,7 +14,6 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import tools.jackson.databind.node.ArrayNode;
@@ -33,7 +32,8 @@ public final class RecordFiles {
     private static final String START_BALANCES = "start-balances.csv";
     private static final String RUN = "run.json";
 
-    public static final List<String> ALL = List.of(TRANSFERS, READS, ROOTS, BALANCES, START_BALANCES, RUN, SUMMARY, REPORT);
+    public static final List<String> ALL =
+            List.of(TRANSFERS, READS, ROOTS, BALANCES, START_BALANCES, RUN, SUMMARY, REPORT);
 
     private RecordFiles() {}
 
@@ -45,7 +45,11 @@ public final class RecordFiles {
                 log.rows(),
                 row -> transfer(log, row));
         List<ReadRecord> reads = run.measured().reads();
-        table(out.resolve(READS), "member,account,sent_us,done_us,height,balance", reads.size(), row -> read(reads.get(row)));
+        table(
+                out.resolve(READS),
+                "member,account,sent_us,done_us,height,balance",
+                reads.size(),
+                row -> read(reads.get(row)));
         List<SignedRoots.Root> roots = run.end().roots();
         table(out.resolve(ROOTS), "node,height,state_root", roots.size(), row -> root(roots.get(row)));
         List<Account> accounts = run.end().balances().map(Reading::accounts).orElse(List.of());
@@ -83,7 +87,10 @@ public final class RecordFiles {
                 .put("start_balances", run.start().balances().isPresent() ? START_BALANCES : null)
                 .put("start_height", run.start().height())
                 .put("balances_height", balances.map(Reading::height).orElse(null))
-                .put("balances_state_root", balances.map(all -> all.seal().attestation().stateRoot().toString()).orElse(null))
+                .put(
+                        "balances_state_root",
+                        balances.map(all -> all.seal().attestation().stateRoot().toString())
+                                .orElse(null))
                 .put("id_window_ms", run.genesis().timing().idWindowMillis())
                 .put("signing", run.plan().signing().toString())
                 .put("transaction_bytes", run.transactionBytes())

@@ -14,7 +14,8 @@ import java.util.List;
 import java.util.Optional;
 
 /** All that one run saw. */
-public record RunRecord(Genesis genesis, NetworkPlan plan, int transactionBytes, Start start, Measured measured, End end) {
+public record RunRecord(
+        Genesis genesis, NetworkPlan plan, int transactionBytes, Start start, Measured measured, End end) {
 
     /** @param balances by account; empty on a fresh network, where each has its opening balance */
     public record Start(long height, Optional<long[]> balances) {}

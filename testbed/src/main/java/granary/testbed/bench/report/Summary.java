@@ -43,7 +43,8 @@ public final class Summary {
         usage = measured.usage();
         statistics = new Statistics(measured.transfers(), measured.loadMicros());
         latencies = statistics.latencies();
-        readLatencies = Latencies.of(measured.reads().stream().mapToLong(ReadRecord::latencyMicros).toArray());
+        readLatencies = Latencies.of(
+                measured.reads().stream().mapToLong(ReadRecord::latencyMicros).toArray());
         waitToSend = statistics.waitToSend();
         worst = statistics.worst();
         byMember = statistics.byMember();
@@ -75,7 +76,11 @@ public final class Summary {
     public String forPeople() {
         var lines = new ArrayList<String>();
         lines.add("Saved %,d of %,d transfers, %,.0f a second; %,d unanswered."
-                .formatted(statistics.saved(), statistics.offered(), statistics.savedPerSecond(), statistics.unanswered()));
+                .formatted(
+                        statistics.saved(),
+                        statistics.offered(),
+                        statistics.savedPerSecond(),
+                        statistics.unanswered()));
         lines.add("Latency: median %s, p99 %s, worst member's p99 %s, slowest %s. Longest gap %s. Reads: p99 %s."
                 .formatted(
                         Units.millis(latencies.p50Millis()),
@@ -84,10 +89,15 @@ public final class Summary {
                         Units.millis(latencies.maxMillis()),
                         Units.millis(longestGapMillis),
                         Units.millis(readLatencies.p99Millis())));
-        lines.add("Cores: " + String.join(", ", Usage.LAYERS.stream()
-                .map(layer -> "%s %.1f".formatted(layer, cpuSeconds(layer) / usage.seconds()))
-                .toList()) + ".");
-        lies().forEach(lie -> lines.add("Lie %s: told %,d, caught %,d.".formatted(lie.name(), lie.told(), lie.caught())));
+        lines.add("Cores: "
+                + String.join(
+                        ", ",
+                        Usage.LAYERS.stream()
+                                .map(layer -> "%s %.1f".formatted(layer, cpuSeconds(layer) / usage.seconds()))
+                                .toList())
+                + ".");
+        lies().forEach(lie ->
+                lines.add("Lie %s: told %,d, caught %,d.".formatted(lie.name(), lie.told(), lie.caught())));
         if (!run.end().notReady().isEmpty()) {
             lines.add("Not ready again at the end: " + run.end().notReady());
         }
@@ -137,8 +147,10 @@ public final class Summary {
 
     List<Usage.Stage> stages() {
         var stages = new ArrayList<Usage.Stage>();
-        stages.add(new Usage.Stage(Usage.CLIENT, "waiting_to_send", waitToSend.count(), statistics.meanWaitToSendMillis()));
-        stages.add(new Usage.Stage(Usage.CLIENT, "signing", waitToSend.count(), run.measured().meanSigningMillis()));
+        stages.add(new Usage.Stage(
+                Usage.CLIENT, "waiting_to_send", waitToSend.count(), statistics.meanWaitToSendMillis()));
+        stages.add(new Usage.Stage(
+                Usage.CLIENT, "signing", waitToSend.count(), run.measured().meanSigningMillis()));
         stages.addAll(usage.stages());
         return stages;
     }
@@ -185,7 +197,11 @@ public final class Summary {
                 .put("worst_member", worst.member())
                 .put("worst_from_second", worst.fromSeconds())
                 .put("reads", readLatencies.count())
-                .put("reads_unanswered", run.measured().reads().stream().filter(read -> !read.isAnswered()).count())
+                .put(
+                        "reads_unanswered",
+                        run.measured().reads().stream()
+                                .filter(read -> !read.isAnswered())
+                                .count())
                 .put("read_p50_ms", number(readLatencies.p50Millis()))
                 .put("balances_checked", hasBalances());
         statistics.outcomes().forEach(json.putObject("outcomes")::put);
@@ -199,11 +215,17 @@ public final class Summary {
                 .put("blocks_per_second", number(usage.blocks() / usage.seconds()))
                 .put("views_per_second", number(usage.views() / usage.seconds()));
         decimalsByLayer(json.putObject("cores"), layer -> cpuSeconds(layer) / usage.seconds());
-        decimalsByLayer(json.putObject("max_node_cores"), layer -> usage.largest(layer, Usage.Party::cpuMillis) / 1000.0 / usage.seconds());
-        decimalsByLayer(json.putObject("max_node_sent_bytes_per_second"), layer -> usage.largest(layer, Usage.Party::sentBytes) / usage.seconds());
+        decimalsByLayer(
+                json.putObject("max_node_cores"),
+                layer -> usage.largest(layer, Usage.Party::cpuMillis) / 1000.0 / usage.seconds());
+        decimalsByLayer(
+                json.putObject("max_node_sent_bytes_per_second"),
+                layer -> usage.largest(layer, Usage.Party::sentBytes) / usage.seconds());
         ObjectNode stages = json.putObject("stages");
         for (Usage.Stage stage : stages()) {
-            stages.putObject(stage.layer() + "." + stage.name()).put("count", stage.count()).put("mean_ms", number(stage.meanMillis()));
+            stages.putObject(stage.layer() + "." + stage.name())
+                    .put("count", stage.count())
+                    .put("mean_ms", number(stage.meanMillis()));
         }
     }
 
@@ -226,7 +248,8 @@ public final class Summary {
         }
         ObjectNode processes = json.putObject("processes");
         for (Usage.Party party : usage.parties()) {
-            processes.putObject(party.name())
+            processes
+                    .putObject(party.name())
                     .put("cpu_seconds", number(party.cpuMillis() / 1000.0))
                     .put("sent_bytes", party.sentBytes())
                     .put("max_rss_bytes", party.maxRssBytes());

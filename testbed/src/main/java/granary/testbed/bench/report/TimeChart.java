@@ -45,25 +45,33 @@ final class TimeChart {
         this.faults = faults;
     }
 
-    <T> TimeChart line(String name, String colour, List<T> items, ToDoubleFunction<T> atSeconds, ToDoubleFunction<T> value) {
+    <T> TimeChart line(
+            String name, String colour, List<T> items, ToDoubleFunction<T> atSeconds, ToDoubleFunction<T> value) {
         lines.add(new Line(
                 name,
                 colour,
-                items.stream().map(item -> new Point(atSeconds.applyAsDouble(item), value.applyAsDouble(item))).toList()));
+                items.stream()
+                        .map(item -> new Point(atSeconds.applyAsDouble(item), value.applyAsDouble(item)))
+                        .toList()));
         return this;
     }
 
     String linear(DoubleFunction<String> unit) {
         double highest = finiteValues().filter(value -> value > 0).max().orElse(1);
         double step = roundStep(highest / 4);
-        List<Double> ticks = DoubleStream.iterate(0, tick -> tick < highest + step, tick -> tick + step).boxed().toList();
+        List<Double> ticks = DoubleStream.iterate(0, tick -> tick < highest + step, tick -> tick + step)
+                .boxed()
+                .toList();
         return render(new Axis(ticks, false), unit);
     }
 
     String logarithmic(DoubleFunction<String> unit) {
-        double low = Math.pow(10, Math.floor(Math.log10(Math.max(1, finiteValues().min().orElse(1)))));
+        double low = Math.pow(
+                10, Math.floor(Math.log10(Math.max(1, finiteValues().min().orElse(1)))));
         double highest = Math.max(10 * low, finiteValues().max().orElse(1));
-        List<Double> ticks = DoubleStream.iterate(low, tick -> tick < 10 * highest, tick -> 10 * tick).boxed().toList();
+        List<Double> ticks = DoubleStream.iterate(low, tick -> tick < 10 * highest, tick -> 10 * tick)
+                .boxed()
+                .toList();
         return render(new Axis(ticks, true), unit);
     }
 
@@ -84,7 +92,9 @@ final class TimeChart {
             double from = x(fault.startMicros() / 1e6);
             double span = Math.max(1, x(fault.endMicros() / 1e6) - from);
             add("<rect class=fault x='%.1f' y='%d' width='%.1f' height='%d'>", from, TOP, span, BOTTOM - TOP);
-            add("<title>%s %s</title></rect>", fault.planned().action().word(), fault.planned().target());
+            add(
+                    "<title>%s %s</title></rect>",
+                    fault.planned().action().word(), fault.planned().target());
             double label = Math.max(from, labelEnd);
             add("<text class=mark x='%.1f' y='%d'>%d</text>", label, TOP - 6, index + 1);
             labelEnd = label + LABEL_WIDTH;
@@ -108,7 +118,9 @@ final class TimeChart {
         add("'/>");
         for (Point point : line.points()) {
             if (Double.isInfinite(point.value()) || line.points().size() == 1) {
-                add("<circle class='%s' cx='%.1f' cy='%.1f' r='3'/>", line.colour(), x(point.seconds()), axis.y(point.value()));
+                add(
+                        "<circle class='%s' cx='%.1f' cy='%.1f' r='3'/>",
+                        line.colour(), x(point.seconds()), axis.y(point.value()));
             }
         }
     }
@@ -118,13 +130,20 @@ final class TimeChart {
     }
 
     private DoubleStream finiteValues() {
-        return lines.stream().flatMap(line -> line.points().stream()).mapToDouble(Point::value).filter(Double::isFinite);
+        return lines.stream()
+                .flatMap(line -> line.points().stream())
+                .mapToDouble(Point::value)
+                .filter(Double::isFinite);
     }
 
     /** The next of 1, 2, 5, 10, 20 and so on. */
     private static double roundStep(double atLeast) {
         double power = Math.pow(10, Math.floor(Math.log10(atLeast)));
-        return DoubleStream.of(1, 2, 5).map(digit -> digit * power).filter(step -> step >= atLeast).findFirst().orElse(10 * power);
+        return DoubleStream.of(1, 2, 5)
+                .map(digit -> digit * power)
+                .filter(step -> step >= atLeast)
+                .findFirst()
+                .orElse(10 * power);
     }
 
     @SuppressWarnings("AnnotateFormatMethod") // That annotation is not among the dependencies.

@@ -31,7 +31,10 @@ class FaultFileTest {
     @ParameterizedTest
     @EnumSource
     void theTargetDecidesWhichLieANameMeans(Lie lie) throws IOException {
-        assertThat(read("0," + lie.word() + "," + lie.role() + ":1,5").getFirst().action()).isEqualTo(lie);
+        assertThat(read("0," + lie.word() + "," + lie.role() + ":1,5")
+                        .getFirst()
+                        .action())
+                .isEqualTo(lie);
     }
 
     @ParameterizedTest

@@ -66,7 +66,8 @@ class FaultScheduleTest {
     void finishingEndsOpenFaultsAndDropsThoseToCome() throws InterruptedException {
         var open = new PlannedFault(20, Mishap.KILL, new Target.Leader(), HOUR_MILLIS);
         var toCome = new PlannedFault(HOUR_MILLIS, Mishap.PAUSE, new Target.Leader(), 1);
-        var schedule = new FaultSchedule(RunClock.startingNow(), _ -> List.of(NodeId.ordering(2)), _ -> new Recorder(), _ -> {});
+        var schedule = new FaultSchedule(
+                RunClock.startingNow(), _ -> List.of(NodeId.ordering(2)), _ -> new Recorder(), _ -> {});
 
         schedule.start(List.of(open, toCome));
         assertThat(done.take()).isEqualTo("kill");

@@ -20,7 +20,8 @@ class LoadGeneratorTest {
     @Test
     void aSeedGivesOneLoad() {
         assertThat(transfers(generate(STEADY, 1))).isEqualTo(transfers(generate(STEADY, 1)));
-        assertThat(generate(STEADY, 1).atMicros(9)).isNotEqualTo(generate(STEADY, 2).atMicros(9));
+        assertThat(generate(STEADY, 1).atMicros(9))
+                .isNotEqualTo(generate(STEADY, 2).atMicros(9));
     }
 
     @Test
@@ -46,7 +47,9 @@ class LoadGeneratorTest {
                 .boxed()
                 .sorted(Comparator.comparingInt(account -> -counts[account]))
                 .toList();
-        double harmonic = IntStream.rangeClosed(1, ACCOUNTS).mapToDouble(rank -> 1.0 / rank).sum();
+        double harmonic = IntStream.rangeClosed(1, ACCOUNTS)
+                .mapToDouble(rank -> 1.0 / rank)
+                .sum();
         for (int rank : new int[] {1, 2, 3, 10, 100}) {
             assertThat((double) counts[byRank.get(rank - 1)]).isCloseTo(draws / harmonic / rank, withinPercentage(5));
         }
@@ -61,7 +64,8 @@ class LoadGeneratorTest {
 
         for (Transfer transfer : transfers(new LoadGenerator(ACCOUNTS, 1).generate(STEADY, 50_000))) {
             balances[(int) transfer.from()] -= transfer.amount();
-            assertThat(transfer.amount() > 0 && transfer.from() != transfer.to()).isTrue();
+            assertThat(transfer.amount() > 0 && transfer.from() != transfer.to())
+                    .isTrue();
         }
         assertThat(Arrays.stream(balances).min().orElseThrow()).isNotNegative();
     }
@@ -77,7 +81,8 @@ class LoadGeneratorTest {
 
         assertThat(rowsBetween(load, 0, 2_000_000).count()).isCloseTo(2000, withinPercentage(10));
         assertThat(rowsBetween(load, 2_000_000, 3_000_000).count()).isCloseTo(20_000, withinPercentage(3));
-        assertThat(rowsBetween(load, 5_000_000, 5_000_001).filter(row -> load.member(row) == 7)).hasSize(3000);
+        assertThat(rowsBetween(load, 5_000_000, 5_000_001).filter(row -> load.member(row) == 7))
+                .hasSize(3000);
         assertThat(load.lastMicros()).isLessThan(8_000_000);
         assertThat(IntStream.range(0, load.rows()).mapToLong(load::atMicros)).isSorted();
     }
@@ -86,7 +91,8 @@ class LoadGeneratorTest {
     void refusesShapesThatMakeNoSense() {
         assertThatThrownBy(() -> LoadShape.Burst.parse("1:2")).isInstanceOf(SetupException.class);
         assertThatThrownBy(() -> LoadShape.Dump.parse("1:45:10")).isInstanceOf(SetupException.class);
-        assertThatThrownBy(() -> new LoadShape(Double.NaN, 1, List.of(), List.of())).isInstanceOf(SetupException.class);
+        assertThatThrownBy(() -> new LoadShape(Double.NaN, 1, List.of(), List.of()))
+                .isInstanceOf(SetupException.class);
         assertThatThrownBy(() -> new LoadShape(1, 5, List.of(), List.of(LoadShape.Dump.parse("5:0:1"))))
                 .isInstanceOf(SetupException.class);
     }
@@ -114,6 +120,7 @@ class LoadGeneratorTest {
     }
 
     private static IntStream rowsBetween(Load load, long fromMicros, long toMicros) {
-        return IntStream.range(0, load.rows()).filter(row -> load.atMicros(row) >= fromMicros && load.atMicros(row) < toMicros);
+        return IntStream.range(0, load.rows())
+                .filter(row -> load.atMicros(row) >= fromMicros && load.atMicros(row) < toMicros);
     }
 }

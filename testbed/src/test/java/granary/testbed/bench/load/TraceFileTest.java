@@ -35,7 +35,9 @@ class TraceFileTest {
 
     @Test
     void readsWhatOtherToolsWrite() throws IOException {
-        assertThat(read("\ufeffat_us,id,from,to,amount,after\r\n0,1,2,3,4,\"\"\r\n\r\n 1, 2, 2, 3, 4, 1").rows()).isEqualTo(2);
+        assertThat(read("\ufeffat_us,id,from,to,amount,after\r\n0,1,2,3,4,\"\"\r\n\r\n 1, 2, 2, 3, 4, 1")
+                        .rows())
+                .isEqualTo(2);
         assertThat(read("0,1,2,3,4,\n").rows()).isEqualTo(1);
         assertThat(read(HEADER).rows()).isZero();
     }
@@ -58,7 +60,8 @@ class TraceFileTest {
                 .collect(Collectors.joining()));
 
         assertThat(IntStream.range(0, 2 * ids))
-                .allMatch(row -> load.links().head(row) == row % ids && load.links().sends(row) == 2);
+                .allMatch(row ->
+                        load.links().head(row) == row % ids && load.links().sends(row) == 2);
     }
 
     @Test
@@ -98,7 +101,9 @@ class TraceFileTest {
     void namesTheLineOfBytesThatAreNotText() throws IOException {
         Path file = Files.write(folder.resolve("trace"), new byte[] {'\n', (byte) 0xff, (byte) 0xfe, '\n'});
 
-        assertThatThrownBy(() -> TraceFile.read(file)).isInstanceOf(SetupException.class).hasMessageContaining("line 2");
+        assertThatThrownBy(() -> TraceFile.read(file))
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining("line 2");
     }
 
     private Load read(String text) throws IOException {

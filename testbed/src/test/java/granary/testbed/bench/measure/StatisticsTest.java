@@ -19,7 +19,9 @@ class StatisticsTest {
 
     @Test
     void percentilesAreByNearestRank() {
-        long[] micros = LongStream.rangeClosed(1, 1000).map(rank -> 1000 * (1001 - rank)).toArray();
+        long[] micros = LongStream.rangeClosed(1, 1000)
+                .map(rank -> 1000 * (1001 - rank))
+                .toArray();
 
         assertThat(Latencies.of(micros)).isEqualTo(new Latencies(1000, 500, 900, 990, 999, 1000));
         assertThat(Latencies.of(new long[] {1500}).p50Millis()).isEqualTo(1.5);
@@ -68,8 +70,12 @@ class StatisticsTest {
         Statistics statistics = statistics();
 
         assertThat(statistics.savedPerSecond()).isEqualTo(0.5);
-        assertThat(statistics.timeline()).extracting(Statistics.Step::offeredPerSecond).containsExactly(1.0, 1.0, 0.0, 0.0, 0.0);
-        assertThat(statistics.timeline()).extracting(Statistics.Step::savedPerSecond).containsExactly(1.0, 0.0, 0.0, 0.0, 1.0);
+        assertThat(statistics.timeline())
+                .extracting(Statistics.Step::offeredPerSecond)
+                .containsExactly(1.0, 1.0, 0.0, 0.0, 0.0);
+        assertThat(statistics.timeline())
+                .extracting(Statistics.Step::savedPerSecond)
+                .containsExactly(1.0, 0.0, 0.0, 0.0, 1.0);
     }
 
     @Test
