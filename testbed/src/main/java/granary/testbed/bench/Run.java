@@ -184,7 +184,9 @@ final class Run {
     }
 
     private void askForNewRoots(SignedRoots roots) {
-        runningExecutors().forEach(roots::askForNew);
+        for (NodeId node : runningExecutors()) {
+            var _ = roots.askForNew(node);
+        }
     }
 
     /** Gives the slower executors a moment to reach the height of the balances, so that all are compared there. */

@@ -42,7 +42,7 @@ public final class Driver {
     private volatile boolean releasing = true;
     private volatile boolean logging = true;
 
-    /** @param window how many transfers one member may have under way */
+    /** One member may have up to {@code window} transfers under way. */
     public Driver(TransferLog log, Members members, Witness witness, RunClock clock, int window) {
         this.log = log;
         this.load = log.load();

@@ -32,7 +32,7 @@ public final class WarmUp {
         this.progress = progress;
     }
 
-    /** @throws TimeoutException if some transfer got no outcome, so that the balances are not known */
+    /** Times out if some transfer got no outcome, so that the balances are not known. */
     public void run(Load thereAndBack, int accounts, double readsPerSecond) throws TimeoutException {
         var log = new TransferLog(thereAndBack);
         RunClock clock = RunClock.startingNow();

@@ -26,7 +26,7 @@ public final class FaultSchedule {
 
     private record Victim(FaultedNode node, ExecutorService thread) {}
 
-    /** @param aim says which nodes a target means at this moment */
+    /** {@code aim} says which nodes a target means at the moment of asking. */
     public FaultSchedule(
             RunClock clock,
             Function<Target, List<NodeId>> aim,

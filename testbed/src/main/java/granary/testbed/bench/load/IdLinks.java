@@ -113,7 +113,7 @@ public final class IdLinks {
 
     /** Open addressing: the slot that holds the id's head, or the empty one where it belongs. */
     private static int slotOf(long id, int[] table, Column ids) {
-        int slot = (int) ((id * 0x9e3779b97f4a7c15L >>> 32) * table.length >>> 32);
+        int slot = (int) (((id * 0x9e3779b97f4a7c15L) >>> 32) % table.length);
         while (table[slot] != NO_ROW && ids.get(table[slot]) != id) {
             slot = (slot + 1) % table.length;
         }

@@ -30,7 +30,7 @@ public final class Statistics {
     /** One step of the timeline: the rates within it, and the latencies of what fell due in it. */
     public record Step(double seconds, double offeredPerSecond, double savedPerSecond, Latencies latencies) {}
 
-    /** @param loadMicros how long the load was meant to last */
+    /** The load was meant to last for {@code loadMicros}. */
     public Statistics(TransferLog log, long loadMicros) {
         this.log = log;
         this.loadMicros = loadMicros;

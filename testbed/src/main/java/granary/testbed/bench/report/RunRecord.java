@@ -17,7 +17,7 @@ import java.util.Optional;
 public record RunRecord(
         Genesis genesis, NetworkPlan plan, int transactionBytes, Start start, Measured measured, End end) {
 
-    /** @param balances by account; empty on a fresh network, where each has its opening balance */
+    /** The ledger at time 0. Its balances are by account, and absent if each account has its opening balance. */
     public record Start(long height, Optional<long[]> balances) {}
 
     /** From time 0 to the last outcome. */
