@@ -37,6 +37,9 @@ import picocli.CommandLine.Parameters;
 final class EvidenceCommand implements Callable<Integer> {
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
+    /** A node that this folder did not start may have been started by hand. */
+    private static final Duration PATIENCE_IF_STOPPED = Duration.ofSeconds(5);
+
     @Mixin
     CommonOptions common;
 
@@ -118,9 +121,8 @@ final class EvidenceCommand implements Callable<Integer> {
         var queries = new NodeQueries(network.operator(), new Verifier(network.genesis(), Ed25519.SCHEME));
         var asked = new TreeMap<NodeId, CompletableFuture<Optional<List<Verified<Evidence>>>>>();
         for (NodeId node : network.genesis().nodes()) {
-            if (network.process(node).isPresent()) {
-                asked.put(node, queries.evidence(node, PATIENCE).handle((items, _) -> Optional.ofNullable(items)));
-            }
+            Duration patience = network.process(node).isPresent() ? PATIENCE : PATIENCE_IF_STOPPED;
+            asked.put(node, queries.evidence(node, patience).handle((items, _) -> Optional.ofNullable(items)));
         }
         var offences = new TreeMap<String, EvidenceFile>();
         asked.forEach((node, answer) -> answer.join().ifPresent(items -> {

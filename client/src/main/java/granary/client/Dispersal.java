@@ -69,6 +69,10 @@ final class Dispersal {
         return saving.usualMillis() > SLOW_MILLIS;
     }
 
+    boolean isCutOff() {
+        return dispersers.home(now()) == null;
+    }
+
     /** To be asked once for each new transaction. */
     @Nullable
     Standing trial() {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Outbox {
     private static final long LINGER_MILLIS = 10;
     private static final long TICK_MILLIS = 50;
+    private static final long OVERSLEPT_MILLIS = 200;
     private static final int WINDOW_BYTES = 8 << 20;
     private static final int WINDOW_TRANSACTIONS = 16_384;
 
@@ -116,8 +117,7 @@ final class Outbox {
     void send() {
         for (Parcel parcel = dispersal.next(); parcel != null; parcel = dispersal.next()) {
             boolean isNew = !parcel.isLaunched();
-            boolean windowFull = launchedBytes >= WINDOW_BYTES || launchedCount >= WINDOW_TRANSACTIONS;
-            if (isNew && (windowFull || (lingering && parcel.equals(filling)))) {
+            if (isNew && (isWindowFull() || (lingering && parcel.equals(filling)))) {
                 return;
             }
             long queueMillis = launchedBytes / BYTES_PER_MILLI;
@@ -126,6 +126,19 @@ final class Outbox {
             }
             if (isNew) {
                 launch(parcel, queueMillis);
+            }
+        }
+    }
+
+    private boolean isWindowFull() {
+        return launchedBytes >= WINDOW_BYTES || launchedCount >= WINDOW_TRANSACTIONS;
+    }
+
+    /** The answer to a retry needs no disperser, so while none can be reached, parcels are watched all the same. */
+    private void watchUnsent() {
+        for (Parcel parcel : parcels.values()) {
+            if (!parcel.isLaunched() && !isWindowFull()) {
+                launch(parcel, 0);
             }
         }
     }
@@ -192,7 +205,15 @@ final class Outbox {
     private void keepTicking() {
         if (!ticking && !parcels.isEmpty()) {
             ticking = true;
-            clock.after(TICK_MILLIS, this::tick);
+            long dueMillis = clock.steadyMillis() + TICK_MILLIS;
+            clock.after(TICK_MILLIS, () -> {
+                // After a pause of our own, answers may be waiting unread. They get a moment before anybody is blamed.
+                if (clock.steadyMillis() - dueMillis > OVERSLEPT_MILLIS) {
+                    clock.after(TICK_MILLIS, this::tick);
+                } else {
+                    tick();
+                }
+            });
         }
     }
 
@@ -205,6 +226,9 @@ final class Outbox {
             scout = false;
         }
         send();
+        if (dispersal.isCutOff()) {
+            watchUnsent();
+        }
         ticking = false;
         keepTicking();
     }

@@ -52,6 +52,19 @@ class AnswersTest {
     }
 
     @Test
+    void retryOfASavedTransferNeedsNoDisperser() {
+        Transaction transfer = stage.transfer(5);
+        stage.answerTo(transfer);
+        stage.genesis
+                .storage()
+                .nodes()
+                .forEach(node -> stage.puppet(node).process().crash());
+        stage.world.runFor(1000);
+
+        assertThat(stage.answerTo(transfer)).isInstanceOf(Answer.Settled.class);
+    }
+
+    @Test
     void eachCallerHasItsOwnDeadlineAndATimeoutIsUnknown() {
         stage.ordering = false;
         Transaction transfer = stage.transfer(5);

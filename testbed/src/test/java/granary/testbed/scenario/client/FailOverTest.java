@@ -138,6 +138,17 @@ class FailOverTest {
     }
 
     @Test
+    void clientThatWasItselfPausedBlamesNobody() {
+        List<Call> calls = stage.load(2000);
+        stage.client.pause();
+        stage.world.runFor(3000);
+        stage.client.resume();
+
+        assertSettledWithin(4000, calls);
+        assertThat(stage.offered).isEqualTo(Map.of(stage.ranked(0), 400));
+    }
+
+    @Test
     void backlogWaitsInTheClient() {
         stage.ordering = false;
         List<Call> calls = IntStream.range(0, 25_000)
