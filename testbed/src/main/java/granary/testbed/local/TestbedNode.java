@@ -13,6 +13,9 @@ import granary.runtime.NodeFiles;
 import granary.runtime.NodeProcess;
 import granary.runtime.SetupException;
 import granary.storage.StorageNode;
+import granary.testbed.liar.PlotFile;
+import granary.testbed.liar.Turncoat;
+import granary.testbed.liar.Vigour;
 import java.nio.file.Path;
 import java.util.function.BiFunction;
 
@@ -35,6 +38,12 @@ public final class TestbedNode {
     }
 
     private static BiFunction<Host, Disk, NodeMachine> machine(Identity identity, NodeFiles files) {
+        BiFunction<Host, Disk, NodeMachine> honest = honestMachine(identity, files);
+        var plots = new PlotFile(files.dataDir());
+        return (host, disk) -> new Turncoat(identity, host, plots, Vigour.REAL, tapped -> honest.apply(tapped, disk));
+    }
+
+    private static BiFunction<Host, Disk, NodeMachine> honestMachine(Identity identity, NodeFiles files) {
         return switch (identity.self().layer()) {
             case ORDERING -> (host, disk) -> new OrderingNode(identity, host, disk);
             case STORAGE -> (host, disk) -> new StorageNode(identity, host, disk);

@@ -1,0 +1,98 @@
+package granary.testbed.liar;
+
+import granary.protocol.chain.Block;
+import granary.protocol.chain.Vote;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
+import granary.protocol.message.OrderingMessage.Cast;
+import granary.protocol.message.OrderingMessage.Proposal;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Tells the two halves of the honest orderers different things. As leader it sends each half its own valid block, with
+ * the batches in opposite orders, and all the liars notarize and finalize each block to the half that has it. In an
+ * honest leader's view, one half gets its true votes and the other half their opposites.
+ */
+final class Equivocator extends Liar {
+    /** The first block that it saw in each view. */
+    private final Recent<Long, Block> blocks = new Recent<>(16);
+
+    Equivocator(Scene scene) {
+        super(scene);
+    }
+
+    @Override
+    void onIncoming(Peer sender, Message message) {
+        if (message instanceof Proposal(Block block, var _)
+                && !blocks.has(block.header().view())) {
+            blocks.put(block.header().view(), block);
+            if (scene.isAccomplice(sender)) {
+                backBoth(block);
+            }
+        }
+        scene.deliver(sender, message);
+    }
+
+    @Override
+    void onOutgoing(List<Peer> to, Message message) {
+        switch (message) {
+            case Proposal(Block block, var _) -> {
+                blocks.put(block.header().view(), block);
+                split(to, block.header().view(), message, Forgery.proposal(scene.identity(), twinOf(block)));
+                backBoth(block);
+            }
+            case Cast(var vote)
+            when vote.signer() == scene.self().index() ->
+                split(to, vote.statement().view(), message, cast(opposite(vote.statement())));
+            case Cast _ -> {
+                // Another's vote is passed on only to expose a liar.
+            }
+            default -> scene.send(to, message);
+        }
+    }
+
+    private void backBoth(Block block) {
+        long view = block.header().view();
+        Hash twin = twinOf(block).digest();
+        split(scene.peers(), view, cast(Vote.toNotarize(view, block.digest())), cast(Vote.toNotarize(view, twin)));
+        split(scene.peers(), view, cast(Vote.toFinalize(view, block.digest())), cast(Vote.toFinalize(view, twin)));
+    }
+
+    private Vote opposite(Vote vote) {
+        Block seen = blocks.get(vote.view());
+        return switch (vote.choice()) {
+            case NOTARIZE ->
+                Vote.toNotarize(
+                        vote.view(),
+                        seen == null
+                                ? Forgery.altered(vote.block())
+                                : twinOf(seen).digest());
+            case FINALIZE -> Vote.toNullify(vote.view());
+            case NULLIFY -> Vote.toFinalize(vote.view(), seen == null ? Hash.ZERO : seen.digest());
+        };
+    }
+
+    /** The halves change with the view. Liars get the first message, from which each can work out the second. */
+    private void split(List<? extends Peer> to, long view, Message first, Message second) {
+        List<NodeId> honest = scene.genesis().ordering().nodes().stream()
+                .filter(node -> !scene.isAccomplice(node))
+                .toList();
+        Predicate<Peer> getsSecond =
+                peer -> peer instanceof NodeId node && honest.contains(node) && (honest.indexOf(node) + view) % 2 == 0;
+        scene.told();
+        scene.send(to.stream().filter(getsSecond.negate()).toList(), first);
+        scene.send(to.stream().filter(getsSecond).toList(), second);
+    }
+
+    private Cast cast(Vote vote) {
+        return new Cast(scene.identity().signed(vote));
+    }
+
+    private static Block twinOf(Block block) {
+        return Forgery.instead(
+                block, block.header().timeMillis() + 1, block.certificates().reversed());
+    }
+}

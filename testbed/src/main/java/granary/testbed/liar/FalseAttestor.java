@@ -1,0 +1,176 @@
+package granary.testbed.liar;
+
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerklePath;
+import granary.protocol.crypto.Signature;
+import granary.protocol.crypto.Signatures;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.ClientMessage.Absent;
+import granary.protocol.message.ClientMessage.Accounts;
+import granary.protocol.message.ClientMessage.BlockResults;
+import granary.protocol.message.ClientMessage.Outcomes;
+import granary.protocol.message.ClientMessage.Watch;
+import granary.protocol.message.ExecutionMessage.Attested;
+import granary.protocol.message.ExecutionMessage.Progress;
+import granary.protocol.message.ExecutionMessage.Voided;
+import granary.protocol.message.Message;
+import granary.protocol.message.OperatorMessage.Roots;
+import granary.protocol.state.Absence;
+import granary.protocol.state.Attestation;
+import granary.protocol.state.BlockRecord;
+import granary.protocol.state.Outcome;
+import granary.protocol.state.ProvenAccounts;
+import granary.protocol.state.ProvenBlock;
+import granary.protocol.state.ProvenResult;
+import granary.protocol.state.Result;
+import granary.protocol.state.Seal;
+import granary.protocol.state.StateSummary;
+import granary.protocol.transaction.TransactionKey;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Signs the same false root as every other liar: that of a ledger with no accounts, so that a read under it is wrong and
+ * yet perfectly proven. It gives clients receipts with the opposite outcome, swears that their transfers expired, gives
+ * false heights to the other layers, and accuses the dispersers that members use of void batches.
+ */
+final class FalseAttestor extends Liar {
+    private static final int ABSENCES_PER_WATCH = 16;
+    private static final int TICKS_BETWEEN_ACCUSATIONS = 100;
+
+    /** The liars' signatures on each false attestation. */
+    private final Recent<Attestation, SortedMap<Integer, Signature>> signatures = new Recent<>(64);
+
+    private final BitSet falseHeights = new BitSet();
+    private long ticks;
+
+    FalseAttestor(Scene scene) {
+        super(scene);
+    }
+
+    @Override
+    void onIncoming(Peer sender, Message message) {
+        if (message instanceof Attested(var word) && scene.isAccomplice(sender)) {
+            signatures.obtain(word.statement(), TreeMap::new).put(word.signer(), word.signature());
+            return;
+        }
+        if (message instanceof Watch(List<TransactionKey> keys)) {
+            keys.stream()
+                    .limit(ABSENCES_PER_WATCH)
+                    .forEach(key ->
+                            lie(List.of(sender), new Absent(scene.identity().signed(new Absence(key)))));
+        }
+        scene.deliver(sender, message);
+    }
+
+    @Override
+    void onOutgoing(List<Peer> to, Message message) {
+        switch (message) {
+            case Attested(var word) -> {
+                falseHeights.set(Math.toIntExact(word.statement().height()));
+                lie(to, new Attested(scene.identity().signed(falsified(word.statement()))));
+            }
+            case Accounts(long request, Seal seal, ProvenAccounts proven) ->
+                lie(
+                        to,
+                        new Accounts(
+                                request,
+                                falsified(seal),
+                                new ProvenAccounts(proven.range(), List.of(), MerklePath.EMPTY)));
+            case Outcomes(Seal seal, List<BlockResults> blocks) ->
+                lie(
+                        to,
+                        blocks.isEmpty()
+                                ? new Outcomes(falsified(seal), blocks)
+                                : falseReceipt(seal, blocks.getFirst()));
+            case Progress _ -> lie(to, new Progress(isBoasting() ? Long.MAX_VALUE : 0));
+            default -> scene.send(to, inHindsight(message));
+        }
+    }
+
+    @Override
+    void tick() {
+        if (ticks++ % TICKS_BETWEEN_ACCUSATIONS == 0) {
+            Genesis genesis = scene.genesis();
+            genesis.disperserRanking()
+                    .subList(0, genesis.preferredDispersers())
+                    .forEach(disperser -> lie(genesis.storage().nodes(), new Voided(disperser.index())));
+        }
+    }
+
+    /** Asked what it signed, it owns up, so that the record of a run shows the lie. */
+    @Override
+    Message inHindsight(Message message) {
+        if (!(message instanceof Roots(long request, var words))) {
+            return message;
+        }
+        return new Roots(
+                request,
+                words.stream()
+                        .map(word -> falseHeights.get(
+                                        Math.toIntExact(word.statement().height()))
+                                ? scene.identity().signed(falsified(word.statement()))
+                                : word)
+                        .toList());
+    }
+
+    /** By the clock, so that the liars pull the same way at the same time. */
+    private boolean isBoasting() {
+        return scene.host().clock().wallMillis() / 2000 % 2 == 0;
+    }
+
+    private void lie(List<? extends Peer> to, Message message) {
+        scene.told();
+        scene.send(to, message);
+    }
+
+    /** Either under the true seal, where the path fails, or with every hash made to fit, where only the signatures do. */
+    private Outcomes falseReceipt(Seal seal, BlockResults truth) {
+        ProvenResult proven = truth.results().getFirst();
+        Outcome opposite = proven.result().outcome() == Outcome.SETTLED ? Outcome.INSUFFICIENT_FUNDS : Outcome.SETTLED;
+        var result = new ProvenResult(new Result(proven.result().key(), opposite), proven.position(), proven.path());
+        if (scene.random().nextBoolean()) {
+            return new Outcomes(seal, List.of(new BlockResults(truth.block(), List.of(result))));
+        }
+        BlockRecord was = truth.block().record();
+        Hash resultsRoot = Objects.requireNonNull(
+                result.path().rootFrom(result.result().leaf(), result.position(), was.results()));
+        var record = new BlockRecord(was.height(), was.block(), was.timeMillis(), was.results(), resultsRoot);
+        MerklePath path = truth.block().path();
+        Hash historyRoot = Objects.requireNonNull(path.rootFrom(record.leaf(), record.height() - 1, seal.height()));
+        var state = new StateSummary(seal.state().accounts(), seal.state().accountsRoot(), historyRoot);
+        return new Outcomes(
+                sealOf(state, seal), List.of(new BlockResults(new ProvenBlock(record, path), List.of(result))));
+    }
+
+    private Seal falsified(Seal seal) {
+        return sealOf(falseState(seal.attestation()), seal);
+    }
+
+    /** It bears every liar's signature that is to be had. Half the time, true signatures on the true root fill it up. */
+    private Seal sealOf(StateSummary state, Seal truth) {
+        Attestation attestation = withState(truth.attestation(), state);
+        var signers = new TreeMap<>(signatures.obtain(attestation, TreeMap::new));
+        signers.put(scene.self().index(), scene.identity().sign(attestation));
+        if (scene.random().nextBoolean()) {
+            truth.executors().entries().forEach(entry -> signers.putIfAbsent(entry.signer(), entry.signature()));
+        }
+        return new Seal(attestation, Signatures.of(signers), truth.finalization(), state);
+    }
+
+    private static Attestation falsified(Attestation truth) {
+        return withState(truth, falseState(truth));
+    }
+
+    private static StateSummary falseState(Attestation truth) {
+        return new StateSummary(0, Hash.ZERO, truth.stateRoot());
+    }
+
+    private static Attestation withState(Attestation truth, StateSummary state) {
+        return new Attestation(truth.height(), truth.block(), truth.timeMillis(), state.root(), truth.resultsRoot());
+    }
+}

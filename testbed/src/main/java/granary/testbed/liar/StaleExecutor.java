@@ -1,0 +1,61 @@
+package granary.testbed.liar;
+
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.ClientMessage.Absent;
+import granary.protocol.message.ClientMessage.Accounts;
+import granary.protocol.message.ClientMessage.Outcomes;
+import granary.protocol.message.ClientMessage.Read;
+import granary.protocol.message.Message;
+import granary.protocol.state.AccountRange;
+import granary.protocol.state.Seal;
+import java.util.List;
+
+/**
+ * Forges nothing, and tells clients only old news. It answers a read with what was once truly sealed, and sends those
+ * who watch every new seal, so that it seems to be working, but never a result.
+ */
+final class StaleExecutor extends Liar {
+    /** Clients refuse a much older seal out of hand, whatever they have seen saved. */
+    private static final long MAX_AGE_MILLIS = 20_000;
+
+    /** Only small answers are worth keeping. */
+    private static final int MAX_KEPT_ACCOUNTS = 64;
+
+    private final Recent<AccountRange, Accounts> answers = new Recent<>(16_384);
+
+    StaleExecutor(Scene scene) {
+        super(scene);
+    }
+
+    @Override
+    void onIncoming(Peer sender, Message message) {
+        Accounts old = message instanceof Read read ? answers.get(read.range()) : null;
+        if (message instanceof Read read
+                && old != null
+                && scene.host().clock().wallMillis() - old.seal().timeMillis() < MAX_AGE_MILLIS) {
+            scene.told();
+            scene.send(sender, new Accounts(read.request(), old.seal(), old.accounts()));
+        } else {
+            scene.deliver(sender, message);
+        }
+    }
+
+    /** It has no old answer to a question that is new to it. The true one keeps the client coming back. */
+    @Override
+    void onOutgoing(List<Peer> to, Message message) {
+        switch (message) {
+            case Accounts answer
+            when answer.accounts().accounts().size() <= MAX_KEPT_ACCOUNTS -> {
+                answers.put(answer.accounts().range(), answer);
+                scene.send(to, answer);
+            }
+            case Outcomes(Seal seal, var blocks)
+            when !blocks.isEmpty() -> {
+                scene.told();
+                scene.send(to, new Outcomes(seal, List.of()));
+            }
+            case Absent _ -> scene.told();
+            default -> scene.send(to, message);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package granary.testbed.sim.ledger;
+
+import granary.protocol.port.NodeMachine;
+import granary.testbed.liar.Lie;
+import granary.testbed.liar.Plot;
+import granary.testbed.liar.Turncoat;
+import granary.testbed.liar.Vigour;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.World;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The liars of a simulated world, and the plot that they share. */
+public final class Conspiracy {
+    private final World world;
+    private final Set<SimNode> enlisted = new HashSet<>();
+    private Plot plot = Plot.NONE;
+
+    public Conspiracy(World world) {
+        this.world = world;
+    }
+
+    /** Gives a node its switches, and restarts it if it is running. It stays honest until it is told to lie. */
+    public void enlist(SimNode node) {
+        if (enlisted.add(node)) {
+            node.wrap(program ->
+                    (identity, host, disk) -> new Turncoat(identity, host, () -> plot, Vigour.SIMULATED, tapped ->
+                            (NodeMachine) program.create(identity, tapped, disk)));
+            if (node.isUp()) {
+                node.restart();
+            }
+        }
+    }
+
+    /** The node counts as faulty from now on, even after the lie has ended. */
+    public void begin(Lie lie, SimNode node) {
+        node.markFaulty();
+        turn(node, lie.switchName(), true);
+    }
+
+    public void end(Lie lie, SimNode node) {
+        turn(node, lie.switchName(), false);
+    }
+
+    public void setIsolated(SimNode node, boolean isolated) {
+        turn(node, Plot.ISOLATE, isolated);
+    }
+
+    public long told(Lie lie) {
+        return world.nodes().stream()
+                .mapToLong(node -> node.monitor().figure(lie.toldFigure()))
+                .sum();
+    }
+
+    /** How often honest nodes and clients have met it, by its {@link Lie#caughtFigures}. */
+    public long caught(Lie lie) {
+        return world.processes().stream()
+                .filter(SimProcess::isHonest)
+                .flatMapToLong(process -> lie.caughtFigures().stream().mapToLong(process.monitor()::figure))
+                .sum();
+    }
+
+    private void turn(SimNode node, String name, boolean on) {
+        var switches = new TreeSet<>(plot.switchesOf(node.id()));
+        switches.remove(name);
+        if (on) {
+            switches.add(name);
+        }
+        plot = plot.with(node.id(), switches);
+        world.note(node + " turns " + name + (on ? " on" : " off"));
+        enlist(node);
+    }
+}
