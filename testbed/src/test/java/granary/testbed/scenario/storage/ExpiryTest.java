@@ -164,8 +164,9 @@ class ExpiryTest {
         assertThat(keepsPieceOf(batch)).isTrue();
     }
 
-    /** Asks after a restart, so that the answer comes from the disk. */
+    /** Asks after a sync and a restart, so that the answer comes from the disk and no deletion is undone. */
     private boolean keepsPieceOf(HandCut cut) {
+        assertThat(HandCut.of(layer, 0).isSignedBy(holder)).isTrue();
         holder.restart();
         layer.await(holder::isReady);
         return layer.servesOwnPiece(holder, cut.header());
