@@ -12,7 +12,10 @@ import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.List;
 
-/** Decides whether to keep a piece. The cheap checks come first, so that what is over a quota costs no signature check. */
+/**
+ * Decides whether to keep a piece. The cheap checks come first, so that what is over a quota costs no signature check.
+ * A node that may not sign yet keeps pieces all the same, since each would cost twenty times as much to heal.
+ */
 final class Admission {
     /**
      * How far a batch's cut time may be ahead of the last block followed. With the batch lifetime this bounds how long
@@ -38,13 +41,11 @@ final class Admission {
     record Reject(Fault fault) implements Decision {}
 
     private final Identity identity;
-    private final Standing standing;
     private final Shelf shelf;
     private final Quotas quotas;
 
-    Admission(Identity identity, Standing standing, Shelf shelf, Quotas quotas) {
+    Admission(Identity identity, Shelf shelf, Quotas quotas) {
         this.identity = identity;
-        this.standing = standing;
         this.shelf = shelf;
         this.quotas = quotas;
     }
@@ -59,7 +60,7 @@ final class Admission {
         if (state == Shelf.State.ORDERED || header.expiryMillis() < chainMillis) {
             return new TooLate();
         }
-        if (!standing.maySign() || header.cutMillis() > chainMillis + MAX_LEAD_MILLIS) {
+        if (header.cutMillis() > chainMillis + MAX_LEAD_MILLIS) {
             return new Defer(CATCH_UP_WAIT_MILLIS);
         }
         if (state != null) {

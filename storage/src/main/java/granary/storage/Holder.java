@@ -12,6 +12,8 @@ import granary.protocol.verify.Fault;
 
 /** Keeps the pieces that dispersers send. */
 final class Holder {
+    private static final int RECOVERY_WAIT_MILLIS = 1000;
+
     private final Identity identity;
     private final Host host;
     private final Admission admission;
@@ -54,7 +56,9 @@ final class Holder {
     }
 
     private void acknowledge(NodeId disperser, BatchKey key) {
-        if (shelf.stateOf(key) == Shelf.State.HELD && standing.maySign()) {
+        if (!standing.maySign()) {
+            host.network().send(disperser, new Deferred(key.batch(), RECOVERY_WAIT_MILLIS));
+        } else if (shelf.stateOf(key) == Shelf.State.HELD) {
             Signature promise = identity.sign(AvailabilityCertificate.held(key.batch()));
             host.network().send(disperser, new Stored(key.batch(), promise));
         }

@@ -42,7 +42,8 @@ final class ServingLane {
         Allowance allowance = allowances.computeIfAbsent(
                 owner, _ -> new Allowance(1000, host.clock().steadyMillis()));
         var request = new Request(reader, allowance, key);
-        if (!isAffordable(request) || (cached == null && waiting.weightOf(owner) >= MAX_WAITING_EACH)) {
+        boolean queueFull = cached == null && waiting.weightOf(owner) >= MAX_WAITING_EACH;
+        if (queueFull || !host.network().hasRoom(reader) || !isAffordable(request)) {
             refuse(request);
         } else if (cached != null) {
             answer(request, cached.pieces());
@@ -85,10 +86,7 @@ final class ServingLane {
     }
 
     private boolean isAffordable(Request request) {
-        return host.network().hasRoom(request.reader())
-                && request.allowance()
-                                .waitMillis(bytesPerSecondEach, host.clock().steadyMillis())
-                        == 0;
+        return request.allowance().waitMillis(bytesPerSecondEach, host.clock().steadyMillis()) == 0;
     }
 
     private void answer(Request request, List<Piece> pieces) {

@@ -50,7 +50,7 @@ public final class StorageNode implements NodeMachine {
         bookkeeper = new Bookkeeper(identity, host, disk, shelf, missing, standing, this::onFollowed);
         pressure = new BackPressure(identity.genesis(), shelf);
         quotas = new Quotas(identity.genesis(), host.clock(), shelf, pressure);
-        holder = new Holder(identity, host, new Admission(identity, standing, shelf, quotas), standing, shelf, cache);
+        holder = new Holder(identity, host, new Admission(identity, shelf, quotas), standing, shelf, cache);
         disperser = new Disperser(identity, host, standing, shelf, quotas);
         server = new PieceServer(identity.genesis(), host, disk, cache);
         healer = new Healer(identity, host, missing, locker, bookkeeper::review);

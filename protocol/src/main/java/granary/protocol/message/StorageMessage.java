@@ -15,7 +15,7 @@ public sealed interface StorageMessage extends Message {
     /** The piece is on disk. The signature is on {@link AvailabilityCertificate#held}. */
     record Stored(Hash batch, Signature signature) implements StorageMessage {}
 
-    /** The piece was not taken: the disperser is over its quota, or execution is too far behind. */
+    /** No signature yet: the disperser is over its quota, or execution or this node is too far behind. */
     record Deferred(Hash batch, int waitMillis) implements StorageMessage {}
 
     /** Disperser to orderers, who order it, and executors, who fetch it meanwhile. Also orderer to leader. */

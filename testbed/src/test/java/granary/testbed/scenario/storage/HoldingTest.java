@@ -64,6 +64,24 @@ class HoldingTest {
     }
 
     @Test
+    void aPieceThatACrashLeftUnsyncedIsSyncedBeforeTheNextLifeSignsForIt() {
+        for (int crash = 0; crash < 30; crash++) {
+            HandCut cut = HandCut.of(layer, 0);
+            cut.sendTo(List.of(holder));
+            layer.world.runFor(2);
+            holder.restart();
+            layer.world.runFor(1);
+            for (int tries = 0; tries < 1000 && cut.promises().isEmpty(); tries++) {
+                cut.sendTo(List.of(holder));
+                layer.world.runFor(1);
+            }
+
+            assertThat(layer.hasOnDisk(holder, cut.pieceOf(holder))).isTrue();
+            layer.world.runFor(200);
+        }
+    }
+
+    @Test
     void anotherNodesPieceIsRejected() {
         assertRejected(new Store(batch.signedHeader(), batch.pieceOf(layer.node(2))), Fault.BAD_PIECE);
     }

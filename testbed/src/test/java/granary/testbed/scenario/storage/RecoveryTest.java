@@ -201,6 +201,24 @@ class RecoveryTest {
     }
 
     @Test
+    void aNodeThatMayNotSignYetFallsNoFurtherBehind() {
+        var layer = new StorageLayer(StorageLayer.SMALL, 0);
+        SimNode node = layer.node(1);
+        HandCut.of(layer, 0).order(layer.honest());
+        layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
+        node.wipe();
+        layer.world.runFor(1000);
+
+        HandCut fresh = HandCut.of(layer, 0);
+        assertThat(fresh.isSignedBy(node)).isFalse();
+        fresh.order(List.of(layer.node(2), layer.node(3)), 0);
+        layer.world.runFor(2 * layer.lifetimeMillis());
+
+        assertThat(node.monitor().figure("pieces_missing")).isEqualTo(1);
+        assertThat(layer.hasOnDisk(node, fresh.pieceOf(node))).isTrue();
+    }
+
+    @Test
     void aWipedNodeWithASlowClockWaitsByTheChain() {
         var layer = new StorageLayer(StorageLayer.SMALL);
         SimNode node = layer.node(1);

@@ -1,0 +1,17 @@
+# Bugs found in storage
+
+| Symptom | Cause | Fix | Found by |
+|---|---|---|---|
+| Twenty flooders got 40 MB/s admitted against a budget of 24 | One waiting to pay off a large batch looked idle, so each was given all that was left over | The spare is split among those lately made to wait ([batch budget](../batch-budget.md)) | `SharedBudgetTest` |
+| A reader that asked for too much at once got 1 piece where its budget allowed over 100 | The refusals filled its link, and the requests already queued were then refused for lack of room | Room is checked on arrival only; the budget bounds the rest | `HoldingTest` |
+| Twenty nodes wiped under load lacked more pieces after 90 s of healing than when they began | A node that might not sign also kept nothing, so new gaps came faster than it healed | It keeps pieces, and withholds only its signature | A run of 104 processes ([healing](../healing.md)) |
+
+## Whether the tests can fail
+
+26 bugs were planted by hand in the storage layer, one at a time, and its simulator scenarios were run against each.
+19 were caught at once. Six of the others led to new scenarios, which catch them: deleting a millisecond early, a sync
+that finishes after its batch is ordered, no sync at start, no byte rate, no slowing, and following without waiting
+for healing. The last (making a full batch wait for the batch rate, without charging it) is still not caught.
+
+One of those showed a weakness in the scenarios themselves: they restarted a node to ask whether it still had a piece,
+and the restart could undo an unsynced deletion. They now force a sync first.
