@@ -50,6 +50,7 @@ record BlockTree(Chain chain, PendingBlocks pending, Certificates certificates) 
 
     /** Commits each finalized block together with its ancestors, as far as their bodies are here. */
     void commit() {
+        chain.fillFrom(pending);
         while (certificates.finalizedView() > chain.head().view()) {
             VoteCertificate finalization =
                     certificates.firstFinalizationAfter(chain.head().view());
@@ -64,8 +65,9 @@ record BlockTree(Chain chain, PendingBlocks pending, Certificates certificates) 
         }
     }
 
+    /** A block that may belong in a gap stays: the peer that gave us the tip may be keeping the only other copy back. */
     void prune() {
-        pending.pruneThrough(chain.head().view());
+        pending.prune(header -> header.view() <= chain.head().view() && !chain.mayBeMissing(header));
         certificates.pruneBelow(chain.head().view());
     }
 

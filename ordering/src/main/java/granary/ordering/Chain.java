@@ -14,6 +14,7 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.Verified;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -50,23 +51,27 @@ final class Chain {
     private @Nullable VoteCertificate headFinalization;
     private long writtenHeight;
 
-    /** Heights that are missing. Every block among them is older than {@code beforeMillis}. */
-    record Gap(long fromHeight, long throughHeight, long beforeMillis) implements Encodable {
-        static Gap below(Block block, long fromHeight) {
-            return new Gap(fromHeight, block.height() - 1, block.header().timeMillis());
+    /** The blocks that are missing, from a height up to a block that is here. */
+    record Gap(long fromHeight, BlockHeader above) implements Encodable {
+        static Gap read(Reader in) {
+            return new Gap(in.i64(), BlockHeader.read(in));
         }
 
-        static Gap read(Reader in) {
-            return new Gap(in.i64(), in.i64(), in.i64());
+        long throughHeight() {
+            return above.height() - 1;
         }
 
         long blocks() {
-            return throughHeight - fromHeight + 1;
+            return above.height() - fromHeight;
+        }
+
+        boolean mayHold(BlockHeader header) {
+            return header.height() >= fromHeight && header.height() <= throughHeight() && header.view() < above.view();
         }
 
         @Override
         public void write(Writer out) {
-            out.i64(fromHeight).i64(throughHeight).i64(beforeMillis);
+            out.i64(fromHeight).put(above);
         }
     }
 
@@ -122,7 +127,7 @@ final class Chain {
     /** Whether no gap could hide a batch that has not expired. Until then {@link #hasOrdered} may be wrong. */
     boolean knowsLiveBatches() {
         return highestGap()
-                .map(gap -> gap.beforeMillis() <= head.timeMillis() - batchLifetimeMillis)
+                .map(gap -> gap.above().timeMillis() <= head.timeMillis() - batchLifetimeMillis)
                 .orElse(true);
     }
 
@@ -135,7 +140,7 @@ final class Chain {
         var writes = new Writes();
         Block first = blocks.getFirst();
         if (first.height() > head.height() + 1) {
-            open(Gap.below(first, head.height() + 1), writes);
+            open(new Gap(head.height() + 1, first.header()), writes);
         } else if (!first.header().follows(head)) {
             throw new IllegalStateException("two blocks of height " + head.height() + " were finalized");
         }
@@ -158,14 +163,8 @@ final class Chain {
 
     void fill(Verified<Segment> verified) {
         Segment segment = verified.value();
-        Gap gap = gaps.pollLastEntry().getValue();
-        List<Block> blocks = segment.blocks().stream()
-                .filter(block -> block.height() >= gap.fromHeight() && block.height() <= gap.throughHeight())
-                .toList();
-        var writes = new Writes().delete(Table.GAPS.key(gap.fromHeight()));
-        if (blocks.getFirst().height() > gap.fromHeight()) {
-            open(Gap.below(blocks.getFirst(), gap.fromHeight()), writes);
-        }
+        Gap gap = gaps.lastEntry().getValue();
+        var writes = new Writes();
         // Kept so that this stretch can be served in turn, without a bridge all the way to the head.
         long finalizedHeight = segment.last().height() + segment.bridge().size();
         if (finalizedHeight < head.height()) {
@@ -173,7 +172,44 @@ final class Chain {
                     Table.FINALIZATIONS.key(finalizedHeight),
                     segment.finalization().encode());
         }
-        store(blocks, writes);
+        fill(
+                gap,
+                segment.blocks().stream()
+                        .filter(block -> gap.mayHold(block.header()))
+                        .toList(),
+                writes);
+    }
+
+    /** Takes the top blocks of each gap from those at hand. Their hashes, from the block above, prove them final. */
+    void fillFrom(PendingBlocks atHand) {
+        for (Gap gap : List.copyOf(gaps.values())) {
+            var blocks = new ArrayList<Block>();
+            Block block = atHand.get(gap.above().parent());
+            while (block != null && gap.mayHold(block.header())) {
+                blocks.add(block);
+                block = atHand.get(block.header().parent());
+            }
+            if (!blocks.isEmpty()) {
+                fill(gap, blocks.reversed(), new Writes());
+            }
+        }
+    }
+
+    boolean mayBeMissing(BlockHeader header) {
+        return gaps.values().stream().anyMatch(gap -> gap.mayHold(header));
+    }
+
+    private void fill(Gap gap, List<Block> topBlocks, Writes writes) {
+        if (topBlocks.isEmpty() || !gap.above().follows(topBlocks.getLast().header())) {
+            throw new IllegalStateException("two blocks of height " + gap.throughHeight() + " were finalized");
+        }
+        if (topBlocks.getFirst().height() > gap.fromHeight()) {
+            open(new Gap(gap.fromHeight(), topBlocks.getFirst().header()), writes);
+        } else {
+            gaps.remove(gap.fromHeight());
+            writes.delete(Table.GAPS.key(gap.fromHeight()));
+        }
+        store(topBlocks, writes);
         disk.write(writes, () -> {});
     }
 

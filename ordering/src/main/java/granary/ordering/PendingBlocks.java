@@ -1,11 +1,13 @@
 package granary.ordering;
 
 import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Writes;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +35,11 @@ final class PendingBlocks {
         }
     }
 
-    void pruneThrough(long view) {
+    void prune(Predicate<BlockHeader> settled) {
         var writes = new Writes();
         for (var entries = byDigest.entrySet().iterator(); entries.hasNext(); ) {
             Map.Entry<Hash, Block> entry = entries.next();
-            if (entry.getValue().header().view() <= view) {
+            if (settled.test(entry.getValue().header())) {
                 writes.delete(key(entry.getKey(), entry.getValue()));
                 entries.remove();
             }

@@ -242,6 +242,28 @@ class SimplexPitfallsTest {
     }
 
     @Test
+    void jumpingToTheTipDoesNotDropABlockThatNobodyElseWillServe() {
+        Block two = stage.block(one.header(), 2);
+        Block three = stage.block(two.header(), 3);
+        var top = new History(new Segment(List.of(three), List.of(), stage.certificate(Stage.finalize(three))));
+        var middle = new History(
+                new Segment(List.of(two), List.of(three.header()), top.segment().finalization()));
+        stage.peer(3)
+                .on(
+                        HistoryRequest.class,
+                        (node, request) -> stage.peer(3).send(node, request.throughHeight() > 2 ? top : middle));
+        stage.propose(one);
+
+        stage.show(Stage.finalize(three));
+        stage.world.runUntil(() -> stage.node.height() == 3 && stage.node.isReady(), 4000);
+        stage.settle();
+        stage.send(1, new BlocksRequest(1));
+
+        assertThat(stage.peer(1).received(Blocks.class).getLast().segment().blocks())
+                .containsExactly(one, two, three);
+    }
+
+    @Test
     void votesAndProposalsForFarViewsAreNotKept() {
         int entries = stage.node.disk().copy().entries().size();
         for (long view = 100; view < 140; view++) {
