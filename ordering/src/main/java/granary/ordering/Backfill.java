@@ -50,7 +50,7 @@ final class Backfill {
 
     /** Waits a little first, since what is missing is usually on its way. */
     void want(OrderingMessage request, Collection<NodeId> likelyHolders) {
-        pursue(request, likelyHolders, timeouts.inFlightMillis());
+        pursue(request, likelyHolders, timeouts.retryMillis() / 2);
     }
 
     void wantNow(OrderingMessage request, Collection<NodeId> likelyHolders) {
@@ -91,7 +91,7 @@ final class Backfill {
         host.network().sendToAll(asked, request);
         host.monitor().count("backfill.requests", asked.size());
         attempts.made++;
-        attempts.nextMillis = alarm.nowMillis() + (history ? timeouts.fullMillis() : timeouts.shortMillis());
+        attempts.nextMillis = alarm.nowMillis() + (history ? timeouts.fullMillis() : timeouts.retryMillis());
         alarm.wakeBy(attempts.nextMillis);
     }
 

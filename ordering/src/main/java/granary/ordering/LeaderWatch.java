@@ -4,6 +4,7 @@ import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.message.StorageMessage.Available;
@@ -17,6 +18,7 @@ final class LeaderWatch {
     private static final int MAX_FORWARDED = 8;
 
     private final NodeId self;
+    private final Committee orderers;
     private final Host host;
     private final Alarm alarm;
     private final Pace pace;
@@ -40,7 +42,8 @@ final class LeaderWatch {
         this.timeouts = timeouts;
         this.attendance = attendance;
         this.tally = tally;
-        suspects = new Suspects(identity.genesis().ordering());
+        orderers = identity.genesis().ordering();
+        suspects = new Suspects(orderers);
     }
 
     boolean givesUpOn(Round round, Ancestry tip) {
@@ -62,19 +65,34 @@ final class LeaderWatch {
                 return cutShort(round);
             }
         }
-        boolean suspect = suspects.includes(round.leader);
+        boolean suspect = isSuspect(round.leader);
+        boolean hurried = suspect || timeouts.isInRunOfFailures();
         boolean expired = round.proposal == null
-                ? proposalIsOverdue(round, tip, suspect ? timeouts.shortMillis() : timeouts.fullMillis())
-                : notarizationIsOverdue(round, suspect ? 2 * timeouts.shortMillis() : timeouts.fullMillis());
-        if (expired && suspect) {
+                ? proposalIsOverdue(round, tip, hurried ? timeouts.shortMillis() : timeouts.fullMillis())
+                : notarizationIsOverdue(round, hurried ? 2 * timeouts.shortMillis() : timeouts.fullMillis());
+        if (!expired) {
+            return false;
+        }
+        if (!suspect) {
+            timeouts.onFailure(round.view);
+        }
+        if (hurried) {
             return cutShort(round);
         }
-        if (expired) {
-            host.monitor().count("views.timed_out", 1);
-            timeouts.onFullTimerExpired();
-            onOffence(round);
-        }
-        return expired;
+        host.monitor().count("views.timed_out", 1);
+        onOffence(round);
+        return true;
+    }
+
+    /** The absent use up places among the f faults. With f absent, suspecting anybody else could only lose views. */
+    private boolean isSuspect(NodeId leader) {
+        return suspects.isAmongWorst(leader, orderers.faults())
+                && suspects.isAmongWorst(
+                        leader,
+                        orderers.faults()
+                                - (int) orderers.nodes().stream()
+                                        .filter(this::isAbsent)
+                                        .count());
     }
 
     void onFinalization() {
@@ -91,6 +109,7 @@ final class LeaderWatch {
 
     void onNotarized(Round round, Hash block) {
         pace.onNotarized(round);
+        timeouts.onNotarization();
         Proposal proposal = round.proposal;
         if (proposal == null
                 || !proposal.vote().statement().block().equals(block)
@@ -161,7 +180,7 @@ final class LeaderWatch {
 
     /** Whether a block with room to spare leaves out what we had sent to its leader in good time. */
     private boolean censors(Round round, Block block) {
-        if (round.forwarded.isEmpty() || round.proposedMillis - round.forwardedMillis < timeouts.inFlightMillis()) {
+        if (round.forwarded.isEmpty() || round.proposedMillis - round.forwardedMillis < timeouts.shortMillis() / 2) {
             return false;
         }
         List<BatchHeader> named = block.certificates().stream()

@@ -59,6 +59,11 @@ final class Outbox {
         }
     }
 
+    /** Far cheaper than {@link #resendToAll}, and enough if a vote or the proposal was merely lost on the way. */
+    void repeatVotesFrom(long view) {
+        guard.storedFrom(view).forEach(vote -> network.sendToAll(peers, messageFor(vote)));
+    }
+
     void resendTo(NodeId peer) {
         standing().forEach(message -> network.send(peer, message));
     }

@@ -43,7 +43,10 @@ final class Round {
     /** Whether this node gave up before the leader had had its full time. */
     boolean cutShort;
 
-    long resentMillis = NEVER;
+    /** When this node's latest vote in the view is to be repeated, and when everything is. */
+    long repeatMillis = NEVER;
+
+    long resendMillis = NEVER;
 
     /** Peers whose votes say that they have left this view. */
     final Set<NodeId> peersAhead = new LinkedHashSet<>();

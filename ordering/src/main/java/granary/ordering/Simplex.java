@@ -72,7 +72,7 @@ final class Simplex {
         certificates = tree.certificates();
         Verifier verifier = identity.verifier();
         var alarm = new Alarm(host.clock(), this::step);
-        var timeouts = new Timeouts();
+        var timeouts = new Timeouts(identity.genesis().ordering());
         guard = new Guard(identity, disk, certificates);
         checks = new Checks(host.workers());
         rounds = new Rounds(identity.genesis(), certificates);
@@ -89,7 +89,7 @@ final class Simplex {
         refill = new Refill(verifier, host, tree, backfill, this::adopt, this::step);
         outbox =
                 new Outbox(identity, host.network(), guard, tree, rounds, message -> receive(identity.self(), message));
-        voter = new Voter(identity.self(), alarm, guard, tree, admission, pace, watch, backfill, outbox);
+        voter = new Voter(identity.self(), alarm, guard, tree, admission, pace, watch, backfill, outbox, timeouts);
         startCheck = new StartCheck(identity, host, guard, certificates, this::adopt, this::step);
         readiness = new Readiness(host.clock(), startCheck, guard, tree);
         helpdesk = new Helpdesk(host, tree);

@@ -27,8 +27,13 @@ final class Suspects {
         goodTurns = new int[orderers.size()];
     }
 
-    boolean includes(NodeId leader) {
-        return owed.containsKey(leader);
+    /** Whether the leader is one of so many worst suspects. Of two that owe the same, the later offender is worse. */
+    boolean isAmongWorst(NodeId leader, int places) {
+        return owed.containsKey(leader)
+                && owed.entrySet().stream()
+                        .sorted(Map.Entry.comparingByValue())
+                        .skip(Math.max(0, owed.size() - places))
+                        .anyMatch(suspect -> suspect.getKey().equals(leader));
     }
 
     int count() {
@@ -48,7 +53,7 @@ final class Suspects {
     }
 
     void onTimelyTurn(NodeId leader) {
-        if (includes(leader)) {
+        if (owed.containsKey(leader)) {
             owed.computeIfPresent(leader, (_, turns) -> turns > 1 ? turns - 1 : null);
         } else if (++goodTurns[leader.index()] == GOOD_TURNS_TO_HALVE_PENALTY) {
             goodTurns[leader.index()] = 0;

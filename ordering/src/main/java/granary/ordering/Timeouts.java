@@ -1,5 +1,6 @@
 package granary.ordering;
 
+import granary.protocol.genesis.Committee;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -14,14 +15,20 @@ final class Timeouts {
     private static final long MAX_FULL_MILLIS = 4000;
     private static final long MIN_SHORT_MILLIS = 40;
 
-    /** A few failed leaders in a row are to be expected, and say nothing of the network. */
-    private static final int FAILURES_BEFORE_BACKING_OFF = 2;
+    private static final long MAX_RETRY_MILLIS = 150;
+    private static final int MAX_BACK_OFFS = 6;
 
-    private static final int MAX_FAILURES = 8;
+    private final Committee orderers;
 
     private final Deque<Long> samples = new ArrayDeque<>();
+    private final Deque<Long> failedViews = new ArrayDeque<>();
     private long typicalMillis = FIRST_GUESS_MILLIS;
-    private int failures;
+    private int failuresInARow;
+    private int backOffs;
+
+    Timeouts(Committee orderers) {
+        this.orderers = orderers;
+    }
 
     /** From seeing a proposal to holding its notarization. */
     void measure(long millis) {
@@ -32,18 +39,33 @@ final class Timeouts {
         typicalMillis = samples.stream().sorted().toList().get(samples.size() / 2);
     }
 
-    void onFullTimerExpired() {
-        failures = Math.min(failures + 1, MAX_FAILURES);
+    /** Up to f failures in a lap may all be the leaders' fault. Only more than that say that the timers are too short. */
+    void onFailure(long view) {
+        failuresInARow++;
+        failedViews.addLast(view);
+        failedViews.removeIf(failed -> failed <= view - orderers.size());
+        if (failedViews.size() > orderers.faults()) {
+            backOffs = Math.min(backOffs + 1, MAX_BACK_OFFS);
+        }
+    }
+
+    void onNotarization() {
+        failuresInARow = 0;
     }
 
     void onFinalization() {
-        failures = 0;
+        backOffs = Math.max(0, backOffs - 1);
+    }
+
+    /** Whether the leaders since the last block have all failed, and could all be faulty. The next may be too. */
+    boolean isInRunOfFailures() {
+        return failuresInARow > 0 && failuresInARow <= orderers.faults();
     }
 
     /** For a leader in good standing. */
     long fullMillis() {
         long millis = Math.max(MIN_FULL_MILLIS, 8 * typicalMillis);
-        for (int i = FAILURES_BEFORE_BACKING_OFF; i < failures; i++) {
+        for (int i = 0; i < backOffs; i++) {
             millis += millis / 2;
         }
         return Math.min(millis, MAX_FULL_MILLIS);
@@ -59,8 +81,11 @@ final class Timeouts {
         return shortMillis() * 3 / 2;
     }
 
-    /** How long something that others have may still be on its way. */
-    long inFlightMillis() {
-        return shortMillis() / 2;
+    /**
+     * How long before a message is taken for lost. The cap is low because repairs lengthen the rounds that are measured, so
+     * on a lossy network this would otherwise feed itself.
+     */
+    long retryMillis() {
+        return Math.min(shortMillis(), MAX_RETRY_MILLIS);
     }
 }

@@ -22,6 +22,7 @@ final class Voter {
     private final LeaderWatch watch;
     private final Backfill backfill;
     private final Outbox outbox;
+    private final Timeouts timeouts;
 
     Voter(
             NodeId self,
@@ -32,7 +33,8 @@ final class Voter {
             Pace pace,
             LeaderWatch watch,
             Backfill backfill,
-            Outbox outbox) {
+            Outbox outbox,
+            Timeouts timeouts) {
         this.self = self;
         this.alarm = alarm;
         this.guard = guard;
@@ -42,6 +44,7 @@ final class Voter {
         this.watch = watch;
         this.backfill = backfill;
         this.outbox = outbox;
+        this.timeouts = timeouts;
     }
 
     void step(Round round, Ancestry tip) {
@@ -72,7 +75,7 @@ final class Voter {
                 && alarm.hasCome(pace.dueFromUs(known))) {
             Block block = pace.nextBlock(known, round.view);
             tree.pending().hold(block);
-            cast(Vote.toNotarize(round.view, block.digest()));
+            castIn(round, Vote.toNotarize(round.view, block.digest()));
         }
     }
 
@@ -85,7 +88,7 @@ final class Voter {
         switch (tree.under(proposal.block().header())) {
             case Ancestry.Known ancestry -> {
                 if (admission.approves(round, proposal.block(), ancestry)) {
-                    cast(proposal.vote().statement());
+                    castIn(round, proposal.vote().statement());
                 }
             }
             case Ancestry.Missing(var request) -> backfill.want(request, List.of(round.leader));
@@ -96,21 +99,28 @@ final class Voter {
     private void nullifyIfHopeless(Round round, Ancestry tip) {
         Vote nullify = Vote.toNullify(round.view);
         if (guard.allows(nullify) && watch.givesUpOn(round, tip)) {
-            cast(nullify);
+            castIn(round, nullify);
         }
     }
 
+    /** With f orderers down every vote is needed, so one lost message must not cost the whole view. */
     private void resendIfStuck(Round round) {
-        if (!guard.hasCast(Choice.NULLIFY, round.view)) {
-            return;
+        if (alarm.hasCome(round.repeatMillis)) {
+            round.repeatMillis = Round.NEVER;
+            outbox.repeatVotesFrom(round.view - 1);
         }
-        if (round.resentMillis == Round.NEVER) {
-            round.resentMillis = alarm.nowMillis();
-        } else if (alarm.hasCome(round.resentMillis + RESEND_MILLIS)) {
-            round.resentMillis = alarm.nowMillis();
+        if (round.resendMillis == Round.NEVER && guard.hasCast(Choice.NULLIFY, round.view)) {
+            round.resendMillis = alarm.nowMillis() + RESEND_MILLIS;
+        } else if (alarm.hasCome(round.resendMillis)) {
+            round.resendMillis = alarm.nowMillis() + RESEND_MILLIS;
             outbox.resendToAll();
         }
-        alarm.wakeBy(round.resentMillis + RESEND_MILLIS);
+        alarm.wakeBy(round.resendMillis);
+    }
+
+    private void castIn(Round round, Vote vote) {
+        round.repeatMillis = alarm.nowMillis() + timeouts.retryMillis();
+        cast(vote);
     }
 
     private void cast(Vote vote) {

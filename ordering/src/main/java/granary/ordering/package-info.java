@@ -1,4 +1,53 @@
-/** The ordering layer: Simplex over availability certificates. */
+/**
+ * The ordering layer: Simplex over availability certificates. It never sees a transaction.
+ *
+ * <h2>The protocol</h2>
+ *
+ * Each view has a leader and three kinds of vote, and n-f votes of one kind make a certificate.
+ *
+ * <ol>
+ *   <li>The leader proposes a block on the highest notarized one, when {@code Pace} says that it is due.
+ *   <li>A node votes to <b>notarize</b> the leader's first proposal, if its parent is notarized, every view between is
+ *       nullified ({@code BlockTree}), and its contents pass ({@code Admission}).
+ *   <li>It votes to <b>nullify</b> the view when {@code LeaderWatch} gives up on it. It may still notarize after that.
+ *   <li>Any certificate opens the next view. On a notarization it votes to <b>finalize</b>, unless it nullified.
+ *   <li>A finalization commits the block and all its ancestors ({@code Chain}).
+ * </ol>
+ *
+ * Read {@code Voter} for those rules, and {@code Simplex} for how messages reach them. Certificates are not relayed: a
+ * node that lacks one asks for it ({@code Backfill}), and one that is stuck repeats its votes and the certificate that
+ * opened its view ({@code Outbox}). A node far behind jumps to the tip and fills in history below it ({@code Refill}).
+ *
+ * <h2>Whom it distrusts</h2>
+ *
+ * <ul>
+ *   <li><b>Storage and the leader:</b> it checks every availability certificate itself before it votes.
+ *   <li><b>Other orderers:</b> a vote counts only from the voter's own link and once its signature is checked. A fetched
+ *       block counts only under a checked certificate. Conflicting votes are kept as evidence.
+ *   <li><b>Executors:</b> their word on their progress can hold back batches only if an honest one agrees.
+ *   <li><b>Followers and clients:</b> they get one parked request each, and a budget ({@code ChainServer}).
+ *   <li><b>Its own clock:</b> it decides when to vote, never whether a block is valid.
+ *   <li><b>Its own disk:</b> on every start it asks its peers whether that is old or empty ({@code StartCheck}).
+ * </ul>
+ *
+ * <h2>Invariants</h2>
+ *
+ * <ul>
+ *   <li>Only {@code Guard} signs. A vote is on disk before it leaves, with its block and the certificate that opened its
+ *       view. Only stored votes are resent.
+ *   <li>A node never votes for two blocks in one view, nor to both nullify and finalize it.
+ *   <li>It signs nothing until it has caught up after a start, and nothing ever at or below its fence or its watermark.
+ *   <li>A final block names only certified batches, each at a block time between its cut and its expiry, and none that
+ *       an earlier block names.
+ *   <li>Final blocks are kept for ever, and a node that lacks any is not ready.
+ * </ul>
+ *
+ * <h2>Limits</h2>
+ *
+ * A rollback that no peer can show makes the node one of the f faults until the chain has passed the lost votes; an
+ * operator who knows of it calls for {@link granary.ordering.OrderingNode#forceFence}. More than f disks lost at once
+ * halt ordering for good. No timer exceeds four seconds, so a network slower than that orders nothing.
+ */
 @NullMarked
 package granary.ordering;
 

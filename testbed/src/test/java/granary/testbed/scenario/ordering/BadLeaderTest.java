@@ -25,6 +25,17 @@ class BadLeaderTest {
         assertThat(waitsOnceKnown().getLast()).isLessThan(350);
     }
 
+    @Test
+    void tenLeadersInARowThatVoteButNeverProposeCostLittleEvenTheFirstTime() {
+        var full = new Cluster(1, 31);
+        full.startLoad();
+        full.world.runFor(1000);
+
+        new Lies(full.world, full.nextLeaders(10)).neverPropose();
+
+        assertThat(full.waitsOver(2000).getLast()).isLessThan(1500);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {50, 100, 350})
     void leadersThatAreSlowButJustInTimeDoNotKeepTheWaitHigh(long delayMillis) {

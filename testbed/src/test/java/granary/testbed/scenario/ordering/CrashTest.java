@@ -39,6 +39,18 @@ class CrashTest {
     }
 
     @Test
+    void bareQuorumKeepsFinalizingAlthoughMessagesAreLost() {
+        Cluster cluster = loaded(31);
+        cluster.nextLeaders(10).forEach(SimNode::crash);
+        int height = cluster.chain().size();
+
+        cluster.world.setWeather(Weather.ROUGH);
+        cluster.world.runFor(15_000);
+
+        assertThat(cluster.chain().size() - height).isGreaterThan(30);
+    }
+
+    @Test
     void idleViewDoesNotHideAPausedLeaderFromACertificate() {
         var cluster = new Cluster(1, 7);
         cluster.world.runUntil(() -> cluster.chain().size() == 3, 5000);
