@@ -61,6 +61,9 @@ final class LeaderWatch {
     private boolean isOutOfTime(Round round, Ancestry tip) {
         if (round.proposal == null) {
             round.dueMillis = Math.max(round.watchedMillis, pace.dueFromPeer(tip));
+            round.batchWaited = round.batchWaited
+                    || (tip instanceof Ancestry.Known known
+                            && pace.owedSince(known).isPresent());
             if (isAbsent(round.leader)) {
                 return cutShort(round);
             }
@@ -118,6 +121,7 @@ final class LeaderWatch {
         }
         timeouts.measure(alarm.nowMillis() - Math.max(round.proposedMillis, round.watchedMillis));
         long lateMillis = round.proposedMillis - round.dueMillis;
+        report(round, proposal.block(), lateMillis);
         if (censors(round, proposal.block())) {
             onOffence(round);
         } else if (lateMillis <= timeouts.shortMillis() && !round.judged) {
@@ -126,6 +130,16 @@ final class LeaderWatch {
             host.monitor().gauge("suspects", suspects.count());
         } else if (lateMillis > timeouts.dawdleMillis() && !round.cutShort) {
             onOffence(round);
+        }
+    }
+
+    /** An unlucky leader does these now and then, so they are for the operator to weigh, and decide nothing. */
+    private void report(Round round, Block block, long lateMillis) {
+        if (round.batchWaited && block.certificates().isEmpty()) {
+            host.monitor().count("views.left_out", 1);
+        }
+        if (lateMillis > timeouts.dawdleMillis()) {
+            host.monitor().count("views.late", 1);
         }
     }
 

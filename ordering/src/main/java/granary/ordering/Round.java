@@ -32,6 +32,9 @@ final class Round {
 
     long dueMillis = NEVER;
 
+    /** Whether a batch was waiting here before the proposal came. */
+    boolean batchWaited;
+
     /** When the leader was shown what is waiting, and what that was. */
     long forwardedMillis = NEVER;
 

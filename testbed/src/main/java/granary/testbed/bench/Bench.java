@@ -54,9 +54,7 @@ public final class Bench {
         progress.accept(venue.isFresh() ? "starting a fresh network" : "using the network running in " + options.dir());
         venue.open();
         try (var members = new Members(venue.network(), options.transactionBytes())) {
-            Switchboard switchboard = (node, switches) -> {
-                throw new IllegalStateException(node + " has no switch for " + switches);
-            };
+            var switchboard = new Switchboard(venue.network()::dataDir);
             var started = new Run(options, programme, venue, members, switchboard, progress);
             run = started;
             return started.perform();

@@ -12,7 +12,7 @@ import granary.testbed.bench.drive.WarmUp;
 import granary.testbed.bench.drive.Witness;
 import granary.testbed.bench.fault.ExecutedFault;
 import granary.testbed.bench.fault.FaultSchedule;
-import granary.testbed.bench.fault.Lie;
+import granary.testbed.bench.fault.Lying;
 import granary.testbed.bench.fault.Switchboard;
 import granary.testbed.bench.measure.Meter;
 import granary.testbed.bench.measure.ReadRecord;
@@ -199,7 +199,7 @@ final class Run {
             clock.sleepUntil(clock.micros() + POLL_MICROS);
         }
         Set<NodeId> liars = faults.stream()
-                .filter(fault -> fault.planned().action() instanceof Lie)
+                .filter(fault -> fault.planned().action() instanceof Lying)
                 .flatMap(fault -> fault.nodes().stream())
                 .collect(Collectors.toSet());
         roots.all().stream()

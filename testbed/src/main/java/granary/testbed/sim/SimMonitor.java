@@ -59,6 +59,7 @@ public final class SimMonitor implements Monitor {
     @Override
     public void blame(Peer peer, Fault fault) {
         blames.add(new Blame(peer, fault));
+        count("blamed." + fault, 1);
         process.world.observers().forEach(observer -> observer.blamed(process, peer, fault));
     }
 }

@@ -2,6 +2,7 @@ package granary.testbed.bench.fault;
 
 import granary.protocol.genesis.Layer;
 import granary.testbed.bench.load.CsvInput;
+import granary.testbed.liar.Lie;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,7 +57,8 @@ public final class FaultFile {
 
     /** A storage node can tell a disperser's lies and the other way round. Where a name is both, the target decides. */
     private static Action action(CsvInput.Line line, Role role) {
-        Stream<Lie> lies = Arrays.stream(Lie.values())
+        Stream<Lying> lies = Arrays.stream(Lie.values())
+                .map(Lying::new)
                 .filter(lie -> lie.role().layer() == role.layer())
                 .sorted(Comparator.comparing(lie -> lie.role() != role));
         List<Action> possible =

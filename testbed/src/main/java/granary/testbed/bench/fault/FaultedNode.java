@@ -40,7 +40,7 @@ final class FaultedNode {
                 }
             }
             case Mishap.ISOLATE -> setSwitchesUnlessPaused();
-            case Lie _ -> setSwitchesUnlessPaused();
+            case Lying _ -> setSwitchesUnlessPaused();
         }
     }
 
@@ -58,7 +58,7 @@ final class FaultedNode {
                 }
             }
             case Mishap.ISOLATE -> setSwitchesUnlessPaused();
-            case Lie _ -> setSwitchesUnlessPaused();
+            case Lying _ -> setSwitchesUnlessPaused();
         }
     }
 
@@ -77,7 +77,7 @@ final class FaultedNode {
         }
         var switches = new TreeSet<String>();
         for (Action action : open) {
-            switches.add(action instanceof Lie lie ? lie.switchName() : action.word());
+            switches.add(action instanceof Lying(var lie) ? lie.switchName() : action.word());
         }
         controls.setSwitches(switches);
     }

@@ -1,10 +1,39 @@
 package granary.testbed.bench.fault;
 
 import granary.protocol.genesis.NodeId;
+import granary.testbed.liar.Plot;
+import granary.testbed.liar.PlotFile;
+import java.nio.file.Path;
+import java.util.Objects;
 import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 
-/** Reaches the switches inside nodes that the testbed launched. Called from many threads, but by one for each node. */
-public interface Switchboard {
-    /** Leaves exactly these switches on: {@code isolate}, and each lie's {@link Lie#switchName}. */
-    void set(NodeId node, SortedSet<String> switches);
+/** Reaches the switches inside nodes that the testbed launched. Each node with a switch on is told of all the others. */
+public final class Switchboard {
+    private final Function<NodeId, Path> dataDirs;
+    private final AtomicReference<Plot> wanted = new AtomicReference<>(Plot.NONE);
+    private Plot written = Plot.NONE;
+
+    public Switchboard(Function<NodeId, Path> dataDirs) {
+        this.dataDirs = dataDirs;
+    }
+
+    /** Leaves exactly these switches on, whether or not the node is running. Safe to call from many threads. */
+    public void set(NodeId node, SortedSet<String> switches) {
+        wanted.updateAndGet(plot -> plot.with(node, switches));
+        write();
+    }
+
+    /** A fault strikes its nodes all at once, so one round of writing mostly serves many callers. */
+    private synchronized void write() {
+        Plot plot = Objects.requireNonNull(wanted.get());
+        if (!plot.equals(written)) {
+            var readers = new TreeSet<>(plot.switches().keySet());
+            readers.addAll(written.switches().keySet());
+            readers.forEach(node -> new PlotFile(dataDirs.apply(node)).write(plot));
+            written = plot;
+        }
+    }
 }

@@ -1,6 +1,6 @@
 package granary.testbed.bench.report;
 
-import granary.testbed.bench.fault.Lie;
+import granary.testbed.bench.fault.Lying;
 import granary.testbed.bench.measure.Latencies;
 import granary.testbed.bench.measure.ReadRecord;
 import granary.testbed.bench.measure.Statistics;
@@ -159,11 +159,11 @@ public final class Summary {
         Usage whole = run.end().usage();
         return run.end().faults().stream()
                 .map(fault -> fault.planned().action())
-                .filter(Lie.class::isInstance)
-                .map(Lie.class::cast)
+                .filter(Lying.class::isInstance)
+                .map(action -> ((Lying) action).lie())
                 .distinct()
                 .map(lie -> new LieCount(
-                        lie.role() + ":" + lie.title(),
+                        lie.toString(),
                         whole.figure(lie.toldFigure()),
                         lie.caughtFigures().stream().mapToLong(whole::figure).sum()))
                 .toList();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.runtime.SetupException;
+import granary.testbed.liar.Lie;
 import granary.testbed.local.NetworkPlan;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,7 +31,8 @@ class FaultFileTest {
 
     @ParameterizedTest
     @EnumSource
-    void theTargetDecidesWhichLieANameMeans(Lie lie) throws IOException {
+    void theTargetDecidesWhichLieANameMeans(Lie told) throws IOException {
+        var lie = new Lying(told);
         assertThat(read("0," + lie.word() + "," + lie.role() + ":1,5")
                         .getFirst()
                         .action())

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.genesis.NodeId;
 import granary.testbed.bench.measure.RunClock;
+import granary.testbed.liar.Lie;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
@@ -32,11 +33,11 @@ class FaultScheduleTest {
 
     @Test
     void aRestartedLiarLiesOn() {
-        node.begin(Lie.DISPERSER_WITHHOLD);
+        node.begin(new Lying(Lie.DISPERSER_WITHHOLD));
         node.begin(Mishap.ROLLBACK);
         node.begin(Mishap.ISOLATE);
         node.end(Mishap.ROLLBACK);
-        node.end(Lie.DISPERSER_WITHHOLD);
+        node.end(new Lying(Lie.DISPERSER_WITHHOLD));
 
         assertThat(steps())
                 .containsExactly(
@@ -54,7 +55,7 @@ class FaultScheduleTest {
         node.begin(Mishap.PAUSE);
         node.begin(Mishap.KILL);
         node.end(Mishap.KILL);
-        node.begin(Lie.CORRUPT);
+        node.begin(new Lying(Lie.CORRUPT));
         node.end(Mishap.PAUSE);
         assertThat(steps()).containsExactly("pause", "kill", "start", "pause");
 
