@@ -50,7 +50,7 @@ public final class DataFolder implements AutoCloseable {
     /** An empty store, if the folder holds none. */
     public Store open() {
         try {
-            long freeBytes = Files.getFileStore(path).getUsableSpace();
+            long freeBytes = Files.createDirectories(path).toFile().getUsableSpace();
             if (freeBytes < ROOM_TO_START_BYTES) {
                 throw new DiskFailedException("the disk is full: %d MiB are free under %s, and the node needs %d"
                         .formatted(freeBytes >> 20, path, ROOM_TO_START_BYTES >> 20));
@@ -77,8 +77,8 @@ public final class DataFolder implements AutoCloseable {
             if (!isEmpty()) {
                 Folders.delete(aside);
                 Files.move(database(), aside, StandardCopyOption.ATOMIC_MOVE);
+                Folders.sync(path);
             }
-            Folders.sync(path);
             return aside;
         } catch (IOException e) {
             throw new DiskFailedException("cannot set the damaged data aside: " + e, e);

@@ -110,7 +110,16 @@ final class Link extends ChannelInboundHandlerAdapter {
         channel.config().setAutoRead(!waitingForTurn);
         if (waitingForTurn) {
             // Unlike a plain task, a scheduled one waits until the loop has looked at the other sockets.
-            var _ = channel.eventLoop().schedule(this::takeTurn, 0, TimeUnit.NANOSECONDS);
+            var _ = channel.eventLoop().schedule(this::takeNextTurn, 0, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    /** Outside the pipeline, an exception would vanish and leave the link open but never read. */
+    private void takeNextTurn() {
+        try {
+            takeTurn();
+        } catch (RuntimeException e) {
+            channel.pipeline().fireExceptionCaught(e);
         }
     }
 

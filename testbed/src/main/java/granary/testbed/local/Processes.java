@@ -56,7 +56,7 @@ final class Processes {
             List<NodeId> stopped =
                     nodes.stream().distinct().filter(node -> of(node).isEmpty()).toList();
             for (NodeId node : stopped) {
-                pidFile(node).write(command.of(node, launcher).start().toHandle());
+                launch(node, command.of(node, launcher));
             }
             return stopped;
         });
@@ -92,6 +92,17 @@ final class Processes {
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private void launch(NodeId node, ProcessBuilder command) throws IOException {
+        Process process = command.start();
+        try {
+            pidFile(node).write(process.toHandle());
+        } catch (IOException e) {
+            // Nothing could stop it later.
+            process.destroyForcibly();
+            throw e;
         }
     }
 
