@@ -45,6 +45,7 @@ public final class Teacher {
     private final UndoLog undoLog = new UndoLog();
     private final Quota queued;
     private final Deque<Queued> queue = new ArrayDeque<>();
+    private final PartSender sender;
     private @Nullable SealedHead sealed;
     private long budgetBytes = BYTES_PER_TICK;
     private int tasks;
@@ -54,6 +55,7 @@ public final class Teacher {
         this.host = host;
         this.archive = archive;
         this.ledger = ledger;
+        sender = new PartSender(host, this::serve);
         queued = new Quota(genesis.execution().size(), QUEUED_PER_LEARNER, QUEUED_PER_LEARNER, 0);
     }
 
@@ -86,7 +88,7 @@ public final class Teacher {
     private void serve() {
         for (int left = queue.size(); left > 0 && canStartTask(); left--) {
             Queued next = queue.remove();
-            if (host.network().isConnected(next.learner) && !host.network().hasRoom(next.learner)) {
+            if (sender.isBackedUp(next.learner)) {
                 queue.add(next);
             } else {
                 queued.charge(next.learner.index(), -1);
@@ -105,7 +107,7 @@ public final class Teacher {
     private void start(NodeId learner, ChunkRequest request) {
         Supplier<byte[]> task = taskFor(request.wanted());
         if (task == null) {
-            host.network().send(learner, Chunk.refusal(request.request()));
+            sender.send(learner, List.of(Chunk.refusal(request.request())));
             return;
         }
         tasks++;
@@ -114,7 +116,7 @@ public final class Teacher {
             long bytes = parts.stream().mapToLong(part -> part.bytes().length()).sum();
             budgetBytes -= Math.max(LEAST_BYTES_CHARGED, bytes);
             host.monitor().count("snapshot.served_bytes", bytes);
-            parts.forEach(part -> host.network().send(learner, part));
+            sender.send(learner, parts);
             serve();
         });
     }

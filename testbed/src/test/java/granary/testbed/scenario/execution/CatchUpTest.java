@@ -3,6 +3,7 @@ package granary.testbed.scenario.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.execution.ledger.RanBlock;
+import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ExecutionMessage;
@@ -25,6 +26,7 @@ import granary.testbed.sim.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Executors that come back after a crash, with an old disk, or with none. */
@@ -161,6 +163,24 @@ class CatchUpTest {
 
         assertThat(learner.monitor().figure("snapshot.adopted")).isEqualTo(1);
         assertThat(client.receiptFrom(learner, ancient).height()).isEqualTo(ancientHeight);
+    }
+
+    @Test
+    void blockWhoseResultsFillSeveralPartsIsFetchedWhole() {
+        List<Transaction> crowd =
+                Stream.generate(() -> layer.transfer(3, 4, 1)).limit(20_000).toList();
+        List<AvailabilityCertificate> halves = Stream.of(crowd.subList(0, 10_000), crowd.subList(10_000, 20_000))
+                .map(half -> layer.certify(half.toArray(Transaction[]::new)))
+                .toList();
+        assertThat(layer.order(halves, crowd).results().bytes().length())
+                .isGreaterThan(ExecutionMessage.Chunk.MAX_PART_BYTES);
+        runUnderLoad(10_000);
+
+        learner.wipe();
+        layer.awaitReady();
+
+        assertThat(learner.monitor().figure("snapshot.adopted")).isEqualTo(1);
+        assertThat(client.receiptFrom(learner, crowd.getLast()).position()).isEqualTo(19_999);
     }
 
     @Test

@@ -3,9 +3,11 @@ package granary.testbed.scenario.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ExecutionMessage;
+import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.state.AccountRange;
 import granary.protocol.state.Outcome;
@@ -14,10 +16,14 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Fault;
 import granary.testbed.sim.Links;
+import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimMonitor;
 import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.World;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -121,8 +127,20 @@ class ClientLimitsTest {
         }
         client.puppet.process().pause();
         world.runFor(1000);
+        var prepared = new ArrayList<Message>();
+        world.observe(new Observer() {
+            @Override
+            public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
+                if (from.equals(executor) && message instanceof ClientMessage) {
+                    prepared.add(message);
+                }
+            }
+        });
         layer.order(transfer);
         world.runFor(3000);
+        assertThat(prepared)
+                .as("answers prepared for a client that is not reading")
+                .isEmpty();
 
         client.puppet.process().resume();
 
