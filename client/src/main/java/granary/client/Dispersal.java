@@ -33,6 +33,7 @@ final class Dispersal {
         private boolean waiting = true;
         private boolean hedged;
         private int failures;
+        private int copiesDue;
         private long sentMillis;
         private long timedFromMillis;
         private long dispersedMillis;
@@ -48,13 +49,11 @@ final class Dispersal {
     private final LedgerClock ledger;
     private final DisperserChoice dispersers;
     private final Offers offers;
+    private final Search search;
     private final CopyBudget copies;
     private final Patience dispersing = new Patience(300, 1000);
     private final Patience saving = new Patience(700, 2000);
     private final TreeMap<Long, Parcel> waiting = new TreeMap<>();
-
-    /** Homes that were left since anybody last dispersed. When it is nobody's fault, moving on gets ever slower. */
-    private int fruitlessMoves;
 
     Dispersal(Genesis genesis, Host host, LedgerClock ledger, DisperserChoice dispersers) {
         this.genesis = genesis;
@@ -62,6 +61,7 @@ final class Dispersal {
         this.ledger = ledger;
         this.dispersers = dispersers;
         offers = new Offers(host);
+        search = new Search(genesis, host, dispersers);
         copies = new CopyBudget(now());
     }
 
@@ -109,11 +109,12 @@ final class Dispersal {
         List<Pending> contents = mayStillRun(parcel);
         if (!contents.isEmpty()) {
             offers.make(parcel, contents, progress.trial == null ? home : progress.trial);
-            if (progress.failures > 0 && ledger.isAdvancing()) {
-                int width = 1 << Math.min(progress.failures, 8);
-                sendCopies(parcel, Math.min(width - 1, genesis.storage().faults()));
+            if (ledger.isAdvancing()) {
+                sendCopies(parcel, progress.copiesDue);
+                search.probeWith(contents.getFirst().transaction, now);
             }
         }
+        progress.copiesDue = 0;
         return true;
     }
 
@@ -139,13 +140,14 @@ final class Dispersal {
     }
 
     void dispersed(NodeId sender, long request) {
+        search.dispersed(sender, request, now());
         Offer offer = offers.answeredBy(sender, request);
         if (offer == null) {
             return;
         }
         dispersing.observe(now() - offer.sentMillis);
         offer.disperser.dispersed(offer.bytes, now());
-        fruitlessMoves = 0;
+        search.end();
         if (offer.isLive()) {
             offer.become(State.DISPERSED);
             offer.parcel.dispersal.dispersedMillis = now();
@@ -160,13 +162,11 @@ final class Dispersal {
         host.monitor().count("client.told_busy", 1);
         offer.become(State.GIVEN_UP);
         long busyForMillis = offer.disperser.busy(busy.waitMillis(), now());
-        boolean tooLong = busyForMillis >= BUSY_TOO_LONG_MILLIS << Math.min(fruitlessMoves, 4);
-        boolean failed = tooLong && ledger.isAdvancing();
-        if (failed) {
+        boolean tooLong = busyForMillis >= BUSY_TOO_LONG_MILLIS << Math.clamp(search.fruitlessMoves() - 2L, 0, 4);
+        if (tooLong && ledger.isAdvancing()) {
             strike(offer);
         }
         if (offer.parcel.dispersal.offers.stream().noneMatch(Offer::isLive)) {
-            offer.parcel.dispersal.failures += failed ? 1 : 0;
             enqueue(offer.parcel, null);
         }
     }
@@ -221,7 +221,7 @@ final class Dispersal {
             return;
         }
         long quietMillis = now() - Math.max(offer.sentMillis, offer.disperser.dispersedMillis());
-        if (quietMillis >= dispersing.millisAfter(fruitlessMoves)
+        if (quietMillis >= dispersing.millisAfter(search.fruitlessMoves())
                 || offer.disperser.struckMillis() >= offer.sentMillis) {
             strike(offer);
             offer.become(State.GIVEN_UP);
@@ -261,6 +261,8 @@ final class Dispersal {
         Progress progress = parcel.dispersal;
         if (wasTimely(parcel.open(), progress.sentMillis)) {
             progress.failures++;
+            progress.copiesDue = Math.min(
+                    (1 << Math.min(progress.failures, 8)) - 1, genesis.storage().faults());
             host.monitor().count("client.resent", parcel.openCount());
             enqueue(parcel, null);
         } else if (now() - progress.sentMillis >= WINDOW_EDGE_MILLIS) {
@@ -269,7 +271,7 @@ final class Dispersal {
     }
 
     private void sendCopies(Parcel parcel, int count) {
-        List<Pending> contents = mayStillRun(parcel);
+        List<Pending> contents = count == 0 ? List.of() : mayStillRun(parcel);
         if (!wasTimely(contents, now())) {
             return;
         }
@@ -300,7 +302,7 @@ final class Dispersal {
 
     private void leave(Standing disperser) {
         if (disperser.equals(dispersers.home(now()))) {
-            fruitlessMoves++;
+            search.moved(now());
         }
         host.monitor().count("client.dispersers_left", 1);
         disperser.strike(now());

@@ -62,6 +62,22 @@ class FailOverTest {
 
     @ParameterizedTest
     @EnumSource
+    void getsPastTwentyDispersersThatWereChosenKnowingItsOrder(Failure failure) {
+        var calls = new ArrayList<>(stage.load(3000));
+
+        failDisperser(stage.ranked(0), failure);
+        stage.beforeFirstOffer = disperser -> {
+            if (stage.offered.size() < 20) {
+                failDisperser(disperser, failure);
+            }
+        };
+        calls.addAll(stage.load(30_000));
+
+        assertSettledWithin(15_000, calls);
+    }
+
+    @ParameterizedTest
+    @EnumSource
     void loneTransferFindsTheLastHonestDisperserAndExecutor(Failure failure) {
         IntStream.range(0, 59).forEach(rank -> failDisperser(stage.ranked(rank), failure));
         IntStream.range(0, 12).forEach(index -> failExecutor(NodeId.execution(index), failure));

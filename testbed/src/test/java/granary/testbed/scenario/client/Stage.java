@@ -69,6 +69,7 @@ final class Stage {
 
     boolean ordering = true;
     long dispersalMillis = 40;
+    Consumer<NodeId> beforeFirstOffer = _ -> {};
 
     private final Map<NodeId, Puppet> puppets = new TreeMap<>();
     private final Map<NodeId, BiConsumer<Peer, Submit>> dispersers = new TreeMap<>();
@@ -185,6 +186,9 @@ final class Stage {
     private void seatDisperser(NodeId disperser) {
         disperserDelaysCertificates(disperser, 0);
         puppets.put(disperser, world.puppet(disperser).on(Submit.class, (peer, submit) -> {
+            if (!offered.containsKey(disperser)) {
+                beforeFirstOffer.accept(disperser);
+            }
             offered.merge(disperser, submit.transactions().size(), Integer::sum);
             dispersers.get(disperser).accept(peer, submit);
         }));

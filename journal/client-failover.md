@@ -1,0 +1,67 @@
+# How a client gets past faulty nodes
+
+## The problem
+
+The starting design wants batches few and fat, so all members send to the top four dispersers of one ranking. It also wants
+every transfer saved within 2 s when 19 storage nodes and 4 executors fail at once, the busiest dispersers among them. And it
+wants no retry storms. A client sees only that a result has not come, which may be the disperser's doing, the executor's, or
+nobody's.
+
+All figures here are **simulated time**, measured with one seed in `FailOverTest`: one real client at 200 transfers a second,
+60 scripted dispersers and 13 scripted executors, where a healthy transfer takes at most 198 ms. They compare rules. They say
+nothing of real speed.
+
+## What was chosen
+
+**Each question has its own witness.** A missing `Dispersed` points at the disperser within 300 ms, with no need for the
+ledger. A missing result first widens the watch, which is cheap. Only when other executors have been asked, and a verified
+seal shows a block that should have held the transfer, is the disperser left. If the censors carry all the load, the ledger
+is idle and that block can take a second, so one spare copy goes out before there is proof.
+
+**Executors race.** Whoever answers first is asked next. That needs no diagnosis, and covers dead, lagging and censoring alike.
+
+**Fall-backs come from the lower two thirds of the ranking,** in an order that all clients share. The longest wait when the
+top 19 dispersers and 4 executors fail at once:
+
+| Failure | Next in the ranking | Spread over the lower two thirds |
+|---|---|---|
+| Crash | 198 ms | 198 ms |
+| Pause | 6,685 ms | 496 ms |
+| Says `Dispersed`, and censors | 9,916 ms | 926 ms |
+| Always `Busy` | 93,446 ms | 1,656 ms |
+| False complaints | 458 ms | 458 ms |
+
+Against the real layers in the simulator (`WholeLedgerTest`, five members, 100 a second) the longest waits were 311 ms for a
+crash, 508 ms for a pause and 878 ms for censors. With the leader and nine more orderers stopped as well they were 314, 793
+and 1,112 ms.
+
+**A search, because the order is public.** The left column above was meant only as a comparison, but it showed what an
+adversary who knows the order can do, since each new home was tried alone, with the whole backlog and a growing timer. With 20
+dispersers chosen to be the first that the client asks:
+
+| Rule | Pause | Always `Busy` | Censors |
+|---|---|---|---|
+| Leave those who were outdone when a parcel went to several | 5,086 ms | 83,046 ms | 8,936 ms |
+| Also send the first parcel after a move widely | 2,296 ms | 27,056 ms | 8,936 ms |
+| Instead, send one transaction widely, and move to whoever disperses it | 1,596 ms | 5,256 ms | 8,936 ms |
+
+The second failed because that parcel was usually a large one, and used up the budget for spare copies. The third was kept.
+**Censors who know the order still cost 9 s.** They all say `Dispersed`, and a result does not tell which of several copies
+ran. Sending different transfers to different candidates would tell; it is not built.
+
+**Going back costs one transfer in 200.** A mere copy cannot show that a censor has mended, so one transfer goes to it alone,
+after a wait that doubles from 2 s to 64 s. With 19 censors still in place, 1 of the next 2,000 transfers took over 500 ms.
+
+**Timers follow observed latency,** as TCP's do. A liar can exploit that by slowing down gradually, so when saves take over
+700 ms the client races a rival every 5 s.
+
+**Storms are bounded three ways:** a window of unanswered bytes for each disperser, which `Busy` halves; a budget for spare
+copies; and no copies while the ledger stands still. Through 20 s without ordering, the dispersers were offered under 10% more
+than the load. When dispersal everywhere jumped from 40 ms to 1,500 ms, the client sent 6,376 for 4,400 in 22 s. That is its
+weakest spot: a sudden slowness looks like a failure until the first late answer arrives.
+
+## A conflict after the window
+
+An executor answers a late second body with the receipt of the body that used the id. That proves the second can never settle,
+but not that it has no refusal of its own, elsewhere. One liar could thus make a retry report another place than the first try
+did. So the client takes that answer only from a quorum of executors, one of which is honest and has looked.
