@@ -1,0 +1,190 @@
+package granary.testbed.scenario.liar;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.client.Answer;
+import granary.protocol.codec.Reader;
+import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Verifier;
+import granary.testbed.liar.Lie;
+import granary.testbed.sim.Links;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.ledger.Simulation;
+import granary.testbed.sim.ledger.Workload;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Each lie, told by as many nodes as its layer can bear. */
+class EveryLieTest {
+    private static final Size MIDDLING = new Size(10, 12, 7);
+
+    @ParameterizedTest
+    @EnumSource(names = "BAD_SNAPSHOT", mode = EnumSource.Mode.EXCLUDE)
+    void isToldAndCaughtWhileTransfersSettle(Lie lie) {
+        var siege = Siege.of(1, MIDDLING);
+        siege.everyMemberPays();
+        long caughtBefore = siege.liars().caught(lie);
+        List<SimNode> tellers = siege.atFullStrength(lie);
+
+        Workload members = new Workload(siege.ledger()).start(40);
+        siege.world().runFor(3000);
+        siege.runUntil(
+                lie + " to be told and caught",
+                () -> siege.liars().told(lie) > 0 && siege.liars().caught(lie) > caughtBefore);
+        members.finish();
+        siege.everyMemberPays();
+
+        tellers.forEach(node -> siege.liars().end(lie, node));
+        siege.ledger().awaitReady(siege.world().nodes());
+        long told = siege.liars().told(lie);
+        siege.everyMemberPays();
+        assertThat(siege.liars().told(lie)).isEqualTo(told);
+    }
+
+    /** This lie needs a learner. A short chain is replayed before any snapshot is asked for, so storage is kept from it. */
+    @Test
+    void badSnapshotIsToldAndCaughtAndTheLearnerStillGetsATrueOne() {
+        var siege = Siege.of(1, MIDDLING);
+        siege.atFullStrength(Lie.BAD_SNAPSHOT);
+        Workload members = new Workload(siege.ledger()).start(40);
+        siege.world().runFor(3000);
+        SimNode learner = siege.ledger().execution().getLast();
+
+        Links.Rule noReplay = siege.world()
+                .links()
+                .drop(envelope ->
+                        envelope.carries(Pieces.class) && envelope.to().is(learner.id()));
+        learner.wipe();
+        siege.runUntil("a snapshot", () -> learner.monitor().figure("snapshot.adopted") > 0);
+        noReplay.lift();
+
+        siege.ledger().awaitReady();
+        members.finish();
+        siege.everyMemberPays();
+        assertThat(siege.liars().told(Lie.BAD_SNAPSHOT)).isPositive();
+        assertThat(learner.monitor().figure("blamed.bad-snapshot")).isPositive();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"WITHHOLD", "DISPERSER_WITHHOLD", "BAD_ENCODING", "FLOOD"})
+    void isToldByANodeThatNoClientPrefers(Lie lie) {
+        var siege = Siege.of(2, MIDDLING);
+        siege.liars().begin(lie, siege.ledger().disperser(MIDDLING.storage() - 1));
+
+        new Workload(siege.ledger()).start(100);
+
+        siege.runUntil(lie + " to be told", () -> siege.liars().told(lie) > 0);
+    }
+
+    @Test
+    void transfersSettleWhileEveryLayerTellsAllOfItsLies() {
+        var siege = Siege.of(3, MIDDLING);
+        for (Lie lie : Lie.values()) {
+            List<SimNode> tellers = siege.mostOf(lie.layer());
+            siege.liars().begin(lie, tellers.get(lie.ordinal() % tellers.size()));
+        }
+
+        Workload members = new Workload(siege.ledger()).start(40);
+        siege.world().runFor(12_000);
+        members.finish();
+
+        siege.everyMemberPays();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"EQUIVOCATE", "BAD_ENCODING", "FALSE_ROOT"})
+    void provableLieConvictsEveryLiarBeforeAStrangerWhoHasOnlyGenesis(Lie lie) {
+        var siege = Siege.of(4, MIDDLING);
+        List<NodeId> tellers =
+                siege.atFullStrength(lie).stream().map(SimNode::id).toList();
+        new Workload(siege.ledger()).start(100);
+
+        siege.runUntil(
+                "evidence against " + tellers,
+                () -> siege.evidenceOfHonestNodes().stream()
+                        .map(Evidence::accused)
+                        .toList()
+                        .containsAll(tellers));
+
+        Verifier stranger = new TestGenesis(MIDDLING).verifier();
+        for (Evidence kept : siege.evidenceOfHonestNodes()) {
+            assertThat(stranger.evidence(Reader.decode(kept.encode(), Evidence::read))
+                            .holds())
+                    .isTrue();
+            assertThat(kept.accused()).isIn(tellers);
+        }
+    }
+
+    @Test
+    void everyKindOfBadBatchIsCertifiedAndVoid() {
+        var siege = Siege.of(5, Size.SMALL);
+        NodeId liar = siege.atFullStrength(Lie.BAD_ENCODING).getFirst().id();
+        SimNode executor = siege.ledger().execution().getFirst();
+
+        siege.runUntil("ten void batches", () -> executor.monitor().figure("void_batches") >= 10);
+
+        assertThat(executor.monitor().figure("results")).isZero();
+        for (Fault fault : List.of(Fault.BAD_CODING, Fault.BAD_SIGNATURE, Fault.MALFORMED)) {
+            assertThat(executor.monitor().hasBlamed(liar, fault))
+                    .as("%s", fault)
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void holderThatSignsWithoutStoringHasNothingUntilTheLieEnds() {
+        var siege = Siege.of(6, Size.SMALL);
+        SimNode liar = siege.ledger().disperser(3);
+        siege.liars().begin(Lie.SIGN_WITHOUT_STORING, liar);
+
+        Answer.Saved saved = siege.ledger().save(siege.ledger().transfer(0, 1, 5));
+        siege.world().runFor(5000);
+
+        assertThat(siege.ledger().signersOf(saved)).contains(liar);
+        assertThat(liar.monitor().figure("pieces_kept") + liar.monitor().figure("pieces_healed"))
+                .isZero();
+        siege.liars().end(Lie.SIGN_WITHOUT_STORING, liar);
+        siege.ledger().awaitReady(List.of(liar));
+        assertThat(liar.monitor().figure("pieces_healed")).isPositive();
+    }
+
+    @Test
+    void isolatedNodesHearOnlyEachOtherAndRejoinWithoutALinkClosing() {
+        var siege = Siege.of(7, Size.SMALL);
+        List<SimNode> island = siege.ledger().ordering().subList(0, 2);
+        island.forEach(node -> siege.liars().setIsolated(node, true));
+        siege.world().runFor(500);
+
+        CompletableFuture<Answer> answer =
+                siege.ledger().submit(siege.ledger().transfer(0, 1, 5), Simulation.PATIENCE_MILLIS);
+        siege.world().runFor(2000);
+        assertThat(answer).isNotDone();
+
+        island.forEach(node -> siege.liars().setIsolated(node, false));
+        assertThat(siege.ledger().await(answer)).isInstanceOf(Answer.Settled.class);
+    }
+
+    @Test
+    void liarsAreAsDeterministicAsTheRest() {
+        assertThat(traceOfAllLies()).isEqualTo(traceOfAllLies());
+    }
+
+    private static long traceOfAllLies() {
+        var siege = Siege.of(8, Size.SMALL);
+        new Workload(siege.ledger()).start(40);
+        for (Lie lie : Lie.values()) {
+            List<SimNode> tellers = siege.atFullStrength(lie);
+            siege.world().runFor(500);
+            tellers.forEach(node -> siege.liars().end(lie, node));
+        }
+        return siege.world().traceHash();
+    }
+}

@@ -1,0 +1,84 @@
+package granary.testbed.scenario.liar;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.client.Answer;
+import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
+import granary.testbed.liar.Lie;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.World;
+import granary.testbed.sim.ledger.Conspiracy;
+import granary.testbed.sim.ledger.Simulation;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** A whole ledger whose nodes can all be made to lie while they run. The simulator's checkers watch throughout. */
+record Siege(Simulation ledger, Conspiracy liars) {
+    static Siege of(long seed, Size size) {
+        var ledger = new Simulation(seed, new TestGenesis(size));
+        var liars = new Conspiracy(ledger.world());
+        ledger.world().nodes().forEach(liars::enlist);
+        return new Siege(ledger.start().awaitReady(), liars);
+    }
+
+    World world() {
+        return ledger.world();
+    }
+
+    /** As many nodes as the layer can bear. Storage nodes are taken from the top of the clients' ranking. */
+    List<SimNode> mostOf(Layer layer) {
+        int faults = world().genesis().committee(layer).faults();
+        return layer == Layer.STORAGE
+                ? IntStream.range(0, faults).mapToObj(ledger::disperser).toList()
+                : world().nodes(layer).subList(0, faults);
+    }
+
+    List<SimNode> atFullStrength(Lie lie) {
+        List<SimNode> tellers = mostOf(lie.layer());
+        tellers.forEach(node -> liars.begin(lie, node));
+        return tellers;
+    }
+
+    void runUntil(String what, BooleanSupplier condition) {
+        world().pollUntil(() -> what, condition, Simulation.PATIENCE_MILLIS);
+    }
+
+    /** Each member pays, and at once reads what it has left. */
+    void everyMemberPays() {
+        for (int account = 0; account < TestGenesis.MEMBERS; account++) {
+            long before = ledger.balance(account);
+            assertThat(ledger.save(ledger.transfer(account, TestGenesis.ACCOUNTS - 1, 7)))
+                    .isInstanceOf(Answer.Settled.class);
+            assertThat(ledger.balance(account)).isEqualTo(before - 7);
+        }
+    }
+
+    List<Evidence> evidenceOfHonestNodes() {
+        return world().nodes().stream()
+                .filter(SimNode::isHonest)
+                .flatMap(node -> ledger.checkers().evidenceKeptBy(node).stream())
+                .toList();
+    }
+
+    /** Calls back for each message that a faulty node sends. */
+    void overhear(Consumer<Message> listener) {
+        world().observe(new Observer() {
+            @Override
+            public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
+                if (!from.isHonest()) {
+                    listener.accept(message);
+                }
+            }
+        });
+    }
+}

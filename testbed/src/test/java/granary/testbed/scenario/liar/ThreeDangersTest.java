@@ -1,0 +1,142 @@
+package granary.testbed.scenario.liar;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.client.Answer;
+import granary.protocol.batch.Piece;
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.chain.Block;
+import granary.protocol.crypto.Hash;
+import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.ExecutionMessage.Attested;
+import granary.protocol.message.Message;
+import granary.protocol.message.OrderingMessage.Cast;
+import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.state.Attestation;
+import granary.testbed.liar.Lie;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.ledger.Simulation;
+import granary.testbed.sim.ledger.Workload;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What a ledger in layers has most to fear, with 31 orderers, 60 storage nodes and 13 executors. */
+class ThreeDangersTest {
+    private final Siege siege = Siege.of(1, Size.FULL);
+    private final Simulation ledger = siege.ledger();
+
+    @Test
+    void leaderProposingADigestWithNoCertificateAForgedOneOrOneWith39SignaturesGetsNoHonestVote() {
+        var badBlocks = new HashSet<Hash>();
+        var signatureCounts = new TreeSet<Integer>();
+        siege.overhear(message -> {
+            if (message instanceof Proposal(Block block, var _)) {
+                for (AvailabilityCertificate certificate : block.certificates()) {
+                    if (!siege.world()
+                            .keys()
+                            .verifier()
+                            .storage()
+                            .certificate(certificate)
+                            .holds()) {
+                        badBlocks.add(block.digest());
+                        signatureCounts.add(certificate.holders().count());
+                    }
+                }
+            }
+        });
+        var honestVotes = new HashSet<Hash>();
+        siege.world().observe(new Observer() {
+            @Override
+            public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
+                if (message instanceof Cast(var vote) && from.isHonest() && from.is(NodeId.ordering(vote.signer()))) {
+                    honestVotes.add(vote.statement().block());
+                }
+            }
+        });
+
+        assertThat(siege.atFullStrength(Lie.UNCERTIFIED)).hasSize(10);
+        Workload members = new Workload(ledger).start(60);
+        siege.runUntil("all three proposals", () -> signatureCounts.containsAll(List.of(0, 39, 40)));
+        members.finish();
+        siege.everyMemberPays();
+
+        assertThat(honestVotes).isNotEmpty().doesNotContainAnyElementsOf(badBlocks);
+        assertThat(ledger.ordering().getLast().monitor().figure("blamed.uncertified"))
+                .isGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    void disperserAndNineteenSignersThatWithholdLeaveABareTwentyPiecesAndThoseAreEnough() {
+        List<SimNode> liars = siege.mostOf(Layer.STORAGE);
+        SimNode disperser = liars.getFirst();
+        siege.liars().begin(Lie.DISPERSER_WITHHOLD, disperser);
+        liars.subList(1, 20).forEach(signer -> siege.liars().begin(Lie.WITHHOLD, signer));
+        // Healing would add pieces, and leave it in doubt whether twenty had been enough.
+        siege.world()
+                .links()
+                .drop(envelope ->
+                        envelope.carries(Pieces.class) && envelope.to().isIn(Layer.STORAGE));
+        var served = new ArrayList<Piece>();
+        siege.overhear(message -> served.addAll(message instanceof Pieces pieces ? pieces.pieces() : List.of()));
+
+        Answer.Saved saved = Stream.iterate(0, payer -> payer + 1)
+                .limit(TestGenesis.ACCOUNTS - 1)
+                .map(payer -> ledger.save(ledger.transfer(payer, payer + 1, 5)))
+                .filter(answer -> ledger.checkers()
+                                .certificateOf(answer.receipt())
+                                .header()
+                                .disperser()
+                        == disperser.id().index())
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(ledger.signersOf(saved).filter(SimNode::isHonest)).hasSize(20);
+        assertThat(served).isEmpty();
+        siege.runUntil(
+                "every executor to run it",
+                () -> ledger.execution().stream().allMatch(executor -> executor.height() >= saved.height()));
+    }
+
+    @Test
+    void fourExecutorsSigningTheSameFalseRootDeceiveNobodyAndAreConvicted() {
+        var signers = new HashMap<Attestation, Set<Integer>>();
+        siege.overhear(message -> {
+            if (message instanceof Attested(var word)) {
+                signers.computeIfAbsent(word.statement(), _ -> new TreeSet<>()).add(word.signer());
+            }
+        });
+        List<NodeId> liars =
+                siege.atFullStrength(Lie.FALSE_ROOT).stream().map(SimNode::id).toList();
+
+        Answer.Saved saved = ledger.save(ledger.transfer(0, 1, 5));
+        siege.everyMemberPays();
+
+        Attestation falsehood = signers.keySet().stream()
+                .filter(word -> word.height() == saved.height())
+                .findAny()
+                .orElseThrow();
+        assertThat(signers.get(falsehood)).hasSize(4);
+        assertThat(ledger.checkers().attestationAt(saved.height()).orElseThrow().stateRoot())
+                .isNotEqualTo(falsehood.stateRoot());
+        assertThat(siege.evidenceOfHonestNodes())
+                .allMatch(Evidence.FalseRoot.class::isInstance)
+                .map(Evidence::accused)
+                .hasSameElementsAs(liars);
+        assertThat(ledger.execution().subList(4, 13)).allMatch(SimNode::isReady);
+    }
+}
