@@ -45,6 +45,17 @@ class BadLeaderTest {
     }
 
     @Test
+    void leadersThatDawdleEveryOtherTurnAreNotForgivenEachTime() {
+        new Lies(cluster.world, liars).delayProposals(350, 2);
+        cluster.startLoad();
+        cluster.waitsOver(10_000);
+
+        List<Long> waits = cluster.waitsOver(10_000);
+
+        assertThat(waits.get(waits.size() * 95 / 100)).isLessThan(250);
+    }
+
+    @Test
     void censorsDelayACertificateByLittle() {
         new Lies(cluster.world, liars).censor();
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.chain.Block;
+import granary.protocol.chain.Segment;
 import granary.protocol.chain.Vote;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signatures;
@@ -14,10 +15,13 @@ import granary.protocol.genesis.Signed;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
 import granary.protocol.message.OrderingMessage.Cast;
+import granary.protocol.message.OrderingMessage.History;
+import granary.protocol.message.OrderingMessage.HistoryRequest;
 import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.message.StorageMessage.Available;
 import granary.protocol.verify.Fault;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,6 +103,23 @@ class BadProposalTest {
                 stage.world.keys().signedBy(Layer.STORAGE, 4, AvailabilityCertificate.held(genuine.batch()));
 
         assertRefused(stage.block(two.header(), 3, withHolders(everybody)), Fault.BAD_PROPOSAL);
+    }
+
+    @Test
+    void batchThatWasOrderedInABlockWhichTheVoterHasNotYetFetched() {
+        Block one = stage.block(stage.first, 1, genuine);
+        Block two = stage.block(one.header(), 2);
+        var top = new History(new Segment(List.of(two), List.of(), stage.certificate(Stage.finalize(two))));
+        IntStream.rangeClosed(1, 3)
+                .mapToObj(stage::peer)
+                .forEach(peer -> peer.on(HistoryRequest.class, (node, _) -> peer.send(node, top)));
+        stage.show(Stage.finalize(two));
+        stage.world.runUntil(() -> stage.node.height() == 2, 1000);
+
+        stage.propose(stage.block(two.header(), 3, genuine));
+        stage.world.runFor(2000);
+
+        assertThat(stage.votesIn(3)).containsExactly(Vote.toNullify(3));
     }
 
     @Test

@@ -2,6 +2,7 @@ package granary.testbed.scenario.ordering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.message.OrderingMessage;
 import granary.testbed.sim.Links;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.Weather;
@@ -87,6 +88,27 @@ class CrashTest {
         partition.lift();
 
         assertThat(cluster.awaitProgress()).isLessThan(3000);
+    }
+
+    @Test
+    void orderingResumesAfterEveryMessageWasLostOnLinksThatStayedUp() {
+        Cluster cluster = loaded(7);
+        Links.Rule loss = cluster.world.links().drop(envelope -> envelope.carries(OrderingMessage.class));
+        cluster.world.runFor(30_000);
+
+        loss.lift();
+
+        assertThat(cluster.awaitProgress()).isLessThan(3000);
+    }
+
+    @Test
+    void timersBackOffWhenEveryProposalIsSlowAlthoughVotesAreNot() {
+        Cluster cluster = loaded(7);
+
+        new Lies(cluster.world, cluster.orderers()).delayProposals(700);
+        cluster.world.runFor(1000);
+
+        cluster.awaitProgress();
     }
 
     @Test

@@ -28,8 +28,18 @@ final class Lies {
     }
 
     Links.Rule delayProposals(long millis) {
+        return delayProposals(millis, 1);
+    }
+
+    /** Only in one lap of so many, in the hope of being forgiven in the others. */
+    Links.Rule delayProposals(long millis, int laps) {
         return world.links().drop(envelope -> {
-            boolean delayed = isFromLiar(envelope) && envelope.carries(Proposal.class);
+            boolean delayed = isFromLiar(envelope)
+                    && envelope.message() instanceof Proposal proposal
+                    && proposal.block().header().view()
+                                    / world.genesis().ordering().size()
+                                    % laps
+                            == 0;
             if (delayed) {
                 world.after(millis, () -> world.links().inject(envelope));
             }

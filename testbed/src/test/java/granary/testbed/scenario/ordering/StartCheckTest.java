@@ -140,6 +140,22 @@ class StartCheckTest {
     }
 
     @Test
+    void catchingUpDuringTheCheckDoesNotHideARollback() {
+        SimDisk.Copy backup = stage.node.disk().copy();
+        stage.propose(one);
+        stage.leaveStartChecksToTheTest();
+        stage.node.rollBack(backup);
+        stage.settle();
+        stage.answerStartCheck(1, true, List.of(stage.certificate(Stage.finalize(one))), List.of());
+        stage.send(1, new BlockBody(one));
+        assertThat(stage.node.height()).isEqualTo(1);
+
+        stage.answerStartCheck(2, true, List.of(), List.of(stage.node.identity().signed(notarize(one))));
+
+        assertThat(stage.figure("disk_losses")).isEqualTo(1);
+    }
+
+    @Test
     void liarCannotFenceANodeWithAVoteThatWasPrunedOrForged() {
         stage.propose(one);
         stage.show(Stage.finalize(one));

@@ -1,0 +1,24 @@
+# Bugs in ordering
+
+## A run of liars was taken for a slow network
+
+- **Symptom:** ten leaders in a row that voted but never proposed stopped the chain for 17 s.
+- **Cause:** the timer backed off after two failures in a row, and reached its cap of 4 s.
+- **Fix:** back off only when more than f leaders fail in a lap, and shorten the timer inside a run.
+- **Found by:** measuring waits in the simulator at 31 nodes. The tests used two liars among seven.
+
+## A bare quorum crawled on a lossy network
+
+- **Symptom:** with ten down and 2% of messages lost, 18 blocks in 27 s.
+- **Cause:** one lost proposal or vote cost the whole view. The timeouts then made honest leaders suspects,
+  and with every vote needed, one node's short timer was enough to prevent a finalization.
+- **Fix:** repeat a vote once inside its view, after at most 150 ms. Absent nodes use up the suspects' places.
+- **Found by:** the same measurements. The sweep demanded some progress, and there was some.
+
+## Jumping to the tip dropped blocks that the gap needed
+
+- **Symptom:** none seen.
+- **Cause:** a node that took the newest blocks from a peer pruned every pending block below them. If that
+  peer was a liar and kept the older blocks back, one of the few honest copies was gone.
+- **Fix:** keep pending blocks that may belong in a gap, and fill the gap from them by hash.
+- **Found by:** reading the code. `jumpingToTheTipDoesNotDropABlockThatNobodyElseWillServe` fails without the fix.

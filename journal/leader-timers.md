@@ -1,0 +1,71 @@
+# When to give up on a leader
+
+## The problem
+
+Ten of 31 orderers may be faulty, so a third of all views can have a bad leader, and they can come in
+a row. With a plain timer every one of them costs a timeout, in every lap. A timer short enough to hide
+that would fail whenever the machines are busy. Giving up is always safe, so this is only about the wait.
+
+All figures were measured in the simulator: 31 orderers, 40 certificates a second, links of 0.5 to
+2 ms, syncs of 1 to 4 ms, one seed. A wait runs from a certificate's leaving its disperser to a follower's
+holding its final block. The ten faulty nodes are the current leader and the next nine. "At first" is the
+longest wait in the four seconds after the fault. p99 is over a later twenty.
+
+## The rules
+
+| Rule | Why |
+|---|---|
+| The timer starts when a block is **due**, which voters work out as the leader does | An idle view lasts a second, and must not hide a dead leader from a transfer |
+| Halfway through, the waiting certificates are **forwarded** | A disperser may have told only us |
+| A leader whose link is down is skipped at once, and so is one that has been **absent** from a whole view for half a timeout | The clock is the leader's own absence, so ten paused together cost one wait |
+| A leader that timed out, dawdled, censored or lied is a **suspect**, and gets the short timer | It still gets a turn, so a false suspicion costs almost nothing |
+| A first offence is cleared by one timely turn, later ones by 4, 16 and 64 | Otherwise a liar dawdles every other turn |
+| Suspects and absentees together are at most f; a view cut short is no evidence | Suspicion must not feed itself |
+| After a failed view, the next f leaders get the short timer until a block is notarized | Leaders that vote but never propose look present |
+| Timers back off only when more than f leaders fail within a lap | Fewer than that may all be liars |
+
+The full timer is eight times the median round of votes, between 400 ms and 4 s. The short one is 40 ms
+plus three times the median. Each back-off adds a half, and each finalization takes one away.
+
+## Results
+
+| Fault | At first | p99 later | p99 without the rule for it |
+|---|---|---|---|
+| None | 99 ms | 98 ms | |
+| Leader killed | 98 | 98 | |
+| Ten killed | 102 | 101 | 859 (absence) |
+| Ten paused | 667 | 101 | 781 (absence) |
+| Ten vote but never propose | 982 | 486 | 966 (suspects) |
+| Ten propose 350 ms late | 716 | 219 | 710 (suspects) |
+| Ten propose 80 ms late | 338 | 254 | |
+| Ten propose only empty blocks | 116 | 114 | |
+| Ten equivocate | 243 | 158 | |
+| None, links of 8 to 32 ms | 207 | 208 | |
+| Ten paused, the same links | 1,027 | 294 | |
+
+In the simulator a killed node's link drops at once. A machine that loses power looks like a paused one.
+
+## What failed
+
+**Backing off after two failures in a row.** That is the usual rule, and it reads a run of liars as a
+slow network. Ten that voted but never proposed stalled the chain for 17,183 ms. Now a run shortens the
+timer, and the same attack costs 982 ms. The price: a liar inside a run is cut short, so it is not yet a
+suspect, and the p99 of the following seconds rose from 222 to 486 ms.
+
+**Leaving lost messages to the timeout.** With ten down every vote is needed. On links that lost 2% of
+messages the chain grew by 18 blocks in 27 s: views failed, timers backed off to their cap, and nine honest
+leaders became suspects. Three changes brought that to 40 blocks: repeating a vote once inside the view,
+the new back-off, and counting absentees against the suspects' places.
+
+**A retry delay that followed the median.** Repairs lengthen the rounds that are measured, which
+lengthened the delay before the next repair. Capping it at 150 ms brought the same run to 76 blocks.
+
+**A guess that made no difference.** No certificate waits out more than one pacing interval, so that a
+censor cannot restart the interval. Against censors that propose empty blocks, p99 was 113 ms without that
+rule and 114 with it, because an empty block starts no interval anyway. It is kept for a censor that
+includes one token certificate, which was not measured.
+
+## What remains
+
+A liar can still take the short timer on each of its turns, or a little more without being suspected:
+about 60 to 90 ms here. Removing that needs agreement on who may lead, and the protocol has none.
