@@ -114,10 +114,12 @@ public final class HtmlReport {
                                 .collect(Collectors.joining("", "<ol>", "</ol>")));
     }
 
+    /** The last step is cut short by the run's end, and would look like a collapse. */
     private String rates() {
+        List<Step> whole = steps.subList(0, Math.max(1, steps.size() - 1));
         return chart(WIDE)
-                .line("offered", "faint", steps, Step::seconds, Step::offeredPerSecond)
-                .line("saved", "ordering", steps, Step::seconds, Step::savedPerSecond)
+                .line("offered", "faint", whole, Step::seconds, Step::offeredPerSecond)
+                .line("saved", "ordering", whole, Step::seconds, Step::savedPerSecond)
                 .linear(Units::brief);
     }
 
