@@ -87,26 +87,37 @@ class BenchIT {
                 .containsExactly("1000", "0", "0", "3000", "1000", "1000");
         assertThat(table("roots.csv").stream().map(row -> row[0]).distinct()).hasSize(4);
         assertThat(summary.get("saved").asInt()).isEqualTo(262);
-        assertThat(summary.get("signatures").asInt()).as("a retry is not signed again").isEqualTo(260);
+        assertThat(summary.get("signatures").asInt())
+                .as("a retry is not signed again")
+                .isEqualTo(260);
         assertThat(summary.get("faults")).hasSize(4);
         assertThat(summary.get("not_ready")).isEmpty();
-        assertThat(folder.resolve("out/report.html")).content().contains("<svg", "disperser:0").doesNotContain("http");
+        assertThat(folder.resolve("out/report.html"))
+                .content()
+                .contains("<svg", "disperser:0")
+                .doesNotContain("http");
         assertThat(folder.resolve("network")).doesNotExist();
-        assertThat(ProcessHandle.current().children().filter(ProcessHandle::isAlive)).isEmpty();
+        assertThat(ProcessHandle.current().children().filter(ProcessHandle::isAlive))
+                .isEmpty();
     }
 
     @Test
     void aRunningNetworkIsUsedAsItIsAndLeftRunning() throws IOException {
         try {
-            assertThat(granary("up --accounts 200 --signing shared")).as(err::toString).isZero();
-            assertThat(granary("transfer --from 1 --to 2 --amount 77")).as(err::toString).isZero();
+            assertThat(granary("up --accounts 200 --signing shared"))
+                    .as(err::toString)
+                    .isZero();
+            assertThat(granary("transfer --from 1 --to 2 --amount 77"))
+                    .as(err::toString)
+                    .isZero();
             assertThat(granary("bench --signing each --out @out")).isEqualTo(ExitCode.BAD_INPUT);
 
             JsonNode summary = bench("--rate 100 --duration 2 --dump 1:3:500 --bytes 700");
 
             assertThat(table("start-balances.csv").get(2)[1]).endsWith("077");
             assertThat(summary.get("outcomes").get("settled")).isEqualTo(summary.get("offered"));
-            assertThat(summary.get("signatures").asInt()).isLessThan(summary.get("offered").asInt());
+            assertThat(summary.get("signatures").asInt())
+                    .isLessThan(summary.get("offered").asInt());
             assertThat(granary("balance 1")).as(err::toString).isZero();
         } finally {
             granary("down");
@@ -141,9 +152,13 @@ class BenchIT {
     private int granary(String line) {
         out.getBuffer().setLength(0);
         String[] words = List.of((line + " --dir @network").split(" ")).stream()
-                .map(word -> word.startsWith("@") ? folder.resolve(word.substring(1)).toString() : word)
+                .map(word ->
+                        word.startsWith("@") ? folder.resolve(word.substring(1)).toString() : word)
                 .toArray(String[]::new);
-        return Granary.commandLine().setOut(new PrintWriter(out)).setErr(new PrintWriter(err)).execute(words);
+        return Granary.commandLine()
+                .setOut(new PrintWriter(out))
+                .setErr(new PrintWriter(err))
+                .execute(words);
     }
 
     private List<String[]> table(String name) throws IOException {

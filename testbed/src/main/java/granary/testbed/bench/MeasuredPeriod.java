@@ -21,6 +21,7 @@ final class MeasuredPeriod {
     private final Runnable everySecond;
     private final Consumer<String> progress;
     private long answeredAtLastNews;
+    private long secondOfLastNews;
 
     MeasuredPeriod(RunClock clock, Driver driver, Meter meter, Runnable everySecond, Consumer<String> progress) {
         this.clock = clock;
@@ -55,16 +56,17 @@ final class MeasuredPeriod {
     private void onSecond(long seconds, Programme programme) {
         // It also throws if the members have broken down, which should not wait for the end of the load.
         driver.isDone();
-        if (seconds % SECONDS_PER_NEWS == 0) {
+        if (seconds >= secondOfLastNews + SECONDS_PER_NEWS) {
             long answered = driver.answered();
             progress.accept("%d s: %,d of %,d answered, %,d/s, %,d waiting"
                     .formatted(
                             seconds,
                             answered,
                             programme.load().rows(),
-                            (answered - answeredAtLastNews) / SECONDS_PER_NEWS,
+                            (answered - answeredAtLastNews) / (seconds - secondOfLastNews),
                             driver.due() - answered));
             answeredAtLastNews = answered;
+            secondOfLastNews = seconds;
         }
         everySecond.run();
         meter.sample(clock);

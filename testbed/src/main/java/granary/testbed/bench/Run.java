@@ -156,16 +156,19 @@ final class Run {
         return faults.finish();
     }
 
+    /** Returns the nodes that did not recover, and with them any that died by themselves. */
     private List<NodeId> awaitRecovery(List<ExecutedFault> faults) {
         List<NodeId> struck = faults.stream()
                 .flatMap(fault -> fault.nodes().stream())
                 .distinct()
                 .toList();
-        if (struck.isEmpty()) {
-            return List.of();
+        if (!struck.isEmpty()) {
+            progress.accept("waiting for the " + struck.size() + " nodes that were struck to be ready");
         }
-        progress.accept("waiting for the " + struck.size() + " nodes that were struck to be ready");
-        return network.awaitReady(struck, RECOVERY_PATIENCE);
+        List<NodeId> late = network.awaitReady(struck, RECOVERY_PATIENCE);
+        return network.genesis().nodes().stream()
+                .filter(node -> late.contains(node) || network.process(node).isEmpty())
+                .toList();
     }
 
     private Optional<Reading> allAccounts() {

@@ -5,6 +5,7 @@ import granary.testbed.bench.load.IdLinks;
 import granary.testbed.bench.load.Load;
 import granary.testbed.bench.measure.RunClock;
 import granary.testbed.bench.measure.TransferLog;
+import granary.testbed.local.NetworkPlan;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.concurrent.TimeoutException;
@@ -14,9 +15,7 @@ import java.util.stream.IntStream;
 
 /** Gets the nodes and the clients compiled with real transfers, and leaves every balance exactly as it was. */
 public final class WarmUp {
-    /** Small, so that cold nodes are never handed more than they can finish soon after the warm-up's end. */
-    private static final int WINDOW = 1024;
-
+    private static final int MIN_WINDOW = 16;
     private static final long POLL_MICROS = 20_000;
     private static final long PROGRESS_MICROS = 5_000_000;
 
@@ -34,9 +33,12 @@ public final class WarmUp {
 
     /** Times out if some transfer got no outcome, so that the balances are not known. */
     public void run(Load thereAndBack, int accounts, double readsPerSecond) throws TimeoutException {
+        // About a second of load may be under way, so cold nodes that fall behind are not buried, and finish soon.
+        long seconds = thereAndBack.lastMicros() / 1_000_000 + 1;
+        int window = (int) Math.max(MIN_WINDOW, 2L * thereAndBack.rows() / seconds / NetworkPlan.MEMBERS);
         var log = new TransferLog(thereAndBack);
         RunClock clock = RunClock.startingNow();
-        var driver = new Driver(log, members, witness, clock, WINDOW);
+        var driver = new Driver(log, members, witness, clock, window);
         var readers = new Readers(driver, members, witness, clock, accounts);
         driver.start();
         readers.start(readsPerSecond);
@@ -50,7 +52,7 @@ public final class WarmUp {
         driver.stopSending();
         awaitOutcomes(driver, clock);
         readers.finish();
-        settle(stillToUndo(log));
+        settle(stillToUndo(log), window);
     }
 
     /** The opposite of each transfer that settled and whose own opposite did not, or the other way round. */
@@ -73,12 +75,12 @@ public final class WarmUp {
     }
 
     /** In nearly empty accounts, one of these may be refused until another has brought the money back. */
-    private void settle(Load transfers) throws TimeoutException {
+    private void settle(Load transfers, int window) throws TimeoutException {
         Load left = transfers;
         while (left.rows() > 0) {
             var log = new TransferLog(left);
             RunClock clock = RunClock.startingNow();
-            var driver = new Driver(log, members, witness, clock, WINDOW);
+            var driver = new Driver(log, members, witness, clock, window);
             driver.start();
             awaitOutcomes(driver, clock);
             left = only(row -> !log.isSettled(row), left);

@@ -1,10 +1,10 @@
 package granary.testbed.bench.fault;
 
+import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.stream.Stream;
 
 /** Copies and empties the data folder of a node that is dead or paused. */
@@ -24,13 +24,8 @@ public final class DiskImage {
 
     /** Deletes a file or a whole folder, if it is there. */
     public static void delete(Path root) {
-        if (!Files.exists(root)) {
-            return;
-        }
-        try (Stream<Path> paths = Files.walk(root)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.deleteIfExists(path);
-            }
+        try {
+            Folders.delete(root);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -99,7 +99,7 @@ public final class Summary {
         lies().forEach(lie ->
                 lines.add("Lie %s: told %,d, caught %,d.".formatted(lie.name(), lie.told(), lie.caught())));
         if (!run.end().notReady().isEmpty()) {
-            lines.add("Not ready again at the end: " + run.end().notReady());
+            lines.add("Dead or not ready at the end: " + run.end().notReady());
         }
         if (!hasBalances()) {
             lines.add("The final balances could not be read, so they were not checked.");
