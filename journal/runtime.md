@@ -99,6 +99,10 @@ nothing. It is not used; `GRANARY_NODE_JAVA_OPTS` can pass it.
 
 Native libraries are unpacked once into the network's folder. Otherwise every killed node would leave 27 MB in `/tmp`.
 
+A small network also comes up on two cores, and `LocalNetworkIT` passes there in about 100 s. At full size, by hand and
+with no load: SIGKILL of all 104 and then `up` resumed in 33 s on a very busy machine; with 10, 20 and 4 nodes killed a
+transfer settled; with an 11th orderer killed the answer was unknown, and that transfer ran once when the orderer returned.
+
 ## Not killing a stranger
 
 A pid file holds the process id, the boot id, the process's start in clock ticks, and the folder's own path. Java's
