@@ -36,6 +36,7 @@ public final class Bench {
     public Summary run() throws TimeoutException, IOException {
         RunRecord record;
         try (Venue venue = Venue.choose(options)) {
+            progress.accept("preparing the load");
             Programme programme = Programme.of(options, venue);
             clearOut();
             var onInterrupt = new Thread(() -> leave(venue), "bench-cleanup");

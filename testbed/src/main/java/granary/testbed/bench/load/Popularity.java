@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 /** Draws accounts by Zipf's law with exponent 1: the account of rank k is drawn 1/k as often as the first. */
 final class Popularity {
     private static final int MEMBERS = NetworkPlan.MEMBERS;
+    private static final double LOG_OF_2 = StrictMath.log(2);
 
     private final int[] byRank;
     private final double logOfRange;
@@ -27,7 +28,7 @@ final class Popularity {
     int draw(RandomGenerator random) {
         while (true) {
             int rank = Math.min((int) StrictMath.exp(random.nextDouble() * logOfRange), byRank.length);
-            if (random.nextDouble() * rank * StrictMath.log1p(1.0 / rank) <= StrictMath.log(2)) {
+            if (random.nextDouble() * rank * StrictMath.log1p(1.0 / rank) <= LOG_OF_2) {
                 return byRank[rank - 1];
             }
         }
