@@ -26,6 +26,11 @@ and its opening certificate twice a second, without backing off, for as long as 
 The cost is a round trip, and the short wait, in views where a liar gave its votes to only some. With
 ten equivocators p99 was 158 ms.
 
+Those figures have one follower. On 104 real processes, an orderer sent 23.9 MB while 1,728 certificates
+were ordered: 14.2 MB of blocks to the 73 followers, 7.6 MB of proposals, 1.9 MB of votes, and 29 KB of
+certificates. That machine was badly overloaded, and about a third of the proposal bytes appear to be repeats
+in slow views. Sending a repeat only to the peers that have not voted would save some of that.
+
 ## Signatures are checked late, and once
 
 A vote is accepted only from its signer's own authenticated link, so nobody can take another's place
