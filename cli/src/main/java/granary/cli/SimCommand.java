@@ -83,6 +83,7 @@ final class SimCommand implements Callable<Integer> {
         json.put("sizes", summary.sizes());
         json.put("faults", summary.fired());
         json.put("answers", summary.answers());
+        json.put("counters", summary.counters());
         return json;
     }
 

@@ -130,6 +130,7 @@ public final class ClientMachine implements Machine {
         switch (message) {
             case ClientMessage.Outcomes outcomes -> judge.outcomes(executor, outcomes);
             case ClientMessage.Absent(var absence) -> judge.absent(executor, absence);
+            case ClientMessage.Displaced(var key) -> judge.displaced(executor, key);
             case ClientMessage.Accounts accounts -> reads.accounts(executor, accounts);
             default -> links.caught(executor, Fault.UNEXPECTED_MESSAGE);
         }

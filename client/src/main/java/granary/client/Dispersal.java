@@ -132,8 +132,7 @@ final class Dispersal {
         if (progress.offers.stream().noneMatch(Offer::isLive)) {
             sendAgain(parcel);
         } else if (now() - progress.sentMillis > genesis.timing().batchLifetimeMillis()) {
-            progress.offers.forEach(offer -> offer.become(State.GIVEN_UP));
-            enqueue(parcel, null);
+            startOver(parcel);
         } else if (isOverdue(parcel)) {
             chase(parcel);
         }
@@ -226,6 +225,22 @@ final class Dispersal {
             strike(offer);
             offer.become(State.GIVEN_UP);
         }
+    }
+
+    /**
+     * No batch that holds the parcel can be ordered any more. Genesis may set a lifetime shorter than our patience, so
+     * this too must count against a disperser that was silent, or that took the parcel while the ledger ran without it.
+     */
+    private void startOver(Parcel parcel) {
+        Progress progress = parcel.dispersal;
+        boolean ranThroughout = ledger.isAdvancing() && progress.timedFromMillis == progress.sentMillis;
+        for (Offer offer : progress.offers) {
+            if (offer.state() == State.UNANSWERED || (offer.isLive() && ranThroughout)) {
+                strike(offer);
+            }
+            offer.become(State.GIVEN_UP);
+        }
+        enqueue(parcel, null);
     }
 
     private boolean isOverdue(Parcel parcel) {

@@ -12,6 +12,7 @@ import granary.protocol.state.ProvenResult;
 import granary.protocol.state.Receipt;
 import granary.protocol.state.Seal;
 import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verdict;
@@ -91,6 +92,15 @@ final class Judge {
         }
     }
 
+    void displaced(NodeId executor, TransactionKey key) {
+        Pending pending = outbox.find(key);
+        if (pending != null) {
+            pending.displacedSays(executor);
+            concludeConflict(pending);
+            outbox.send();
+        }
+    }
+
     /** A disperser's complaint is only a reason to look. If the transaction is sound, the disperser lied. */
     void complaint(NodeId disperser, Pending pending, Runnable lied) {
         if (pending.knownValid) {
@@ -133,7 +143,7 @@ final class Judge {
             }
         }
         receipts.forEach(receipt -> ownResult(executor, receipt));
-        receipts.forEach(receipt -> otherBodysResult(executor, receipt));
+        receipts.forEach(this::otherBodysResult);
         outbox.send();
     }
 
@@ -148,26 +158,33 @@ final class Judge {
         }
     }
 
-    /**
-     * The receipt proves that our body can never settle. But ours may have a refusal of its own, in another place, which
-     * one liar could hide; so a quorum must answer this way, and then an honest executor has looked.
-     */
-    private void otherBodysResult(NodeId executor, Receipt receipt) {
+    private void otherBodysResult(Receipt receipt) {
         Genesis genesis = verifier.genesis();
         boolean closed = receipt.seal().timeMillis() > receipt.key().id().closesMillis(genesis.timing());
         if (!closed || !receipt.outcome().usesId()) {
             return;
         }
         for (Pending pending : outbox.sharingId(receipt.key())) {
-            if (pending.key().equals(receipt.key())) {
-                continue;
+            if (!pending.key().equals(receipt.key())) {
+                pending.rival = receipt;
+                concludeConflict(pending);
             }
-            if (pending.conflictShownBy(executor) >= genesis.execution().quorum()) {
-                floor.raise(receipt.height());
-                outbox.answer(pending, new Answer.Refused(pending.key(), Outcome.CONFLICT, receipt));
-            } else if (pending.isOpen()) {
-                watching.askAll(pending.parcel);
-            }
+        }
+    }
+
+    /**
+     * The rival's receipt proves that our body can never settle. But ours may have a refusal of its own, in another
+     * place, which one liar could hide; so a quorum must say that it has none, and then an honest executor has looked.
+     */
+    private void concludeConflict(Pending pending) {
+        Receipt rival = pending.rival;
+        if (rival != null
+                && pending.displacedWitnesses()
+                        >= verifier.genesis().execution().quorum()) {
+            floor.raise(rival.height());
+            outbox.answer(pending, new Answer.Refused(pending.key(), Outcome.CONFLICT, rival));
+        } else if (pending.isOpen()) {
+            watching.askAll(pending.parcel);
         }
     }
 

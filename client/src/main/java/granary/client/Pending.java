@@ -3,6 +3,7 @@ package granary.client;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.state.Absence;
+import granary.protocol.state.Receipt;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Verified;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A body that has no answer yet, and everybody who waits for one. */
 final class Pending {
@@ -27,10 +29,14 @@ final class Pending {
     /** Whether a disperser's complaint has made us check the signatures, and they held. */
     boolean knownValid;
 
+    /** The receipt of another body that used this id, under a seal past the end of the window. */
+    @Nullable
+    Receipt rival;
+
     /** The first entries come only when the id's window has closed, so these start as shared empty values. */
     private Map<Integer, Verified<Signed<Absence>>> absences = Map.of();
 
-    private Set<Integer> conflictWitnesses = Set.of();
+    private Set<Integer> displacedBy = Set.of();
 
     Pending(Transaction transaction, Parcel parcel) {
         this.transaction = transaction;
@@ -56,10 +62,12 @@ final class Pending {
         return absences.values();
     }
 
-    /** Returns how many executors have answered with another body's result. */
-    int conflictShownBy(NodeId executor) {
-        conflictWitnesses = new TreeSet<>(conflictWitnesses);
-        conflictWitnesses.add(executor.index());
-        return conflictWitnesses.size();
+    int displacedWitnesses() {
+        return displacedBy.size();
+    }
+
+    void displacedSays(NodeId executor) {
+        displacedBy = new TreeSet<>(displacedBy);
+        displacedBy.add(executor.index());
     }
 }

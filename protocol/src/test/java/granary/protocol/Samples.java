@@ -168,6 +168,7 @@ public final class Samples {
                         SEAL, List.of(new ClientMessage.BlockResults(RECEIPT.block(), List.of(RECEIPT.proven())))),
                 new ClientMessage.Absent(signed(
                         NodeId.execution(2), new Absence(SHARED.getFirst().key()))),
+                new ClientMessage.Displaced(ALONE.key()),
                 new ClientMessage.Read(2, AccountRange.of(3), 2),
                 new ClientMessage.Accounts(2, SEAL, ACCOUNT_3),
                 new OperatorMessage.StatusRequest(3),

@@ -26,6 +26,7 @@ record Errand(
         List<TransactionKey> unsearched,
         SortedMap<Long, List<Integer>> unproven,
         List<TransactionKey> absent,
+        List<TransactionKey> displaced,
         SealedHead sealed,
         Gap gap,
         long ranHeight) {
@@ -43,13 +44,14 @@ record Errand(
                 Watcher.take(watcher.unsearched, MAX_SEARCHES),
                 watcher.takeDue(0, lastOnDiskOnly, MAX_BLOCKS),
                 Watcher.take(watcher.absent, MAX_SIGNATURES),
+                Watcher.take(watcher.displaced, MAX_SEARCHES),
                 sealed,
                 gap,
                 vantage.ledger().head().height());
     }
 
     boolean isEmpty() {
-        return unsearched.isEmpty() && unproven.isEmpty() && absent.isEmpty();
+        return unsearched.isEmpty() && unproven.isEmpty() && absent.isEmpty() && displaced.isEmpty();
     }
 
     Done run(Identity identity, StoredBlocks blocks, IdIndex index) {
@@ -65,6 +67,7 @@ record Errand(
                             .toList()));
         }
         absent.forEach(key -> answers.add(new ClientMessage.Absent(identity.signed(new Absence(key)))));
+        displaced.forEach(key -> answers.add(new ClientMessage.Displaced(key)));
         return new Done(found, answers);
     }
 

@@ -14,7 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** One connection's watches. Each is in one of four sets, according to what it is waiting for. */
+/** One connection's watches. Each is in one of five sets, according to what it is waiting for. */
 final class Watcher {
     /** The id comes first, so keys sort by the time at which they close. Unlike a hash, no choice of keys can slow it. */
     static final Comparator<TransactionKey> BY_CLOSING = (left, right) -> {
@@ -34,6 +34,9 @@ final class Watcher {
     /** Closed with nothing run, and waiting for our signature on that. */
     final NavigableSet<TransactionKey> absent = new TreeSet<>(BY_CLOSING);
 
+    /** Closed with another body run under their id. That body's result is due, and these wait for us to say why. */
+    final NavigableSet<TransactionKey> displaced = new TreeSet<>(BY_CLOSING);
+
     /** The packed places of results that are waiting for a seal, or for room on the link. */
     final NavigableSet<Long> due = new TreeSet<>();
 
@@ -45,14 +48,17 @@ final class Watcher {
     }
 
     int size() {
-        return open.size() + unsearched.size() + absent.size() + due.size();
+        return open.size() + unsearched.size() + absent.size() + displaced.size() + due.size();
     }
 
     /** Files a watch whose window has closed, or whose body has run. */
     void conclude(TransactionKey key, Trace trace) {
         switch (trace) {
             case Trace.Ran(Place place) -> due.add(place.pack());
-            case Trace.IdUsed(Place place) -> due.add(place.pack());
+            case Trace.IdUsed(Place place) -> {
+                due.add(place.pack());
+                displaced.add(key);
+            }
             case Trace.None() -> absent.add(key);
         }
     }

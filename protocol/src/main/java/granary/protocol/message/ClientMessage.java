@@ -46,6 +46,12 @@ public sealed interface ClientMessage extends Message {
     /** The answer to a watch whose window closed with nothing run. */
     record Absent(Signed<Absence> absence) implements ClientMessage {}
 
+    /**
+     * Sent beside the result that used a watched body's id: the window closed, and this body has no result of its own.
+     * That result alone does not say so, since it may be the answer to a watch of the body that ran.
+     */
+    record Displaced(TransactionKey key) implements ClientMessage {}
+
     /** To an executor, which answers once it has a seal at or above the floor. */
     record Read(long request, AccountRange range, long floorHeight) implements ClientMessage {}
 

@@ -13,6 +13,7 @@ import granary.protocol.message.ClientMessage.Accounts;
 import granary.protocol.message.ClientMessage.BlockResults;
 import granary.protocol.message.ClientMessage.Busy;
 import granary.protocol.message.ClientMessage.Dispersed;
+import granary.protocol.message.ClientMessage.Displaced;
 import granary.protocol.message.ClientMessage.Invalid;
 import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.ClientMessage.Read;
@@ -55,6 +56,7 @@ final class ClientWire {
                         .addAllBlocks(
                                 blocks.stream().map(ClientWire::encodeBlock).toList()));
             case Absent(var absence) -> out.setAbsent(pack(absence));
+            case Displaced(var key) -> out.setDisplaced(pack(key));
             case Read(var request, var range, var floorHeight) ->
                 out.setRead(Client.Read.newBuilder()
                         .setRequest(request)
@@ -91,6 +93,7 @@ final class ClientWire {
                                 .map(ClientWire::decodeBlock)
                                 .toList());
             case ABSENT -> new Absent(unpack(in.getAbsent(), Absence::readSigned));
+            case DISPLACED -> new Displaced(unpack(in.getDisplaced(), TransactionKey::read));
             case READ ->
                 new Read(
                         in.getRead().getRequest(),

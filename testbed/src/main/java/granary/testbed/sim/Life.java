@@ -157,9 +157,9 @@ final class Life implements Clock, Network, Workers {
 
     /** The task runs well before its event, so that what it read from the disk may have changed by then. */
     private <T> void work(int usualMicros, Supplier<T> task, Consumer<T> done) {
-        runAfter(world.delayMicros(usualMicros / 2), () -> {
+        runAfter(process.delayOfWorkMicros(usualMicros / 2), () -> {
             T result = task.get();
-            runAfter(world.delayMicros(usualMicros / 2), () -> done.accept(result));
+            runAfter(process.delayOfWorkMicros(usualMicros / 2), () -> done.accept(result));
         });
     }
 

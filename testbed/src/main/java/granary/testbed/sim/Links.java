@@ -73,13 +73,23 @@ public final class Links {
         return rewrite(envelope -> matches.test(envelope) ? null : envelope.message());
     }
 
-    /** Keeps the matching messages back, and sends them on when the rule is lifted. */
+    /**
+     * Keeps the matching messages back, and sends them on when the rule is lifted. They may reach a later life of a node,
+     * but not of a client: what is sent to a client is addressed to one connection.
+     */
     public Rule hold(Predicate<Envelope> matches) {
-        var held = new ArrayList<Envelope>();
-        Rule holding = drop(envelope -> matches.test(envelope) && held.add(envelope));
+        record Held(Envelope envelope, @Nullable Life addressee) {}
+        var held = new ArrayList<Held>();
+        Rule holding = drop(envelope -> matches.test(envelope)
+                && held.add(new Held(envelope, envelope.to().life())));
         return () -> {
             holding.lift();
-            held.forEach(this::inject);
+            for (Held one : held) {
+                SimProcess to = one.envelope().to();
+                if (to instanceof SimNode || Objects.equals(to.life(), one.addressee())) {
+                    inject(one.envelope());
+                }
+            }
             held.clear();
         };
     }

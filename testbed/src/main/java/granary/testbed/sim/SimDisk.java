@@ -242,7 +242,7 @@ public final class SimDisk {
                 makeVisible(number);
             }
             long nowMicros = world.scheduler().nowMicros();
-            busyUntilMicros = Math.max(busyUntilMicros, nowMicros + world.delayMicros(usualMicros));
+            busyUntilMicros = Math.max(busyUntilMicros, nowMicros + node.delayOfWorkMicros(usualMicros));
             life.runAfter(busyUntilMicros - nowMicros, () -> {
                 if (full) {
                     node.onWriteFailed();

@@ -14,7 +14,8 @@ import java.util.TreeMap;
 /** What one process told its operator, over all of its lives. */
 public final class SimMonitor implements Monitor {
     private final SimProcess process;
-    private final Map<String, Long> figures = new HashMap<>();
+    private final Map<String, Long> counts = new HashMap<>();
+    private final Map<String, Long> gauges = new HashMap<>();
     private final Set<Blame> blames = new LinkedHashSet<>();
 
     public record Blame(Peer peer, Fault fault) {}
@@ -25,11 +26,17 @@ public final class SimMonitor implements Monitor {
 
     /** A count or a gauge; zero if it was never reported. */
     public long figure(String name) {
-        return figures.getOrDefault(name, 0L);
+        return counts.getOrDefault(name, gauges.getOrDefault(name, 0L));
     }
 
     public SortedMap<String, Long> figures() {
-        return new TreeMap<>(figures);
+        SortedMap<String, Long> figures = counts();
+        figures.putAll(gauges);
+        return figures;
+    }
+
+    public SortedMap<String, Long> counts() {
+        return new TreeMap<>(counts);
     }
 
     /** Each once, in the order in which they first came. */
@@ -43,12 +50,12 @@ public final class SimMonitor implements Monitor {
 
     @Override
     public void count(String name, long amount) {
-        figures.merge(name, amount, Long::sum);
+        counts.merge(name, amount, Long::sum);
     }
 
     @Override
     public void gauge(String name, long value) {
-        figures.put(name, value);
+        gauges.put(name, value);
     }
 
     @Override

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's or a client's process, over all of its lives, and what can be done to it from outside. */
 public abstract sealed class SimProcess permits SimNode, SimClient {
+    /** A delay is drawn when the work begins, so without a bound it would outlast the fault that caused it by minutes. */
+    private static final long LONGEST_WORK_MICROS = 20_000_000;
+
     final World world;
     private final int number;
     private final SimMonitor monitor;
@@ -23,6 +26,7 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
     private @Nullable Life life;
     private boolean honest = true;
     private long clockSkewMillis;
+    private int slowdown = 1;
 
     SimProcess(World world, int number) {
         this.world = world;
@@ -72,6 +76,11 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
     /** Makes the wall clock jump, so that it is this far ahead of the true time, or behind if negative. */
     public final void setClockSkew(long millis) {
         clockSkewMillis = millis;
+    }
+
+    /** Makes its tasks and its disk this many times slower than usual. */
+    public final void setSlowdown(int factor) {
+        slowdown = factor;
     }
 
     /** Runs code on the machine's thread: now, or when it resumes, or never if it is down. */
@@ -140,6 +149,10 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
 
     void deliver(Life life, Peer sender, Message message) {
         life.machine().receive(sender, message);
+    }
+
+    final long delayOfWorkMicros(int usualMicros) {
+        return Math.min(LONGEST_WORK_MICROS, world.delayMicros(usualMicros) * slowdown);
     }
 
     final int number() {

@@ -2,6 +2,7 @@ package granary.testbed.sim.chaos;
 
 import granary.client.ClientMachine;
 import granary.protocol.state.AccountRange;
+import granary.testbed.liar.Lie;
 import granary.testbed.sim.Links;
 import granary.testbed.sim.SimClient;
 import granary.testbed.sim.SimNode;
@@ -9,9 +10,13 @@ import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Nodes and clients that stop being honest. They never recover, and go on after the storm. */
 final class ByzantineMishaps {
+    /** A flood costs as much to simulate as many whole runs. */
+    private static final int FLOOD_RARITY = 4;
+
     private ByzantineMishaps() {}
 
     /** Two honest machines with one key, each of which is heard by its own part of the network. */
@@ -20,6 +25,26 @@ final class ByzantineMishaps {
             storm.record("twins", node);
             divideAudience(storm, node, node.startTwin());
         });
+    }
+
+    /** One of the named lies, told by as many conspirators as the layer can bear. Half the time they never stop. */
+    static void lie(Storm storm) {
+        Lie lie = storm.oneOf(List.of(Lie.values()));
+        if (lie == Lie.FLOOD && storm.random().nextInt(FLOOD_RARITY) != 0) {
+            return;
+        }
+        List<SimNode> liars = storm.world().nodes(lie.layer()).stream()
+                .filter(node -> !node.isHonest())
+                .collect(Collectors.toCollection(ArrayList::new));
+        storm.spend(lie.layer(), node -> {
+            node.markFaulty();
+            liars.add(node);
+        });
+        liars.forEach(liar -> storm.conspiracy().begin(lie, liar));
+        if (lie == Lie.FLOOD || storm.random().nextBoolean()) {
+            storm.repairLater(
+                    "lie " + lie, () -> liars.forEach(liar -> storm.conspiracy().end(lie, liar)));
+        }
     }
 
     static void garblingNode(Storm storm) {

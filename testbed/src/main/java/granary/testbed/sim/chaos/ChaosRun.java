@@ -2,9 +2,12 @@ package granary.testbed.sim.chaos;
 
 import granary.client.Answer;
 import granary.execution.ExecutionTuning;
+import granary.execution.archive.Checkpointer;
+import granary.execution.catchup.Learner;
 import granary.protocol.genesis.Layer;
 import granary.protocol.state.AccountRange;
 import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.Size;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.Violation;
@@ -15,11 +18,19 @@ import granary.testbed.sim.ledger.Workload;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** One seed's run: a storm, and then the calm in which the ledger must finish all that it was given. */
 public final class ChaosRun {
+    /** The last takes a snapshot at the least excuse. */
+    private static final List<ExecutionTuning> TUNINGS = List.of(
+            ExecutionTuning.STANDARD,
+            ExecutionTuning.BRISK,
+            new ExecutionTuning(3, 2, 8, new Checkpointer.Period(2, 10), new Learner.Limits(6, 2_000)));
+
     private final long seed;
     private final Sizes sizes;
     private final Size size;
@@ -37,10 +48,10 @@ public final class ChaosRun {
         ledger = new Simulation(
                 worldSeed,
                 new TestGenesis(size, TestGenesis.SHORT_TIMING, openingBalances()),
-                random.nextInt(4) == 0 ? ExecutionTuning.STANDARD : ExecutionTuning.BRISK);
+                TUNINGS.get(random.nextInt(TUNINGS.size())));
         world = ledger.world();
-        storm = new Storm(ledger);
         workload = new Workload(ledger);
+        storm = new Storm(ledger, workload);
     }
 
     /** For adding an observer, or wrapping nodes, before the run. */
@@ -65,6 +76,7 @@ public final class ChaosRun {
                 world.elapsedMillis(),
                 storm.fired(),
                 workload.tally(),
+                pathsTaken(),
                 failure);
     }
 
@@ -73,10 +85,16 @@ public final class ChaosRun {
         world.setWeather(random.nextInt(4) == 0 ? Weather.ROUGH : Weather.CALM);
         ledger.start();
         workload.start(100 << random.nextInt(3));
-        List<Mishap> mishaps = storm.someOf(List.of(Mishap.values()), random.nextInt(2, 11));
+        var mishaps = new ArrayList<>(storm.someOf(List.of(Mishap.values()), random.nextInt(2, 11)));
+        if (random.nextInt(3) == 0) {
+            // There are as many lies as other mishaps, so they get more than one share.
+            mishaps.addAll(List.of(Mishap.LIE, Mishap.LIE));
+        }
         long windowMillis = world.genesis().timing().idWindowMillis();
-        long stormMillis = windowMillis + random.nextLong(2_000, 2 * windowMillis);
-        for (int strikes = random.nextInt(4, 25); strikes > 0; strikes--) {
+        // A few storms are long enough for one recovery to follow another.
+        int length = random.nextInt(12) == 0 ? 4 : 1;
+        long stormMillis = length * (windowMillis + random.nextLong(2_000, windowMillis + 2_000));
+        for (int strikes = length * random.nextInt(4, 25); strikes > 0; strikes--) {
             Mishap mishap = storm.oneOf(mishaps);
             storm.later(random.nextLong(stormMillis), () -> mishap.strike(storm));
         }
@@ -117,6 +135,11 @@ public final class ChaosRun {
     }
 
     private void recover(List<SimNode> sound) {
+        if (world.random().nextInt(3) == 0) {
+            storm.record("power-loss-with-no-node-to-spare", "all sound nodes");
+            sound.forEach(SimNode::cutPower);
+            sound.forEach(SimNode::start);
+        }
         world.runFor(500);
         workload.finish();
         ledger.awaitReady(sound);
@@ -149,6 +172,15 @@ public final class ChaosRun {
         node.disk().writeBack();
         return node.height() >= height
                 && (!node.isIn(Layer.STORAGE) || ledger.checkers().hasHealed(node, height));
+    }
+
+    private SortedMap<String, Long> pathsTaken() {
+        var paths = new TreeMap<String, Long>();
+        for (SimProcess process : world.processes()) {
+            String owner = process instanceof SimNode node ? node.id().layer() + ": " : "";
+            process.monitor().counts().forEach((name, times) -> paths.merge(owner + name, times, Long::sum));
+        }
+        return paths;
     }
 
     /** The last account is so rich that paying it overflows. */

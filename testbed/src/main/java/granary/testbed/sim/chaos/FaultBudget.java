@@ -52,6 +52,10 @@ final class FaultBudget implements Observer {
         return candidates.stream().filter(SimNode::isHonest).toList();
     }
 
+    boolean affords(SimNode node) {
+        return affordable(node.id().layer()).contains(node);
+    }
+
     private boolean hasRecovered(SimNode node) {
         return node.isReady()
                 && (!rolledBack.contains(node) || ledger.checkers().hasMadeGood(node));

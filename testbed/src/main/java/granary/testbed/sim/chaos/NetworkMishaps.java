@@ -1,9 +1,11 @@
 package granary.testbed.sim.chaos;
 
+import granary.protocol.genesis.Layer;
 import granary.protocol.message.Message;
 import granary.protocol.message.OrderingMessage;
 import granary.testbed.sim.Envelope;
 import granary.testbed.sim.Links;
+import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.Weather;
 import java.util.ArrayList;
@@ -57,6 +59,30 @@ final class NetworkMishaps {
     static void delayOneKind(Storm storm) {
         Links.Rule rule = storm.world().links().hold(new OneKind(storm, "delay-one-kind"));
         storm.repairLater("delaying one kind", rule::lift);
+    }
+
+    /**
+     * For some seconds, who hears whom within a layer changes from moment to moment, with no link going down. What was not
+     * heard comes late, or never. This is what leaves orderers with different certificates for one view.
+     */
+    static void flicker(Storm storm) {
+        Layer layer = storm.random().nextBoolean() ? Layer.ORDERING : storm.anyLayer();
+        storm.record("flicker", layer);
+        flicker(storm, layer, storm.random().nextInt(5, 40));
+    }
+
+    private static void flicker(Storm storm, Layer layer, int changesLeft) {
+        List<SimNode> nodes = storm.world().nodes(layer);
+        Set<SimProcess> mute = new HashSet<>(storm.someOf(nodes, storm.random().nextInt(1, nodes.size() + 1)));
+        Set<SimProcess> deaf = new HashSet<>(storm.someOf(nodes, storm.random().nextInt(1, nodes.size())));
+        Predicate<Envelope> unheard = envelope -> mute.contains(envelope.from()) && deaf.contains(envelope.to());
+        Links links = storm.world().links();
+        Links.Rule rule = storm.random().nextBoolean() ? links.drop(unheard) : links.hold(unheard);
+        long lastsMillis = storm.durationMillis() / 8;
+        storm.world().after(lastsMillis + storm.random().nextLong(1 + lastsMillis), rule::lift);
+        if (changesLeft > 0) {
+            storm.later(lastsMillis, () -> flicker(storm, layer, changesLeft - 1));
+        }
     }
 
     private static List<? extends SimProcess> anySide(Storm storm) {

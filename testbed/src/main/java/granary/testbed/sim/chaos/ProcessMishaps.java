@@ -1,12 +1,10 @@
 package granary.testbed.sim.chaos;
 
-import granary.testbed.sim.Links;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.ledger.CheckedClient;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Processes that die, freeze or lose track of time. Any number may, since none of this may cost more than time. */
 final class ProcessMishaps {
@@ -21,18 +19,11 @@ final class ProcessMishaps {
     /** The worst moment: the node has just told others something, and loses all that it has not synced. */
     static void crashAfterSpeaking(Storm storm) {
         SimNode node = storm.anyNode();
-        var messagesLeft = new AtomicInteger(storm.random().nextInt(1, 40));
-        Links.Rule listening = storm.world().links().rewrite(envelope -> {
-            if (envelope.from().equals(node) && messagesLeft.decrementAndGet() == 0) {
-                storm.later(0, () -> {
-                    storm.record("crash-after-speaking", node);
-                    node.cutPower();
-                    node.start();
-                });
-            }
-            return envelope.message();
+        storm.afterItPromises(node, () -> {
+            storm.record("crash-after-speaking", node);
+            node.cutPower();
+            node.start();
         });
-        storm.later(2_000, listening::lift);
     }
 
     /** Interrupts recovery again and again, by choice that of a node that has lost its disk. */
@@ -68,6 +59,18 @@ final class ProcessMishaps {
         storm.repairLater("pause of " + victims, () -> victims.forEach(SimProcess::resume));
     }
 
+    /** Its tasks and its disk take far longer than its peers', so it lags without ever being silent. */
+    static void slowNode(Storm storm) {
+        storm.someNodes().forEach(node -> slowDown(storm, node));
+    }
+
+    static void slowDown(Storm storm, SimNode node) {
+        int factor = 10 << storm.random().nextInt(5);
+        storm.record("slow-node", node + " by " + factor + " times");
+        node.setSlowdown(factor);
+        storm.repairLater("slowness of " + node, () -> node.setSlowdown(1));
+    }
+
     static void clockSkew(Storm storm) {
         var victims = new ArrayList<SimProcess>(storm.someNodes());
         victims.add(storm.oneOf(storm.ledger().clients()).process());
@@ -85,6 +88,13 @@ final class ProcessMishaps {
     static void wildClock(Storm storm) {
         SimNode node = storm.world().nodes(storm.anyLayer()).getFirst();
         skew(storm, node, storm.random().nextLong(-HOUR_MILLIS, HOUR_MILLIS), "wild-clock");
+    }
+
+    /** Every member at once, so that batches and blocks fill and queues are met. */
+    static void rush(Storm storm) {
+        int actions = 20 << storm.random().nextInt(4);
+        storm.record("rush", actions);
+        storm.workload().rush(actions);
     }
 
     static void clientRestart(Storm storm) {

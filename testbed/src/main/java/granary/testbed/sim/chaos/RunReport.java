@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fired how often each fault really happened
  * @param answers how often clients got each answer
+ * @param counters what the machines counted, which shows the paths that the run drove them down
  */
 public record RunReport(
         long seed,
@@ -22,6 +23,7 @@ public record RunReport(
         long simulatedMillis,
         SortedMap<String, Long> fired,
         SortedMap<String, Long> answers,
+        SortedMap<String, Long> counters,
         @Nullable Throwable failure) {
     /** What went wrong, if anything did, and the command that shows it again. */
     public String describe() {

@@ -1,9 +1,17 @@
 package granary.testbed.sim.chaos;
 
 import granary.protocol.genesis.Layer;
+import granary.protocol.message.ExecutionMessage;
+import granary.protocol.message.Message;
+import granary.protocol.message.OrderingMessage;
+import granary.protocol.message.StorageMessage;
+import granary.testbed.liar.Lie;
+import granary.testbed.sim.Links;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.World;
+import granary.testbed.sim.ledger.Conspiracy;
 import granary.testbed.sim.ledger.Simulation;
+import granary.testbed.sim.ledger.Workload;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -11,25 +19,34 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** What all mishaps share: whom they may strike, how long they last, and the count of those that really happened. */
 final class Storm {
     private final Simulation ledger;
+    private final Workload workload;
     private final FaultBudget budget;
+    private final Conspiracy conspiracy;
     private final Set<Runnable> repairs = new LinkedHashSet<>();
     private final SortedMap<String, Long> fired = new TreeMap<>();
     private boolean over;
 
-    Storm(Simulation ledger) {
+    Storm(Simulation ledger, Workload workload) {
+        this.workload = workload;
         this.ledger = ledger;
         budget = new FaultBudget(ledger);
+        conspiracy = new Conspiracy(ledger.world());
         ledger.world().observe(budget);
     }
 
     Simulation ledger() {
         return ledger;
+    }
+
+    Workload workload() {
+        return workload;
     }
 
     World world() {
@@ -44,8 +61,20 @@ final class Storm {
         return budget;
     }
 
+    Conspiracy conspiracy() {
+        return conspiracy;
+    }
+
+    /** A lie counts each time that it was really told, not when it was switched on. */
     SortedMap<String, Long> fired() {
-        return fired;
+        var all = new TreeMap<>(fired);
+        for (Lie lie : Lie.values()) {
+            long told = conspiracy.told(lie);
+            if (told > 0) {
+                all.put("lie:" + lie, told);
+            }
+        }
+        return all;
     }
 
     void record(String mishap, Object victim) {
@@ -64,6 +93,18 @@ final class Storm {
                 action.run();
             }
         });
+    }
+
+    /** Acts just after one of the node's next few votes or signatures has left it. */
+    void afterItPromises(SimNode node, Runnable action) {
+        var promisesLeft = new AtomicInteger(random().nextInt(1, 12));
+        Links.Rule listening = world().links().rewrite(envelope -> {
+            if (envelope.from().equals(node) && isPromise(envelope.message()) && promisesLeft.decrementAndGet() == 0) {
+                later(0, action);
+            }
+            return envelope.message();
+        });
+        world().after(5_000, listening::lift);
     }
 
     /** Ends a mishap after a while, or with the storm. */
@@ -124,6 +165,13 @@ final class Storm {
                                 : oneOf(affordable));
             }
         }
+    }
+
+    private static boolean isPromise(Message message) {
+        return message instanceof OrderingMessage.Proposal
+                || message instanceof OrderingMessage.Cast
+                || message instanceof StorageMessage.Stored
+                || message instanceof ExecutionMessage.Attested;
     }
 
     <T> T oneOf(List<T> choices) {

@@ -19,6 +19,7 @@ public final class Sweep {
     private final SortedMap<String, Long> sizes = new TreeMap<>();
     private final SortedMap<String, Long> fired = new TreeMap<>();
     private final SortedMap<String, Long> answers = new TreeMap<>();
+    private final SortedMap<String, Long> counters = new TreeMap<>();
     private long runs;
     private long events;
     private long simulatedMillis;
@@ -33,7 +34,8 @@ public final class Sweep {
             long simulatedMillis,
             SortedMap<String, Long> sizes,
             SortedMap<String, Long> fired,
-            SortedMap<String, Long> answers) {}
+            SortedMap<String, Long> answers,
+            SortedMap<String, Long> counters) {}
 
     private Sweep() {}
 
@@ -64,6 +66,7 @@ public final class Sweep {
         sizes.merge(Sizes.of(report.size()).toString(), 1L, Long::sum);
         report.fired().forEach((fault, times) -> fired.merge(fault, times, Long::sum));
         report.answers().forEach((answer, times) -> answers.merge(answer, times, Long::sum));
+        report.counters().forEach((counter, times) -> counters.merge(counter, times, Long::sum));
         if (report.failure() != null) {
             failures.add(report);
         }
@@ -72,6 +75,7 @@ public final class Sweep {
 
     private synchronized Summary summary() {
         failures.sort(Comparator.comparingLong(RunReport::seed));
-        return new Summary(runs, List.copyOf(failures), traceHash, events, simulatedMillis, sizes, fired, answers);
+        return new Summary(
+                runs, List.copyOf(failures), traceHash, events, simulatedMillis, sizes, fired, answers, counters);
     }
 }

@@ -61,6 +61,10 @@ public final class RightAnswers {
         switch (message) {
             case ClientMessage.Absent absent ->
                 checkNeverRan(from, absent.absence().statement().key());
+            case ClientMessage.Displaced(TransactionKey key) ->
+                Violation.unless(
+                        canNeverRun(key) && model.userOfId(key).isPresent(),
+                        () -> from + " wrongly calls " + key + " displaced");
             case ClientMessage.Accounts(long _, Seal seal, ProvenAccounts proven) ->
                 checkAccounts(from, proven.range(), proven.accounts(), seal.height());
             default -> {}

@@ -65,7 +65,8 @@ final class Transactions {
 
     private Operation payment(long from) {
         long to = (from + 1 + account() % (accounts - 1)) % accounts;
-        return new Operation.Transfer(from, to, random.nextLong(1, TestGenesis.OPENING_BALANCE / 3));
+        return new Operation.Transfer(
+                from, to, random.nextLong(1, TestGenesis.OPENING_BALANCE >> random.nextInt(1, 8)));
     }
 
     private Operation refusable(long from) {

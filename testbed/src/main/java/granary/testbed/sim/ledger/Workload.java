@@ -39,6 +39,13 @@ public final class Workload {
         return this;
     }
 
+    /** Members act this many more times within a fifth of a second. */
+    public void rush(int actions) {
+        for (int i = 0; i < actions; i++) {
+            world.after(random.nextInt(200), this::act);
+        }
+    }
+
     public void stop() {
         running = false;
     }

@@ -10,6 +10,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ClientMessage.Absent;
 import granary.protocol.message.ClientMessage.Accounts;
 import granary.protocol.message.ClientMessage.BlockResults;
+import granary.protocol.message.ClientMessage.Displaced;
 import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.Message;
 import granary.protocol.state.Absence;
@@ -99,8 +100,14 @@ class AnswersTest {
         stage.answerTo(paid);
         var original = (Answer.Refused) stage.answerTo(other);
         stage.world.runFor(20_000);
-        fourLiars(_ -> new Outcomes(
-                stage.chain.seal(), stage.chain.answerTo(paid.key()).stream().toList()));
+        IntStream.range(0, 4)
+                .mapToObj(NodeId::execution)
+                .forEach(liar -> stage.executorSays(liar, _ -> {
+                    stage.tell(liar, new Displaced(other.key()));
+                    return new Outcomes(
+                            stage.chain.seal(),
+                            stage.chain.answerTo(paid.key()).stream().toList());
+                }));
 
         var retry = (Answer.Refused) stage.answerTo(other);
 

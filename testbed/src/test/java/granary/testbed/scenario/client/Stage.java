@@ -13,6 +13,7 @@ import granary.protocol.message.ClientMessage.Absent;
 import granary.protocol.message.ClientMessage.Accounts;
 import granary.protocol.message.ClientMessage.BlockResults;
 import granary.protocol.message.ClientMessage.Dispersed;
+import granary.protocol.message.ClientMessage.Displaced;
 import granary.protocol.message.ClientMessage.Invalid;
 import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.ClientMessage.Read;
@@ -238,6 +239,10 @@ final class Stage {
             result.ifPresent(results::add);
             if (result.isPresent() || chain.hasClosed(key)) {
                 watches.get(executor).remove(key);
+            }
+            if (result.isPresent()
+                    && !result.get().results().getFirst().result().key().equals(key)) {
+                voices.get(executor).accept(new Displaced(key));
             }
             if (result.isEmpty() && chain.hasClosed(key)) {
                 voices.get(executor).accept(new Absent(keys.identity(executor).signed(new Absence(key))));
