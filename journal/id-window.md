@@ -1,0 +1,61 @@
+# The id window, and finding an id after it
+
+## Problem
+
+Exactly-once rests on remembering every id until its window closes. The starting design puts that at 12 million ids after
+five minutes at 40,000 a second, in up to 1 GB. Members choose their ids, so they can try to make them collide, or put
+them all in one millisecond. And an id that has closed must still be found, for ever, without a database write for each
+transfer.
+
+## In memory
+
+| Option | Bytes an id | Why not |
+|---|---|---|
+| A `HashMap` of keys | about 200, by counting objects | 2.4 GB, and 60 million objects for the collector |
+| Short fingerprints in place of keys | about 20 | a false match changes an outcome, and differently on each node |
+| One flat table | about 64 | forgetting means sweeping it, and growing it needs twice the room |
+| **Flat tables, one for each second of id time** | **63, measured** | |
+
+Only the last was built. Forgetting is dropping a bucket, and the bucket comes from the id's own time, so an id that ran
+early is kept as long as one that ran late. The bucket also fixes 32 bits of the id, which lets origin and id share two
+words with nothing lost. Rows are appended to small pages, and only four-byte slots are copied when a table grows.
+
+Each result has one row. One that used its id is keyed by origin and id. Any other (conflict, wrong key, unknown origin)
+is keyed by its body's hash. Keying those by id too would let a stranger pile any number of bodies on one key.
+
+Slots come from a hash with secret multipliers, drawn afresh at each start. It decides only where a row lies.
+`LedgerModelTest` runs the ledger under random seeds against a model that never forgets, and wants the same roots.
+
+Measured on one thread's CPU time, on a machine that was heavily loaded by other work: 2 million accounts, 3,600 blocks of
+3,333 transfers, payers and payees drawn roughly as Zipf 1.0.
+
+| | |
+|---|---|
+| Heap for 11,998,800 ids | 752 MB |
+| Heap for the accounts, their tree and the opening accounts | 463 MB |
+| Judging and applying a transfer, the window and two entry hashes included | 1.6 µs |
+| Ending a block (both trees, and the undo record), for each transfer | 5.0 µs |
+
+We expected the window's cache misses to be the main cost, and rehashing to take about 3 µs. Ending the block is three
+quarters of the total. At 40,000 a second the one thread is about a quarter busy, and the trees are what to look at first.
+
+## On disk
+
+The window is never stored. A restart rebuilds it from the stored results, so the two cannot disagree.
+
+A result takes 57 bytes, in one value for each block. The index adds 12: four of fingerprint and eight of place, packed
+into one run for each bin and checkpoint. A hit is only a hint, and is checked against the stored result.
+
+We first meant to write each bucket out, sorted, as it was dropped. But a node that fills in old results goes backwards
+through history, and would have needed a second window to know when a bucket was whole. Runs made from any consecutive
+blocks serve both cases, and may be repeated without harm. Cutting each second 64 ways by a secret hash then leaves about
+7 KB to read for a lookup at peak load, so the runs need no sorting.
+
+An id leaves memory only when the checkpoint that indexed it is durable. So it is always in one place or the other, and
+an absence is never signed about an id that is in neither.
+
+## Limits
+
+A member who puts a whole window's ids into one second makes one large table, whose doubling pauses the executor, and bins
+of about 2 MB. Both are bounded, and neither was measured. Stored results and their index are never pruned: 69 bytes a
+transfer is about 8 GB for the 120 million transfers of a day.
