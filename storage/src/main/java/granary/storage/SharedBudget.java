@@ -37,7 +37,8 @@ final class SharedBudget {
         long nowMillis = clock.steadyMillis();
         Account account = accounts.get(disperser);
         long waitMillis = account.allowance.waitMillis(rateOf(account, totalPerSecond, nowMillis), nowMillis);
-        if (waitMillis > 0) {
+        // One that is held to the floor could not use a share, so none is set aside for it.
+        if (waitMillis > 0 && totalPerSecond > 0) {
             account.hungryUntilMillis = nowMillis + 2 * WINDOW_MILLIS;
         }
         return waitMillis;

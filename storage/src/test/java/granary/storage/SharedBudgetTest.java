@@ -81,6 +81,24 @@ class SharedBudgetTest {
         assertThat(total(admitted) - admitted.get(0)).isEqualTo(40_000);
     }
 
+    @Test
+    void dispersersHeldToTheFloorKeepNoShareFromTheOthers() {
+        var clock = new Fixture();
+        var budget = new SharedBudget(Fixture.GENESIS, clock, 1, 15);
+        var admitted = new int[21];
+        for (int step = 0; step < SECONDS * 10; step++) {
+            for (int rank = 0; rank <= 20; rank++) {
+                if (budget.waitMillis(Fixture.ranked(rank), rank < 20 ? 0 : Quotas.BATCHES_PER_SECOND) == 0) {
+                    budget.spend(Fixture.ranked(rank), 1);
+                    admitted[rank]++;
+                }
+            }
+            clock.advance(100);
+        }
+
+        assertThat(admitted[20]).isGreaterThan(SECONDS * 9);
+    }
+
     private Map<Integer, Long> admitted(long totalPerSecond) {
         var clock = new Fixture();
         var budget = new SharedBudget(Fixture.GENESIS, clock, 64_000, FREE / 2);

@@ -19,7 +19,6 @@ public enum Fault {
     BAD_LIFETIME("the batch lives longer than genesis allows"),
     BAD_PIECE("the piece does not belong at that index of that batch"),
     BAD_CODING("the batch is wrongly coded"),
-    WITHHELD("a node that signed for a piece did not hand it over"),
 
     UNCERTIFIED("the block names a batch without a valid availability certificate"),
     BAD_PROPOSAL("the proposal breaks the rules of ordering"),

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 /** No honest node is blamed by another, and the evidence that honest nodes keep is true and convicts only the faulty. */
 final class FairBlame implements Observer {
     /** Slowness and bad luck can look like these, so they are counted and prove nothing. */
-    private static final Set<Fault> CIRCUMSTANTIAL = EnumSet.of(Fault.OVER_QUOTA, Fault.WITHHELD, Fault.STALE_READ);
+    private static final Set<Fault> CIRCUMSTANTIAL = EnumSet.of(Fault.OVER_QUOTA, Fault.STALE_READ);
 
     private final World world;
     private final HonestVotes votes;
