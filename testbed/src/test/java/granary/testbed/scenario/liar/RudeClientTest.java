@@ -83,6 +83,7 @@ class RudeClientTest {
         askWithoutReading();
         world.runFor(3000);
 
+        assertThat(answers).hasAtLeastOneElementOfType(Accounts.class);
         answers.clear();
         otherMembersAreServed();
 
