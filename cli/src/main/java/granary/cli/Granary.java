@@ -28,6 +28,7 @@ import picocli.CommandLine.TypeConversionException;
             AuditCommand.class,
             EvidenceCommand.class,
             BenchCommand.class,
+            CheckCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Granary {

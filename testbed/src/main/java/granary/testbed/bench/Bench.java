@@ -7,6 +7,7 @@ import granary.testbed.bench.report.HtmlReport;
 import granary.testbed.bench.report.RecordFiles;
 import granary.testbed.bench.report.RunRecord;
 import granary.testbed.bench.report.Summary;
+import granary.testbed.history.HistoryChecker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,6 +77,7 @@ public final class Bench {
         progress.accept("writing and checking the record");
         RecordFiles.write(record, options.out());
         List<String> violations = new ArrayList<>(record.end().violations());
+        HistoryChecker.check(options.out()).forEach(violation -> violations.add(violation.toString()));
         var summary = new Summary(record, violations);
         Files.writeString(options.out().resolve(RecordFiles.SUMMARY), summary.prettyJson());
         Files.writeString(options.out().resolve(RecordFiles.REPORT), new HtmlReport(summary).render());

@@ -3,5 +3,14 @@ package granary.testbed.bench.fault;
 import granary.protocol.genesis.NodeId;
 import java.util.List;
 
-/** A fault as it really happened: from when it had struck its first node until it had left its last. */
-public record ExecutedFault(PlannedFault planned, List<NodeId> nodes, long startMicros, long endMicros) {}
+/**
+ * A fault as it really happened. It reached its first node at {@code startMicros} and had left its last at {@code
+ * endMicros}. It held all of them from {@code struckMicros} until {@code releasedMicros}.
+ */
+public record ExecutedFault(
+        PlannedFault planned,
+        List<NodeId> nodes,
+        long startMicros,
+        long struckMicros,
+        long releasedMicros,
+        long endMicros) {}

@@ -61,17 +61,21 @@ public final class FaultSchedule {
         Action action = fault.action();
         List<NodeId> nodes = aim.apply(fault.target());
         long start = clock.micros();
+        long struck;
+        long released;
         long end;
         try {
             onEach(nodes, node -> node.begin(action));
+            struck = clock.micros();
             progress.accept("%.1f s: %s %s".formatted(start / 1e6, action.word(), describe(fault.target(), nodes)));
             waitUntil(fault.endMillis());
         } finally {
+            released = clock.micros();
             onEach(nodes, node -> node.end(action));
             end = clock.micros();
         }
         progress.accept("%.1f s: end of %s %s".formatted(end / 1e6, action.word(), fault.target()));
-        return Optional.of(new ExecutedFault(fault, nodes, start, end));
+        return Optional.of(new ExecutedFault(fault, nodes, start, struck, released, end));
     }
 
     /** False if the schedule was cut short first. */

@@ -69,6 +69,8 @@ public final class RecordFiles {
                     .put("target", fault.planned().target().toString())
                     .put("planned_us", fault.planned().atMillis() * 1000)
                     .put("start_us", fault.startMicros())
+                    .put("struck_us", fault.struckMicros())
+                    .put("released_us", fault.releasedMicros())
                     .put("end_us", fault.endMicros());
             ArrayNode nodes = entry.putArray("nodes");
             fault.nodes().forEach(node -> nodes.add(node.toString()));

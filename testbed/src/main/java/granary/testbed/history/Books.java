@@ -1,0 +1,62 @@
+package granary.testbed.history;
+
+/**
+ * What each account may hold at one point of the replay. That is a single number, until a transfer in doubt may have
+ * touched the account.
+ */
+final class Books {
+    /** By the settled transfers alone. Beside a doubt, the true balance need not be near it, so it may wrap round. */
+    private final long[] known;
+
+    private final long[] mayHaveLost;
+    private final long[] mayHaveGained;
+
+    Books(long[] opening) {
+        known = opening.clone();
+        mayHaveLost = new long[opening.length];
+        mayHaveGained = new long[opening.length];
+    }
+
+    void settle(long from, long to, long amount) {
+        known[(int) from] -= amount;
+        known[(int) to] += amount;
+    }
+
+    void doubt(long from, long to, long amount) {
+        mayHaveLost[(int) from] = plusAtMostMax(mayHaveLost[(int) from], amount);
+        mayHaveGained[(int) to] = plusAtMostMax(mayHaveGained[(int) to], amount);
+    }
+
+    long known(long account) {
+        return known[(int) account];
+    }
+
+    long least(long account) {
+        return isUnbounded(account) ? 0 : Math.max(0, Math.max(0, known(account)) - mayHaveLost[(int) account]);
+    }
+
+    long most(long account) {
+        return isUnbounded(account) ? Long.MAX_VALUE : plusAtMostMax(known(account), mayHaveGained[(int) account]);
+    }
+
+    boolean mayHold(long account, long balance) {
+        return least(account) <= balance && balance <= most(account);
+    }
+
+    String describe(long account) {
+        String range = least(account) < most(account) ? least(account) + " to " : "";
+        return "account " + account + " held " + range + most(account);
+    }
+
+    /** Whether a known balance below 0 could be a huge one that wrapped, or the doubts are too large to add up. */
+    private boolean isUnbounded(long account) {
+        long lost = mayHaveLost[(int) account];
+        return lost == Long.MAX_VALUE
+                || mayHaveGained[(int) account] == Long.MAX_VALUE
+                || (known(account) < 0 && known(account) - lost > 0);
+    }
+
+    private static long plusAtMostMax(long value, long gain) {
+        return value > Long.MAX_VALUE - gain ? Long.MAX_VALUE : value + gain;
+    }
+}

@@ -1,0 +1,38 @@
+package granary.testbed.history;
+
+import static granary.testbed.history.Grouping.NO_ROW;
+
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** One transfer at most runs under a payer's id. Only a later rival is a conflict, and "expired" means that none ran. */
+final class IdUsedOnce {
+    private IdUsedOnce() {}
+
+    static void check(History history, Findings findings) {
+        Sends sends = history.sends;
+        IntStream.range(0, sends.rows())
+                .forEach(row -> objection(sends, history.transfers, row)
+                        .ifPresent(reason ->
+                                findings.add(Promise.ID_USED_ONCE, () -> sends.describe(row) + " " + reason)));
+    }
+
+    private static Optional<String> objection(Sends sends, Transfers transfers, int row) {
+        Ending ending = sends.ending[row];
+        int user = transfers.userOfId(row);
+        if (user == NO_ROW) {
+            return ending == Ending.CONFLICT && !transfers.hasRivalInDoubt(row)
+                    ? Optional.of("has no rival that could have run")
+                    : Optional.empty();
+        }
+        if (transfers.isSameTransfer(row, user)) {
+            return Optional.empty();
+        }
+        if (ending.usesId() || ending == Ending.EXPIRED) {
+            return Optional.of("has an id that was used by " + sends.describe(user));
+        }
+        return ending == Ending.CONFLICT && sends.isPlacedBefore(row, user)
+                ? Optional.of("comes before its rival " + sends.describe(user))
+                : Optional.empty();
+    }
+}

@@ -1,0 +1,19 @@
+package granary.testbed.history;
+
+/** The ledger never forks: two transfers never hold receipts for one place. */
+final class OneTransferToAPlace {
+    private OneTransferToAPlace() {}
+
+    static void check(History history, Findings findings) {
+        Sends sends = history.sends;
+        for (int index = 1; index < history.order.length; index++) {
+            int row = history.order[index];
+            int before = history.order[index - 1];
+            if (sends.isSamePlace(row, before)) {
+                findings.add(
+                        Promise.ONE_TRANSFER_TO_A_PLACE,
+                        () -> sends.describe(before) + " and " + sends.describe(row) + " share a place");
+            }
+        }
+    }
+}

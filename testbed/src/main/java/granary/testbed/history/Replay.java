@@ -1,0 +1,104 @@
+package granary.testbed.history;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+
+/** Runs the saved transfers in their order, and demands each verdict and each read that the balances call for. */
+final class Replay {
+    private final History history;
+    private final Sends sends;
+    private final Setting setting;
+    private final Findings findings;
+    private final Books books;
+    private final Deque<Read> reads = new ArrayDeque<>();
+    private final Deque<Doubt> doubts = new ArrayDeque<>();
+
+    /** A transfer that may have run at any place from this height on. */
+    private record Doubt(int row, long fromHeight) {}
+
+    private Replay(History history, int[] inDoubt, Findings findings) {
+        this.history = history;
+        this.sends = history.sends;
+        this.setting = history.setting;
+        this.findings = findings;
+        books = new Books(setting.opening().balances());
+        history.reads.stream().sorted(Comparator.comparingLong(Read::height)).forEach(reads::add);
+        Arrays.stream(inDoubt)
+                .mapToObj(row ->
+                        new Doubt(row, history.sightings.highestBefore(history.transfers.firstSentMicros(row)) + 1))
+                .sorted(Comparator.comparingLong(Doubt::fromHeight))
+                .forEach(doubts::add);
+    }
+
+    static void check(History history, int[] inDoubt, Findings findings) {
+        new Replay(history, inDoubt, findings).run();
+    }
+
+    /** Whether some balances would let it settle. */
+    static boolean canMoveMoney(History history, int row) {
+        Sends sends = history.sends;
+        return history.setting.exists(sends.from[row])
+                && history.setting.exists(sends.to[row])
+                && sends.from[row] != sends.to[row]
+                && sends.amount[row] > 0;
+    }
+
+    private void run() {
+        for (int row : history.order) {
+            judgeReadsBelow(sends.height[row]);
+            admitDoubts(sends.height[row]);
+            if (!isPossible(row)) {
+                String payer = setting.exists(sends.from[row]) ? ", where " + books.describe(sends.from[row]) : "";
+                findings.add(Promise.RIGHT_VERDICT, () -> sends.describe(row) + " is the wrong outcome" + payer);
+            }
+            if (sends.ending[row] == Ending.SETTLED && canMoveMoney(history, row)) {
+                books.settle(sends.from[row], sends.to[row], sends.amount[row]);
+            }
+        }
+        judgeReadsBelow(Table.NONE);
+    }
+
+    /** Where several reasons to refuse apply, no document says which is given, so any of them will do. */
+    private boolean isPossible(int row) {
+        long from = sends.from[row];
+        long to = sends.to[row];
+        long amount = sends.amount[row];
+        if (!setting.exists(from)) {
+            return sends.ending[row] == Ending.UNKNOWN_ORIGIN;
+        }
+        return switch (sends.ending[row]) {
+            case SETTLED ->
+                canMoveMoney(history, row) && books.most(from) >= amount && books.least(to) <= Long.MAX_VALUE - amount;
+            case INSUFFICIENT_FUNDS -> books.least(from) < amount;
+            case OVERFLOW -> setting.exists(to) && amount > 0 && books.most(to) > Long.MAX_VALUE - amount;
+            case BAD_AMOUNT -> amount <= 0;
+            case UNKNOWN_ACCOUNT -> !setting.exists(to);
+            case SAME_ACCOUNT -> from == to;
+            case CONFLICT -> true;
+            // Members sign with the payer's own key.
+            case MISSING_SIGNER, WRONG_KEY, UNKNOWN_ORIGIN -> false;
+            case EXPIRED, INVALID, UNKNOWN -> throw new IllegalStateException("only a saved transfer has a place");
+        };
+    }
+
+    private void judgeReadsBelow(long height) {
+        while (!reads.isEmpty() && reads.getFirst().height() < height) {
+            Read read = reads.removeFirst();
+            admitDoubts(read.height());
+            if (!setting.exists(read.account())) {
+                findings.add(Promise.RIGHT_READ, () -> read + ", but there is no such account");
+            } else if (!books.mayHold(read.account(), read.balance())) {
+                findings.add(Promise.RIGHT_READ, () -> read + ", but " + books.describe(read.account()));
+            }
+        }
+    }
+
+    private void admitDoubts(long height) {
+        while (!doubts.isEmpty() && doubts.getFirst().fromHeight() <= height) {
+            int row = doubts.removeFirst().row();
+            books.doubt(sends.from[row], sends.to[row], sends.amount[row]);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package granary.testbed.history;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * {@code run.json}, and the balances at both ends of the run.
+ *
+ * @param closing empty if the final balances could not be read
+ */
+record Setting(
+        int members,
+        Snapshot opening,
+        Optional<Snapshot> closing,
+        String closingRoot,
+        long idWindowMicros,
+        long endMicros,
+        Map<String, Integer> layerSizes,
+        List<Fault> faults) {
+
+    /** Every account's balance after one block. */
+    @SuppressWarnings("ArrayRecordComponent") // Millions of balances, never compared as a whole.
+    record Snapshot(long height, long[] balances) {}
+
+    /** It held all of its nodes from {@code struckMicros} until {@code releasedMicros}. */
+    record Fault(String action, List<String> nodes, long struckMicros, long releasedMicros) {
+        boolean isLie() {
+            return action.startsWith("lie:");
+        }
+    }
+
+    static Setting of(Path folder) throws IOException {
+        Path file = folder.resolve("run.json");
+        try {
+            return of(JsonMapper.shared().readTree(Files.readString(file)), folder);
+        } catch (JacksonException e) {
+            throw new IOException(file + ": " + e.getOriginalMessage(), e);
+        }
+    }
+
+    int accounts() {
+        return opening.balances().length;
+    }
+
+    boolean exists(long account) {
+        return account >= 0 && account < accounts();
+    }
+
+    private static Setting of(JsonNode run, Path folder) throws IOException {
+        int accounts = run.required("accounts").asInt();
+        Optional<Snapshot> closing = Optional.empty();
+        if (run.hasNonNull("balances_height")) {
+            long height = run.required("balances_height").asLong();
+            closing = Optional.of(new Snapshot(height, balances(folder.resolve("balances.csv"), accounts)));
+        }
+        return new Setting(
+                run.required("members").asInt(),
+                new Snapshot(run.required("start_height").asLong(), startingBalances(run, folder, accounts)),
+                closing,
+                run.path("balances_state_root").asString(""),
+                1000 * run.required("id_window_ms").asLong(),
+                run.required("end_us").asLong(),
+                run.required("committees")
+                        .propertyStream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, layer -> layer.getValue().asInt())),
+                run.required("faults").valueStream().map(Setting::fault).toList());
+    }
+
+    private static Fault fault(JsonNode fault) {
+        return new Fault(
+                fault.required("action").asString(),
+                fault.required("nodes").valueStream().map(JsonNode::asString).toList(),
+                fault.required("struck_us").asLong(),
+                fault.required("released_us").asLong());
+    }
+
+    private static long[] startingBalances(JsonNode run, Path folder, int accounts) throws IOException {
+        if (run.hasNonNull("start_balances")) {
+            return balances(folder.resolve(run.required("start_balances").asString()), accounts);
+        }
+        long[] balances = new long[accounts];
+        Arrays.fill(balances, run.required("opening_balance").asLong());
+        return balances;
+    }
+
+    private static long[] balances(Path file, int accounts) throws IOException {
+        var table = new Table(file, "account,balance");
+        if (table.countRows() != accounts) {
+            throw new IOException(file + " must list " + accounts + " accounts");
+        }
+        long[] balances = new long[accounts];
+        table.forEachRow(line -> {
+            if (line.number(0) != line.row()) {
+                throw new IllegalArgumentException("expected account " + line.row());
+            }
+            balances[line.row()] = line.number(1);
+        });
+        return balances;
+    }
+}
