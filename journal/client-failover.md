@@ -46,7 +46,7 @@ dispersers chosen to be the first that the client asks:
 | Instead, send one transaction widely, and move to whoever disperses it | 1,596 ms | 5,256 ms | 8,936 ms |
 
 The second failed because that parcel was usually a large one, and used up the budget for spare copies. The third was kept.
-**Censors who know the order still cost 9 s.** They all say `Dispersed`, and a result does not tell which of several copies
+**Censors who know the order still cost many seconds.** They all say `Dispersed`, and a result does not tell which of several copies
 ran. Sending different transfers to different candidates would tell; it is not built.
 
 **Going back costs one transfer in 200.** A mere copy cannot show that a censor has mended, so one transfer goes to it alone,
@@ -57,8 +57,26 @@ after a wait that doubles from 2 s to 64 s. With 19 censors still in place, 1 of
 
 **Storms are bounded three ways:** a window of unanswered bytes for each disperser, which `Busy` halves; a budget for spare
 copies; and no copies while the ledger stands still. Through 20 s without ordering, the dispersers were offered under 10% more
-than the load. When dispersal everywhere jumped from 40 ms to 1,500 ms, the client sent 6,376 for 4,400 in 22 s. That is its
-weakest spot: a sudden slowness looks like a failure until the first late answer arrives.
+than the load. When dispersal everywhere jumped from 40 ms to 1,500 ms, the client sent 6,376 for 4,400 in 22 s. A
+sudden slowness looks like a failure until the first late answer arrives.
+
+**Queued results are not missing results.** The first full-size benchmark gave its 45 clients one core between them, and they
+resent 286,240 of 299,413 transfers and watched each 15 times. Every parcel had its own timer, capped at 5 s, so slowness fed
+itself. Now only the oldest parcel scouts, and only once the results before it have stopped coming, as TCP restarts its timer
+on each acknowledgement. With results arriving at 125 a second against a load of 200:
+
+| | Keys watched, for 4,400 transfers | Transfers offered | Longest wait |
+|---|---|---|---|
+| A timer for each parcel | 16,313 | 5,677 | 44,116 ms |
+| The oldest scouts | 4,407 | 4,400 | 12,413 ms |
+
+The first version of this put censors back over the target (2,056 ms), because following a better executor did not count as
+asking a second one. It also raised censors who know the order to 16 s, until back-off was tied to convictions since the last
+save and not to each parcel's failures.
+
+The earlier figures on this page are from before that change. Now, with the top 19 failing: crash 198 ms, pause 668,
+censors 936, `Busy` 1,656, false complaints 645. With 20 that know the order: pause 2,096 ms, `Busy` 5,256, censors 7,546. The
+sudden slowness costs 5,096 offers for 4,400.
 
 ## A conflict after the window
 

@@ -17,3 +17,10 @@
 - **Fix:** `Search`, which sends one transaction ever more widely. `../client-failover.md` has the attempts.
 - **Found by:** `FailOverTest.loneTransferFindsTheLastHonestDisperserAndExecutor`, and then by a comparison of fall-back
   orders, which became `getsPastTwentyDispersersThatWereChosenKnowingItsOrder`.
+
+## A client short of CPU multiplied its own load
+
+- **Symptom:** in the first full-size benchmark, starved clients resent 96% of their transfers and watched each 15 times.
+- **Cause:** results that were queued behind others were taken for missing, and asked for again at ever more executors.
+- **Fix:** only the oldest parcel scouts, and only when results have stopped coming. Reads hedge in the same way.
+- **Found by:** `bench` on real processes. `FailOverTest.resultsThatComeSlowerThanTheLoadAreNotAskedForAgain` reproduces it.

@@ -48,7 +48,7 @@ public final class ClientMachine implements Machine {
         var ledger = new LedgerClock(host.clock());
         var checks = new Checks(verifier, host, links, ledger);
         dispersal = new Dispersal(genesis, host, ledger, new DisperserChoice(genesis, member, links));
-        watching = new Watching(host, new ExecutorChoice(genesis, member, links, now), ledger);
+        watching = new Watching(host, new ExecutorChoice(genesis, member, links, now));
         outbox = new Outbox(host.clock(), dispersal, watching);
         judge = new Judge(verifier, checks, links, ledger, floor, outbox, watching);
         reads = new Reads(verifier, host, checks, links, floor, new ExecutorChoice(genesis, member, links, now));

@@ -42,6 +42,15 @@ final class Dispersal {
         boolean isWaiting() {
             return waiting;
         }
+
+        long sentMillis() {
+            return sentMillis;
+        }
+
+        /** Time lost at a disperser that failed is not latency: learning from it would let each censor shield the next. */
+        long lastTryMillis(Parcel parcel) {
+            return failures > 0 ? sentMillis : parcel.launchedMillis();
+        }
     }
 
     private final Genesis genesis;
@@ -54,6 +63,9 @@ final class Dispersal {
     private final Patience dispersing = new Patience(300, 1000);
     private final Patience saving = new Patience(700, 2000);
     private final TreeMap<Long, Parcel> waiting = new TreeMap<>();
+
+    /** How often the ledger has passed a parcel over since one was saved. If all dispersers seem guilty, none is. */
+    private int convictions;
 
     Dispersal(Genesis genesis, Host host, LedgerClock ledger, DisperserChoice dispersers) {
         this.genesis = genesis;
@@ -105,7 +117,7 @@ final class Dispersal {
         progress.sentMillis = now;
         progress.timedFromMillis = now;
         progress.dispersedMillis = now;
-        progress.patienceMillis = saving.millisAfter(progress.failures) + queueMillis;
+        progress.patienceMillis = saving.millis() + queueMillis;
         List<Pending> contents = mayStillRun(parcel);
         if (!contents.isEmpty()) {
             offers.make(parcel, contents, progress.trial == null ? home : progress.trial);
@@ -193,8 +205,9 @@ final class Dispersal {
     }
 
     void saved(Parcel parcel) {
+        convictions = 0;
         List<Offer> made = parcel.dispersal.offers;
-        long tookMillis = now() - parcel.launchedMillis();
+        long tookMillis = now() - parcel.dispersal.lastTryMillis(parcel);
         if (made.size() == 1) {
             Standing server = made.getFirst().disperser;
             Standing home = dispersers.home(now());
@@ -244,8 +257,10 @@ final class Dispersal {
     }
 
     private boolean isOverdue(Parcel parcel) {
-        return now() - parcel.dispersal.timedFromMillis >= parcel.dispersal.patienceMillis
-                && now() - BENEFIT_OF_DOUBT_MILLIS >= parcel.watching.widenedMillis();
+        long doubtMillis = Math.max(BENEFIT_OF_DOUBT_MILLIS, dispersing.usualMillis());
+        return now() - parcel.dispersal.timedFromMillis
+                        >= Patience.backedOff(parcel.dispersal.patienceMillis, convictions)
+                && now() - doubtMillis >= parcel.watching.widenedMillis();
     }
 
     /**
@@ -258,12 +273,15 @@ final class Dispersal {
                 progress.timedFromMillis + progress.patienceMillis / 2,
                 progress.dispersedMillis + BENEFIT_OF_DOUBT_MILLIS);
         if (ledger.seenThroughMillis() >= shouldBeOrderedMillis) {
+            boolean convicted = false;
             for (Offer offer : progress.offers) {
                 if (offer.isLive() && offer.sentMillis == progress.sentMillis && strike(offer)) {
                     offer.disperser.passedOver(now());
+                    convicted = true;
                 }
                 offer.become(State.GIVEN_UP);
             }
+            convictions += convicted ? 1 : 0;
             sendAgain(parcel);
         } else if (ledger.isAdvancing() && !progress.hedged) {
             progress.hedged = true;

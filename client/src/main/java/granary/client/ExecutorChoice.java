@@ -74,9 +74,12 @@ final class ExecutorChoice {
         return slow ? first(2) : best;
     }
 
-    void won(NodeId winner, Collection<NodeId> asked) {
+    /** Returns whether that changed the choice. */
+    boolean won(NodeId winner, Collection<NodeId> asked) {
+        int before = current;
         if (asked.contains(winner) && asked.containsAll(first(1))) {
             current = order.indexOf(winner);
         }
+        return current != before;
     }
 }

@@ -219,11 +219,11 @@ final class Outbox {
 
     private void tick() {
         List.copyOf(parcels.values()).forEach(this::keepDeadlines);
-        boolean scout = true;
+        boolean oldest = true;
         for (Parcel parcel : launched()) {
-            watching.tick(parcel, scout);
+            watching.tick(parcel, oldest);
             dispersal.tick(parcel);
-            scout = false;
+            oldest = false;
         }
         send();
         if (dispersal.isCutOff()) {

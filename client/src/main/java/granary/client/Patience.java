@@ -38,6 +38,10 @@ final class Patience {
 
     /** Two quick tries, because the failure of a few nodes is common. After those it doubles. */
     long millisAfter(int failures) {
-        return Math.min(MAX_MILLIS, millis() << Math.clamp(failures - 1L, 0, 8));
+        return backedOff(millis(), failures);
+    }
+
+    static long backedOff(long firstMillis, int failures) {
+        return Math.max(firstMillis, Math.min(MAX_MILLIS, firstMillis << Math.clamp(failures - 1L, 0, 8)));
     }
 }

@@ -129,7 +129,9 @@ final class Reads {
         read.hedge = host.clock().after(reading.millisAfter(read.round), () -> {
             read.round++;
             host.monitor().count("client.reads_hedged", 1);
-            ask(read, executors.first(2 * read.asked.size() + 1));
+            // After one hedge only the oldest read goes wider, and the others follow whoever answers it.
+            boolean widen = read.round == 1 || asked.firstKey() == read.question.request();
+            ask(read, executors.first(widen ? 2 * read.asked.size() + 1 : 1));
         });
     }
 

@@ -5,10 +5,14 @@ import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Host;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Asks executors what became of parcels: one at first, and more for as long as the answer is overdue. */
 final class Watching {
+    private static final long HAIR_MILLIS = 100;
+
     /** Where one parcel is watched. */
     static final class Progress {
         private final List<NodeId> watchers = new ArrayList<>(1);
@@ -16,6 +20,8 @@ final class Watching {
         private long watchedMillis;
         private long patienceMillis;
         private long widenedMillis = Long.MAX_VALUE;
+        private long oldestSinceMillis = Long.MAX_VALUE;
+        private boolean followed;
         private boolean closing;
 
         /** Since when more than its first executor has been asked. Until then, a missing result may be that one's doing. */
@@ -26,13 +32,15 @@ final class Watching {
 
     private final Host host;
     private final ExecutorChoice executors;
-    private final LedgerClock ledger;
     private final Patience saving = new Patience(400, 1000);
+    private final Map<NodeId, Long> deliveredMillis = new HashMap<>();
+    private boolean lastNeededHelp;
+    private long switchedMillis = LedgerClock.NEVER;
+    private long latestSavedSentMillis = LedgerClock.NEVER;
 
-    Watching(Host host, ExecutorChoice executors, LedgerClock ledger) {
+    Watching(Host host, ExecutorChoice executors) {
         this.host = host;
         this.executors = executors;
-        this.ledger = ledger;
     }
 
     void begin(Parcel parcel, boolean slow, long queueMillis) {
@@ -43,26 +51,31 @@ final class Watching {
     }
 
     /**
-     * A silent executor looks the same as a ledger that stands still, so only one parcel scouts. The others follow once
-     * a seal shows that the ledger has moved on.
+     * Results that are merely queued must not be asked for again, or slowness feeds itself. So the oldest parcel scouts,
+     * and only once the results before it have stopped coming. Any other needs a sign of its own: we have found a better
+     * executor, or a parcel that left well after it has been saved.
      */
-    void tick(Parcel parcel, boolean scout) {
+    void tick(Parcel parcel, boolean oldest) {
         Progress progress = parcel.watching;
         long now = host.clock().steadyMillis();
+        if (oldest) {
+            progress.oldestSinceMillis = Math.min(progress.oldestSinceMillis, now);
+        }
         if (now - progress.watchedMillis < progress.patienceMillis) {
             return;
         }
-        boolean couldBeSaved = !parcel.dispersal.isWaiting()
-                && ledger.seenThroughMillis() >= parcel.launchedMillis()
-                && now - ledger.resumedMillis() >= progress.patienceMillis;
-        if (scout || couldBeSaved) {
+        long marginMillis = Math.max(progress.patienceMillis, saving.millis()) / 2;
+        boolean stuck = oldest && (lastNeededHelp || now - progress.oldestSinceMillis >= marginMillis);
+        boolean overtaken =
+                !parcel.dispersal.isWaiting() && latestSavedSentMillis - parcel.dispersal.sentMillis() >= marginMillis;
+        if (!stuck && shouldFollow(progress, now)) {
+            progress.followed = true;
+            watchAgain(parcel, executors.first(1));
+        } else if (stuck || overtaken) {
             progress.round++;
-            progress.watchedMillis = now;
-            progress.patienceMillis = saving.millisAfter(progress.round);
-            progress.widenedMillis = Math.min(progress.widenedMillis, now);
             host.monitor().count("client.watches_widened", 1);
             // Those already asked are asked again, because a watch or its answer may have been dropped.
-            watch(parcel, executors.first(2 * progress.watchers.size() + 1));
+            watchAgain(parcel, executors.first(2 * progress.watchers.size() + 1));
         }
     }
 
@@ -91,8 +104,31 @@ final class Watching {
     }
 
     void saved(Parcel parcel, NodeId executor) {
-        saving.observe(host.clock().steadyMillis() - parcel.launchedMillis());
-        executors.won(executor, parcel.watching.watchers);
+        long now = host.clock().steadyMillis();
+        saving.observe(now - parcel.dispersal.lastTryMillis(parcel));
+        latestSavedSentMillis = Math.max(latestSavedSentMillis, parcel.launchedMillis());
+        lastNeededHelp = parcel.watching.round > 0;
+        deliveredMillis.put(executor, now);
+        if (executors.won(executor, parcel.watching.watchers)) {
+            switchedMillis = now;
+        }
+    }
+
+    /** Whether to ask the executor that we have switched to. Not if the old one lost only by a hair, and still delivers. */
+    private boolean shouldFollow(Progress progress, long nowMillis) {
+        return !progress.followed
+                && nowMillis - switchedMillis >= HAIR_MILLIS
+                && !progress.watchers.containsAll(executors.first(1))
+                && progress.watchers.stream()
+                        .allMatch(old -> deliveredMillis.getOrDefault(old, LedgerClock.NEVER) < switchedMillis);
+    }
+
+    private void watchAgain(Parcel parcel, List<NodeId> at) {
+        long now = host.clock().steadyMillis();
+        parcel.watching.watchedMillis = now;
+        parcel.watching.widenedMillis = Math.min(parcel.watching.widenedMillis, now);
+        parcel.watching.patienceMillis = saving.millisAfter(parcel.watching.round);
+        watch(parcel, at);
     }
 
     private void watch(Parcel parcel, List<NodeId> at) {

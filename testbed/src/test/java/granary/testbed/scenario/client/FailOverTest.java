@@ -154,6 +154,16 @@ class FailOverTest {
     }
 
     @Test
+    void resultsThatComeSlowerThanTheLoadAreNotAskedForAgain() {
+        stage.load(2000);
+        stage.resultsTrickleIn(8);
+
+        assertSettledWithin(20_000, stage.load(20_000));
+        assertThat(stage.watchedInAll()).isLessThan(4400 * 5 / 4);
+        assertThat(stage.offeredInAll()).isLessThan(4400 * 5 / 4);
+    }
+
+    @Test
     void clientThatWasItselfPausedBlamesNobody() {
         List<Call> calls = stage.load(2000);
         stage.client.pause();

@@ -80,6 +80,7 @@ final class Stage {
     private final List<TransactionKey> certified = new ArrayList<>();
     private final List<Call> calls = new ArrayList<>();
     private int unanswered;
+    private long queueFreeMillis;
 
     Stage(Size size, Timing timing) {
         keys = new TestGenesis(size, timing, TestGenesis.ACCOUNTS);
@@ -170,6 +171,25 @@ final class Stage {
 
     void executorLags(NodeId executor, long millis) {
         voices.put(executor, message -> world.after(millis, () -> tell(executor, message)));
+    }
+
+    /** All that executors say passes through one queue, as when the client itself is short of CPU. */
+    void resultsTrickleIn(long millisPerResult) {
+        for (NodeId executor : genesis.execution().nodes()) {
+            voices.put(executor, message -> {
+                int results =
+                        message instanceof Outcomes outcomes ? outcomes.blocks().size() : 0;
+                queueFreeMillis = Math.max(queueFreeMillis, world.elapsedMillis()) + results * millisPerResult;
+                world.after(queueFreeMillis - world.elapsedMillis(), () -> tell(executor, message));
+            });
+        }
+    }
+
+    long watchedInAll() {
+        return genesis.execution().nodes().stream()
+                .flatMap(executor -> puppet(executor).received(Watch.class).stream())
+                .mapToLong(watch -> watch.keys().size())
+                .sum();
     }
 
     void tell(NodeId node, Message message) {
