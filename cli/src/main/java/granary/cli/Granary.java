@@ -29,6 +29,7 @@ import picocli.CommandLine.TypeConversionException;
             EvidenceCommand.class,
             BenchCommand.class,
             CheckCommand.class,
+            CampaignCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Granary {

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +21,17 @@ import org.jspecify.annotations.Nullable;
 /** A benchmark from its options to its files. */
 public final class Bench {
     private final BenchOptions options;
+    private final Optional<Director> director;
     private final Consumer<String> progress;
     private volatile @Nullable Run run;
 
     public Bench(BenchOptions options, Consumer<String> progress) {
+        this(options, Optional.empty(), progress);
+    }
+
+    public Bench(BenchOptions options, Optional<Director> director, Consumer<String> progress) {
         this.options = options;
+        this.director = director;
         this.progress = progress;
     }
 
@@ -44,6 +51,7 @@ public final class Bench {
             Runtime.getRuntime().addShutdownHook(onInterrupt);
             try {
                 record = perform(programme, venue);
+                director.ifPresent(present -> present.inspect(venue.network(), record));
             } finally {
                 leave(venue);
                 forget(onInterrupt);
@@ -57,7 +65,7 @@ public final class Bench {
         venue.open();
         try (var members = new Members(venue.network(), options.transactionBytes())) {
             var switchboard = new Switchboard(venue.network()::dataDir);
-            var started = new Run(options, programme, venue, members, switchboard, progress);
+            var started = new Run(options, programme, director, venue, members, switchboard, progress);
             run = started;
             return started.perform();
         }

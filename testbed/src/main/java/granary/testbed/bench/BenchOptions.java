@@ -32,6 +32,9 @@ public record BenchOptions(
 
     public record Generated(LoadShape shape, long seed) implements Source {}
 
+    /** See {@code TangledLoad}. */
+    public record Tangled(double rate, double seconds, long seed) implements Source {}
+
     public record Recorded(Path trace) implements Source {}
 
     /** What the user asked of the network. Whatever is left open is the running network's, or else the default. */

@@ -4,6 +4,7 @@ import granary.testbed.bench.drive.Driver;
 import granary.testbed.bench.measure.Meter;
 import granary.testbed.bench.measure.RunClock;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Waits from time 0 until the last outcome, taking a sample and telling the news every second. */
@@ -20,6 +21,7 @@ final class MeasuredPeriod {
     private final Meter meter;
     private final Runnable everySecond;
     private final Consumer<String> progress;
+    private long seconds;
     private long answeredAtLastNews;
     private long secondOfLastNews;
 
@@ -36,13 +38,8 @@ final class MeasuredPeriod {
         long loadEnd = programme.loadMicros();
         long quietSince = Math.max(loadEnd, programme.lastFaultEndBy(loadEnd + FAULT_OVERTIME_MICROS));
         long answered = 0;
-        long seconds = 0;
         while (clock.micros() < loadEnd || !driver.isDone()) {
-            clock.sleepUntil(clock.micros() + POLL_MICROS);
-            if (clock.micros() / SECOND_MICROS > seconds) {
-                seconds = clock.micros() / SECOND_MICROS;
-                onSecond(seconds, programme);
-            }
+            poll(programme);
             if (driver.answered() > answered) {
                 answered = driver.answered();
                 quietSince = Math.max(quietSince, clock.micros());
@@ -53,7 +50,23 @@ final class MeasuredPeriod {
         }
     }
 
-    private void onSecond(long seconds, Programme programme) {
+    /** Waits for a director, and throws what it threw. */
+    void await(Programme programme, CompletableFuture<Void> direction) {
+        while (!direction.isDone()) {
+            poll(programme);
+        }
+        direction.join();
+    }
+
+    private void poll(Programme programme) {
+        clock.sleepUntil(clock.micros() + POLL_MICROS);
+        if (clock.micros() / SECOND_MICROS > seconds) {
+            seconds = clock.micros() / SECOND_MICROS;
+            onSecond(programme);
+        }
+    }
+
+    private void onSecond(Programme programme) {
         // It also throws if the members have broken down, which should not wait for the end of the load.
         driver.isDone();
         if (seconds >= secondOfLastNews + SECONDS_PER_NEWS) {

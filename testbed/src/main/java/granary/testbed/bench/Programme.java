@@ -5,6 +5,7 @@ import granary.testbed.bench.fault.FaultFile;
 import granary.testbed.bench.fault.PlannedFault;
 import granary.testbed.bench.load.Load;
 import granary.testbed.bench.load.LoadGenerator;
+import granary.testbed.bench.load.TangledLoad;
 import granary.testbed.bench.load.TraceFile;
 import granary.testbed.local.NetworkPlan;
 import java.util.List;
@@ -39,7 +40,15 @@ record Programme(Load load, long loadMicros, double warmUpSeconds, List<PlannedF
                 Load load = new LoadGenerator(plan.accounts(), seed).generate(shape, plan.openingBalance());
                 yield new Programme(load, (long) (shape.seconds() * 1e6), warmUp, faults);
             }
+            case BenchOptions.Tangled(double rate, double seconds, long seed) -> {
+                Load load = new TangledLoad(plan.accounts(), plan.openingBalance(), seed).generate(rate, seconds);
+                yield new Programme(load, (long) (seconds * 1e6), warmUp, faults);
+            }
         };
+    }
+
+    Programme endingAt(long micros) {
+        return new Programme(load, Math.min(loadMicros, micros), warmUpSeconds, faults);
     }
 
     /** It climbs to the load's mean rate. */

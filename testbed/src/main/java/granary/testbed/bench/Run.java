@@ -46,6 +46,7 @@ final class Run {
 
     private final BenchOptions options;
     private final Programme programme;
+    private final Optional<Director> director;
     private final Venue venue;
     private final LocalNetwork network;
     private final Members members;
@@ -58,12 +59,14 @@ final class Run {
     Run(
             BenchOptions options,
             Programme programme,
+            Optional<Director> director,
             Venue venue,
             Members members,
             Switchboard switchboard,
             Consumer<String> progress) {
         this.options = options;
         this.programme = programme;
+        this.director = director;
         this.venue = venue;
         this.network = venue.network();
         this.members = members;
@@ -101,7 +104,7 @@ final class Run {
             new WarmUp(members, witness, options.patience(), progress)
                     .run(programme.warmUp(accounts), accounts, options.readsPerSecond());
         }
-        if (saboteur.copyOlderDisks(programme.faults())) {
+        if (saboteur.copyOlderDisks(director.map(Director::repertoire).orElse(programme.faults()))) {
             // The paused nodes catch up, and their disks move on from the copies.
             RunClock.startingNow().sleepUntil(SETTLE_MICROS);
         }
@@ -131,15 +134,24 @@ final class Run {
         driver.start();
         readers.start(options.readsPerSecond());
         faults.start(programme.faults());
-        new MeasuredPeriod(clock, driver, meter, () -> askForNewRoots(roots), progress)
-                .await(programme, options.patience());
+        var period = new MeasuredPeriod(clock, driver, meter, () -> askForNewRoots(roots), progress);
+        Programme played = programme;
+        if (director.isPresent()) {
+            var levers = new Levers(clock, network, faults, driver, meter);
+            period.await(
+                    programme,
+                    CompletableFuture.runAsync(() -> director.get().direct(levers), Thread::startVirtualThread));
+            driver.endLoad();
+            played = programme.endingAt(clock.micros());
+        }
+        period.await(played, options.patience());
         driver.stop();
         readers.stop();
         Usage usage = meter.soFar(clock);
         long signatures = members.signaturesMade() - signaturesBefore;
         List<ReadRecord> reads = readers.finish();
         return new RunRecord.Measured(
-                clock, programme.loadMicros(), log, reads, usage, signatures, driver.meanSigningMillis());
+                clock, played.loadMicros(), log, reads, usage, signatures, driver.meanSigningMillis());
     }
 
     /** Faults that outlast the load run their course, unless that would take long. */

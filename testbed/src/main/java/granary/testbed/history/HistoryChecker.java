@@ -23,6 +23,7 @@ public final class HistoryChecker {
         Replay.check(history, NothingLost.check(history, findings), findings);
         MoneyConserved.check(history.setting, findings);
         ReadYourSaves.check(history, findings);
+        FreshRead.check(history, findings);
         SameRoots.check(outDir, history.setting, findings);
         NoQuorumNoSave.check(history, findings);
         return findings.toList();

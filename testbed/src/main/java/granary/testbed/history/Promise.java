@@ -13,6 +13,7 @@ public enum Promise {
     MONEY_CONSERVED,
     RIGHT_READ,
     READ_YOUR_SAVES,
+    FRESH_READ,
     SAME_ROOTS,
     NO_QUORUM_NO_SAVE;
 

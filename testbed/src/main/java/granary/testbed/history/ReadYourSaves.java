@@ -6,20 +6,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** A read is answered at or above the height of every transfer that its member had seen saved when it asked. */
+/** A read is answered at or above every height that its member had seen saved, or had read, when it asked. */
 final class ReadYourSaves {
     private final List<Read> reads;
     private final long[] sentMicros;
 
-    /** For each read, the highest height that was saved since the one before it was sent. */
-    private final long[] newlySaved;
+    /** For each read, the highest height that its member saw since the one before it was sent. */
+    private final long[] newlySeen;
 
     private ReadYourSaves(List<Read> ofOneMember) {
         reads = ofOneMember.stream()
                 .sorted(Comparator.comparingLong(Read::sentMicros))
                 .toList();
         sentMicros = reads.stream().mapToLong(Read::sentMicros).toArray();
-        newlySaved = new long[reads.size() + 1];
+        newlySeen = new long[reads.size() + 1];
+        reads.forEach(read -> saw(read.height(), read.doneMicros()));
     }
 
     static void check(History history, Findings findings) {
@@ -38,20 +39,20 @@ final class ReadYourSaves {
                 .forEach(member -> member.judge(history.setting.opening().height(), findings));
     }
 
-    private void saw(long height, long savedMicros) {
-        int nextRead = Sightings.countBelow(sentMicros, savedMicros + 1);
-        newlySaved[nextRead] = Math.max(newlySaved[nextRead], height);
+    private void saw(long height, long atMicros) {
+        int nextRead = Sightings.countBelow(sentMicros, atMicros + 1);
+        newlySeen[nextRead] = Math.max(newlySeen[nextRead], height);
     }
 
     /** Every member is told of the starting height before time 0. */
     private void judge(long startHeight, Findings findings) {
         long highest = startHeight;
         for (int index = 0; index < reads.size(); index++) {
-            highest = Math.max(highest, newlySaved[index]);
+            highest = Math.max(highest, newlySeen[index]);
             long floor = highest;
             Read read = reads.get(index);
             if (read.height() < floor) {
-                findings.add(Promise.READ_YOUR_SAVES, () -> read + ", but it had seen height " + floor + " saved");
+                findings.add(Promise.READ_YOUR_SAVES, () -> read + ", but it had seen height " + floor);
             }
         }
     }

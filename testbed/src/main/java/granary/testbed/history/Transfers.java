@@ -10,8 +10,8 @@ import java.util.stream.IntStream;
  * same id and payer are <i>rivals</i>, of which one at most may run.
  */
 final class Transfers {
-    /** Ledger time may run a little ahead of the clients' clock, and close a window that much earlier. */
-    private static final long CLOCK_SLACK_MICROS = 5_000_000;
+    /** Ledger time may run a little ahead of the clients' clock. */
+    static final long CLOCK_SLACK_MICROS = 5_000_000;
 
     private final Sends sends;
     private final long idWindowMicros;

@@ -1,5 +1,6 @@
 package granary.testbed.history;
 
+import static granary.testbed.history.Promise.FRESH_READ;
 import static granary.testbed.history.Promise.ID_USED_ONCE;
 import static granary.testbed.history.Promise.MONEY_CONSERVED;
 import static granary.testbed.history.Promise.NOTHING_LOST;
@@ -214,6 +215,21 @@ class HistoryCheckerTest {
     void readOfAWrongBalance() throws IOException {
         edit("reads.csv", "5,40", "5,41");
         assertThat(broken()).containsExactly(RIGHT_READ);
+    }
+
+    @Test
+    void readThatGoesBackBehindAnEarlierRead() throws IOException {
+        append("reads.csv", "1,0,161,162,5,40\n");
+        append("reads.csv", "1,0,163,164,4,100\n");
+        assertThat(broken()).containsExactly(READ_YOUR_SAVES);
+    }
+
+    @Test
+    void readThatMissesAnotherMembersTransferForTooLong() throws IOException {
+        append("reads.csv", "2,2,30000000,30000001,7,93\n");
+        assertThat(broken()).isEmpty();
+        append("reads.csv", "2,2,50000000,50000001,7,93\n");
+        assertThat(broken()).containsExactly(FRESH_READ);
     }
 
     @Test

@@ -92,6 +92,11 @@ public final class Driver {
         return signingMicros.sum() / 1000.0 / Math.max(1, signed.sum());
     }
 
+    /** The load ends here, as if it had no later rows. Those whose time has come are still sent and answered. */
+    public void endLoad() {
+        pacer.endLoad();
+    }
+
     /** Sends no more, but still logs the answers to what is under way. */
     public void stopSending() {
         releasing = false;

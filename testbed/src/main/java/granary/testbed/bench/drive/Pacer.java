@@ -22,13 +22,18 @@ final class Pacer {
 
     /** Releases what is due by now, and says when to come again: {@link TransferLog#NEVER} after the last row. */
     synchronized long advanceTo(long micros) {
-        for (; next < load.rows() && load.atMicros(next) <= micros; next++) {
+        for (; next < log.rows() && load.atMicros(next) <= micros; next++) {
             int awaited = load.links().awaited(next);
             if (awaited == IdLinks.NO_ROW || savedHeads.get(awaited)) {
                 release.accept(next);
             }
         }
-        return next < load.rows() ? load.atMicros(next) : TransferLog.NEVER;
+        return next < log.rows() ? load.atMicros(next) : TransferLog.NEVER;
+    }
+
+    /** Drops the rows whose time has not come. */
+    synchronized void endLoad() {
+        log.keepFirst(next);
     }
 
     void onSaved(int row) {

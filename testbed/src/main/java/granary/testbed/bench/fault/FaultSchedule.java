@@ -40,8 +40,22 @@ public final class FaultSchedule {
 
     public synchronized void start(List<PlannedFault> faults) {
         for (PlannedFault fault : faults) {
-            runs.add(CompletableFuture.supplyAsync(() -> run(fault), Thread::startVirtualThread));
+            Runnable untilItsEnd = () -> waitUntil(fault.endMillis());
+            runs.add(CompletableFuture.supplyAsync(() -> run(fault, untilItsEnd), Thread::startVirtualThread));
         }
+    }
+
+    /** Begins a fault now, and leaves it to the caller to end it. */
+    public synchronized HeldFault hold(Action action, Target target) {
+        var fault = new PlannedFault(clock.micros() / 1000, action, target, 0);
+        var struck = new CompletableFuture<Void>();
+        var released = new CompletableFuture<Void>();
+        Runnable untilReleased = () -> {
+            struck.complete(null);
+            CompletableFuture.anyOf(released, cutShort).join();
+        };
+        runs.add(CompletableFuture.supplyAsync(() -> run(fault, untilReleased), Thread::startVirtualThread));
+        return new HeldFault(struck, released, runs.getLast());
     }
 
     /** Ends the faults that are still open, drops those that have not begun, and says what was done. */
@@ -54,7 +68,7 @@ public final class FaultSchedule {
         return runs.stream().flatMap(run -> run.join().stream()).toList();
     }
 
-    private Optional<ExecutedFault> run(PlannedFault fault) {
+    private Optional<ExecutedFault> run(PlannedFault fault, Runnable whileItLasts) {
         if (!waitUntil(fault.atMillis())) {
             return Optional.empty();
         }
@@ -68,7 +82,7 @@ public final class FaultSchedule {
             onEach(nodes, node -> node.begin(action));
             struck = clock.micros();
             progress.accept("%.1f s: %s %s".formatted(start / 1e6, action.word(), describe(fault.target(), nodes)));
-            waitUntil(fault.endMillis());
+            whileItLasts.run();
         } finally {
             released = clock.micros();
             onEach(nodes, node -> node.end(action));

@@ -80,6 +80,16 @@ public final class Meter {
         network.process(node).ifPresent(gaugesOf(node)::readCpu);
     }
 
+    /** How much one figure has grown in all processes together, as of the last sample. For any thread. */
+    public long growth(String figure) {
+        return all().mapToLong(gauges -> gauges.figures().growth(figure)).sum();
+    }
+
+    /** The greatest height that any node has reported. */
+    public long height() {
+        return height.get();
+    }
+
     public Usage soFar(RunClock clock) {
         readAllCpu();
         long micros = clock.micros();

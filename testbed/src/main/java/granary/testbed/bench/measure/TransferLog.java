@@ -27,10 +27,11 @@ public final class TransferLog {
     private final long[] height;
     private final int[] position;
     private final byte[] ending;
+    private volatile int rows;
 
     public TransferLog(Load load) {
         this.load = load;
-        int rows = load.rows();
+        rows = load.rows();
         dueMicros = new long[rows];
         sentMicros = new long[rows];
         savedMicros = new long[rows];
@@ -67,12 +68,17 @@ public final class TransferLog {
         ending[row] = INVALID;
     }
 
+    /** For a load that is ended early. The rest of its rows were never offered. */
+    public void keepFirst(int count) {
+        rows = count;
+    }
+
     public Load load() {
         return load;
     }
 
     public int rows() {
-        return ending.length;
+        return rows;
     }
 
     public long dueMicros(int row) {

@@ -3,10 +3,10 @@ package granary.testbed.bench.report;
 import java.util.Locale;
 
 /** Figures as people read them. */
-final class Units {
+public final class Units {
     private Units() {}
 
-    static String millis(double millis) {
+    public static String millis(double millis) {
         if (Double.isInfinite(millis)) {
             return "never";
         }

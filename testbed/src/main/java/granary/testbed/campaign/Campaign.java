@@ -1,0 +1,109 @@
+package granary.testbed.campaign;
+
+import granary.runtime.SetupException;
+import granary.testbed.bench.Bench;
+import granary.testbed.bench.BenchOptions;
+import granary.testbed.local.LocalNetwork;
+import granary.testbed.local.NetworkPlan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * A campaign from its options to its report.
+ *
+ * @param only names of parts or scenarios, or none for all
+ * @param dir where each part's network lives while it runs
+ */
+public record Campaign(NetworkPlan.Size size, boolean isShort, List<String> only, Path dir, Path out) {
+    /** Small, so that the tight accounts of the load run dry all the time. */
+    private static final long OPENING_BALANCE = 1_000_000;
+
+    /** Far more than a part should need. The load stops with its last scenario. */
+    private static final double MAX_LOAD_SECONDS = 1500;
+
+    private static final long SEED = 1;
+    private static final int TRANSACTION_BYTES = 500;
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+    private record Scale(int accounts, int rate, int readsPerSecond, double warmUpSeconds, Duration leastHold) {}
+
+    /**
+     * Runs the parts one after another, also after one has failed.
+     *
+     * @throws TimeoutException if a network never got as far as time 0
+     */
+    public CampaignReport run(Consumer<String> progress) throws IOException, TimeoutException {
+        if (LocalNetwork.exists(dir)) {
+            throw new SetupException("a campaign needs networks of its own, but " + dir + " holds one");
+        }
+        var verdicts = new ArrayList<Verdict>();
+        for (Part part : chosenParts()) {
+            Consumer<String> news = line -> progress.accept(part.name() + ": " + line);
+            var director = new PartDirector(part, scale().leastHold(), news);
+            var bench = new Bench(benchOptions(part), Optional.of(director), news);
+            Verdict verdict = director.verdict(bench.run().violations());
+            news.accept(verdict.failures().isEmpty() ? "passed" : "FAILED " + verdict.failures());
+            verdicts.add(verdict);
+            new CampaignReport(setting(), List.of(verdict)).writeTo(out.resolve(part.name()));
+        }
+        var report = new CampaignReport(setting(), verdicts);
+        report.writeTo(out);
+        return report;
+    }
+
+    private List<Part> chosenParts() {
+        var catalogue = new Catalogue(size);
+        List<Part> parts = isShort ? catalogue.brief() : catalogue.whole();
+        List<String> names = parts.stream()
+                .flatMap(part -> Stream.concat(
+                        Stream.of(part.name()), part.scenarios().stream().map(Scenario::name)))
+                .toList();
+        if (!names.containsAll(only)) {
+            throw new SetupException("--only takes some of " + String.join(", ", names));
+        }
+        return parts.stream()
+                .map(part -> only.isEmpty() ? part : part.only(only))
+                .filter(part -> !part.scenarios().isEmpty())
+                .toList();
+    }
+
+    private Scale scale() {
+        if (size == NetworkPlan.Size.FULL) {
+            return new Scale(2_000_000, 5000, 200, 30, Duration.ofSeconds(10));
+        }
+        return isShort
+                ? new Scale(10_000, 50, 20, 2, Duration.ofSeconds(5))
+                : new Scale(100_000, 500, 200, 5, Duration.ofSeconds(8));
+    }
+
+    private BenchOptions benchOptions(Part part) {
+        Scale scale = scale();
+        var network = new BenchOptions.Wishes(
+                Optional.of(size),
+                Optional.of(scale.accounts()),
+                Optional.of(OPENING_BALANCE),
+                Optional.of(NetworkPlan.Signing.EACH));
+        return new BenchOptions(
+                dir,
+                out.resolve(part.name()),
+                network,
+                new BenchOptions.Tangled(scale.rate(), MAX_LOAD_SECONDS, SEED),
+                Optional.empty(),
+                Optional.of(scale.warmUpSeconds()),
+                scale.readsPerSecond(),
+                TRANSACTION_BYTES,
+                PATIENCE);
+    }
+
+    private String setting() {
+        return "The %s network, %,d accounts, %,d transfers and %,d reads a second"
+                .formatted(size, scale().accounts(), scale().rate(), scale().readsPerSecond());
+    }
+}

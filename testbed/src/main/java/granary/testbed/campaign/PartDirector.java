@@ -1,0 +1,67 @@
+package granary.testbed.campaign;
+
+import granary.testbed.bench.Director;
+import granary.testbed.bench.Levers;
+import granary.testbed.bench.fault.PlannedFault;
+import granary.testbed.bench.report.RunRecord;
+import granary.testbed.local.LocalNetwork;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a benchmark through the scenarios of one part, and has the ledger audited before its network goes. */
+final class PartDirector implements Director {
+    /** So that the first fault, like every other, finds saved transfers that it could lose. */
+    private static final long CALM_MICROS = 3_000_000;
+
+    private final Part part;
+    private final Duration leastHold;
+    private final Consumer<String> progress;
+    private final List<Performance> performances = new ArrayList<>();
+    private @Nullable RunRecord record;
+    private @Nullable FinalAudit audit;
+
+    PartDirector(Part part, Duration leastHold, Consumer<String> progress) {
+        this.part = part;
+        this.leastHold = leastHold;
+        this.progress = progress;
+    }
+
+    @Override
+    public List<PlannedFault> repertoire() {
+        return part.scenarios().stream()
+                .flatMap(Scenario::allBlows)
+                .map(blow -> new PlannedFault(0, blow.action(), blow.target(), 0))
+                .toList();
+    }
+
+    /** It stops at the first problem: more faults on a network that is not whole would exceed what is promised. */
+    @Override
+    public void direct(Levers levers) {
+        levers.clock().sleepUntil(CALM_MICROS);
+        for (Scenario scenario : part.scenarios()) {
+            progress.accept("scenario " + scenario.name());
+            Performance performance = new Conductor(scenario, levers).play(leastHold);
+            performances.add(performance);
+            if (!performance.problems().isEmpty()) {
+                progress.accept("FAILED " + scenario.name() + ": " + performance.problems());
+                return;
+            }
+        }
+    }
+
+    @Override
+    public void inspect(LocalNetwork network, RunRecord complete) {
+        progress.accept("auditing the whole ledger");
+        record = complete;
+        audit = FinalAudit.of(network, complete);
+    }
+
+    Verdict verdict(List<String> violations) {
+        return Verdict.of(
+                part, performances, Objects.requireNonNull(record), Objects.requireNonNull(audit), violations);
+    }
+}

@@ -1,0 +1,19 @@
+package granary.testbed.history;
+
+/** A lying executor can hide other members' transfers from a reader for 30 s, and no longer. */
+final class FreshRead {
+    private static final long MAX_AGE_MICROS = 30_000_000;
+
+    private FreshRead() {}
+
+    static void check(History history, Findings findings) {
+        for (Read read : history.reads) {
+            long longAgo = read.sentMicros() - MAX_AGE_MICROS - Transfers.CLOCK_SLACK_MICROS;
+            long seen = history.sightings.highestBefore(longAgo);
+            if (read.height() < seen) {
+                findings.add(
+                        Promise.FRESH_READ, () -> read + ", but height " + seen + " was seen by " + longAgo + " us");
+            }
+        }
+    }
+}
