@@ -6,8 +6,10 @@ import granary.protocol.genesis.NodeId;
 import granary.runtime.NativeLibraries;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -26,7 +28,20 @@ final class JavaCommand {
             // The JVM's counters live in a mapped file, and a busy disk can stall a collection that updates them.
             "-XX:-UsePerfData",
             "-XX:CICompilerCount=2",
+            "-XX:+UseTransparentHugePages",
             "-Dio.netty.leakDetection.level=disabled");
+
+    /**
+     * Ordering and storage nodes run much code a few hundred times a second. Optimising all of it in 91 JVMs costs more
+     * than it saves for minutes on end, so they settle for the quick compiler, and soon.
+     */
+    private static final List<String> FRUGAL_COMPILER_FLAGS = List.of(
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:-DisplayVMOutput",
+            "-XX:Tier4InvocationThreshold=600",
+            "-XX:Tier4MinInvocationThreshold=200",
+            "-XX:Tier4CompileThreshold=2000",
+            "-XX:Tier4BackEdgeThreshold=15000");
 
     private final Layout layout;
     private final int accounts;
@@ -36,6 +51,7 @@ final class JavaCommand {
         this.layout = layout;
         accounts = genesis.accounts().count();
         nativeFlags = NativeLibraries.unpack(layout.nativeLibraries());
+        writeCompilerDirectives();
     }
 
     ProcessBuilder of(NodeId node, Launcher launcher) {
@@ -49,6 +65,10 @@ final class JavaCommand {
         words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         words.addAll(COMMON_FLAGS);
         words.addAll(memoryFlags(node.layer()));
+        if (node.layer() != Layer.EXECUTION) {
+            words.addAll(FRUGAL_COMPILER_FLAGS);
+            words.add("-XX:CompilerDirectivesFile=" + layout.compilerDirectives());
+        }
         words.addAll(nativeFlags);
         words.addAll(extraFlags());
         words.addAll(launcher.program(layout.files(node)));
@@ -62,6 +82,15 @@ final class JavaCommand {
         builder.environment().put("CLASSPATH", classPath());
         builder.environment().put("MALLOC_ARENA_MAX", "4");
         return builder;
+    }
+
+    /** In one step, because another node may be reading the file as it starts. */
+    private void writeCompilerDirectives() throws IOException {
+        Path draft = Files.createTempFile(layout.dir(), "compiler", ".draft");
+        try (InputStream directives = JavaCommand.class.getResourceAsStream("kernels-only.json")) {
+            Files.write(draft, directives.readAllBytes());
+        }
+        Files.move(draft, layout.compilerDirectives(), StandardCopyOption.ATOMIC_MOVE);
     }
 
     private List<String> memoryFlags(Layer layer) {

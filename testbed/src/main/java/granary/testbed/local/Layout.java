@@ -37,6 +37,10 @@ record Layout(Path dir) {
         return dir.resolve("native");
     }
 
+    Path compilerDirectives() {
+        return dir.resolve("compiler.json");
+    }
+
     Path nodes() {
         return dir.resolve("nodes");
     }
