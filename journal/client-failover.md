@@ -82,4 +82,5 @@ sudden slowness costs 5,096 offers for 4,400.
 
 An executor answers a late second body with the receipt of the body that used the id. That proves the second can never settle,
 but not that it has no refusal of its own, elsewhere. One liar could thus make a retry report another place than the first try
-did. So the client takes that answer only from a quorum of executors, one of which is honest and has looked.
+did. So the client waits until a quorum of executors, one of which is honest and has looked, say `Displaced`: this body has no
+result. At first it counted the other body's receipt as saying that, which was wrong ([bugs](bugs/client.md)).

@@ -24,3 +24,20 @@
 - **Cause:** results that were queued behind others were taken for missing, and asked for again at ever more executors.
 - **Fix:** only the oldest parcel scouts, and only when results have stopped coming. Reads hedge in the same way.
 - **Found by:** `bench` on real processes. `FailOverTest.resultsThatComeSlowerThanTheLoadAreNotAskedForAgain` reproduces it.
+
+## A late retry was told the wrong place
+
+- **Symptom:** a body that had its own result was reported, on a retry after its window, as a conflict at the height and
+  position of the body that used its id. No node had to lie.
+- **Cause:** the client was watching both bodies. It took each executor's answer about the first for "the second has no result",
+  and a quorum of those for proof.
+- **Fix:** executors say that outright, with `Displaced`, and only that counts toward the quorum. Guarded by `RivalBodiesTest`.
+- **Found by:** the simulator's `RightAnswers`, small seed 926, once in 2,000 runs.
+
+## A client went round two silent dispersers for ever
+
+- **Symptom:** with 3 of 11 storage nodes silent and all else healthy, 15 transfers in a row expired.
+- **Cause:** a storm had stretched the client's patience to 5 s. The batch lifetime, which genesis set to 4 s, ran out first, and
+  that path sent the parcel again without a strike against the disperser. The standard 30 s hides it.
+- **Fix:** that path now strikes too.
+- **Found by:** the simulator's demand for progress after a storm, seed 95 at 9/11/5.

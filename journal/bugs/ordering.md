@@ -22,3 +22,11 @@
   peer was a liar and kept the older blocks back, one of the few honest copies was gone.
 - **Fix:** keep pending blocks that may belong in a gap, and fill the gap from them by hash.
 - **Found by:** reading the code. `jumpingToTheTipDoesNotDropABlockThatNobodyElseWillServe` fails without the fix.
+
+## A wiped orderer was ready before its history was on disk
+
+- **Symptom:** a node on a slow disk said `ready` while the first block that it had fetched again was still in the write queue.
+- **Cause:** final blocks are written without a sync, since they can be had again. But `ready` tells an operator that the next
+  node may be wiped, and a power cut just then would have left this one looking whole, without its history.
+- **Fix:** one sync when the history becomes complete, and `ready` only after it. The checker now looks at synced data alone.
+- **Found by:** the simulator's `TruthfulReadiness`, mixed seed 1798, during rolling wipes with a power loss.

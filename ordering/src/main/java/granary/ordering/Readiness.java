@@ -3,6 +3,8 @@ package granary.ordering;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.NodeStatus.State;
 import granary.protocol.port.Clock;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Writes;
 import java.util.Optional;
 
 /** Whether this node has caught up, and what it tells its operator of that. */
@@ -13,18 +15,29 @@ final class Readiness {
     /** Even an idle ledger turns a view each second. */
     private static final long STALLED_MILLIS = 5000;
 
+    private enum History {
+        INCOMPLETE,
+        /** Nothing is missing, but what was fetched may not yet survive a loss of power. */
+        SYNCING,
+        COMPLETE
+    }
+
     private final Clock clock;
+    private final Disk disk;
     private final StartCheck startCheck;
     private final Guard guard;
     private final Chain chain;
     private final Certificates certificates;
     private long finalizedViewAtStart = Long.MAX_VALUE;
     private long behindSinceMillis = Round.NEVER;
+    private History history = History.INCOMPLETE;
+    private int syncs;
     private long view;
     private long viewEnteredMillis;
 
-    Readiness(Clock clock, StartCheck startCheck, Guard guard, BlockTree tree) {
+    Readiness(Clock clock, Disk disk, StartCheck startCheck, Guard guard, BlockTree tree) {
         this.clock = clock;
+        this.disk = disk;
         this.startCheck = startCheck;
         this.guard = guard;
         chain = tree.chain();
@@ -44,6 +57,7 @@ final class Readiness {
             view = certificates.currentView();
             viewEnteredMillis = nowMillis;
         }
+        syncHistoryOnceComplete();
     }
 
     /** It has passed the start check, and holds the tip that the check showed it, with the batches that are still live. */
@@ -59,6 +73,21 @@ final class Readiness {
                 .map(detail -> new NodeStatus(State.CATCHING_UP, height, detail))
                 .or(() -> whyRefilling().map(detail -> new NodeStatus(State.REFILLING, height, detail)))
                 .orElse(NodeStatus.ready(height));
+    }
+
+    /** An operator wipes the next node on the strength of "ready", so it must be true after a power cut too. */
+    private void syncHistoryOnceComplete() {
+        if (!hasCaughtUp() || chain.missingBlocks() > 0 || chain.head().view() < guard.fence()) {
+            history = History.INCOMPLETE;
+        } else if (history == History.INCOMPLETE) {
+            history = History.SYNCING;
+            int sync = ++syncs;
+            disk.sync(new Writes(), () -> {
+                if (history == History.SYNCING && sync == syncs) {
+                    history = History.COMPLETE;
+                }
+            });
+        }
     }
 
     private Optional<String> whyCatchingUp() {
@@ -87,8 +116,9 @@ final class Readiness {
         if (chain.missingBlocks() > 0) {
             return Optional.of(chain.missingBlocks() + " older blocks are still missing");
         }
-        return chain.head().view() < guard.fence()
-                ? Optional.of("waiting for a final block at or above its fence, view " + guard.fence())
-                : Optional.empty();
+        if (chain.head().view() < guard.fence()) {
+            return Optional.of("waiting for a final block at or above its fence, view " + guard.fence());
+        }
+        return history == History.COMPLETE ? Optional.empty() : Optional.of("syncing the blocks that it fetched");
     }
 }

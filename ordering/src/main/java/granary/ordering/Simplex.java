@@ -91,7 +91,7 @@ final class Simplex {
                 new Outbox(identity, host.network(), guard, tree, rounds, message -> receive(identity.self(), message));
         voter = new Voter(identity.self(), alarm, guard, tree, admission, pace, watch, backfill, outbox, timeouts);
         startCheck = new StartCheck(identity, host, guard, certificates, this::adopt, this::step);
-        readiness = new Readiness(host.clock(), startCheck, guard, tree);
+        readiness = new Readiness(host.clock(), disk, startCheck, guard, tree);
         helpdesk = new Helpdesk(host, tree);
     }
 

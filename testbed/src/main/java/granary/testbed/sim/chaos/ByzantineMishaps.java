@@ -1,6 +1,7 @@
 package granary.testbed.sim.chaos;
 
 import granary.client.ClientMachine;
+import granary.protocol.genesis.Layer;
 import granary.protocol.state.AccountRange;
 import granary.testbed.liar.Lie;
 import granary.testbed.sim.Links;
@@ -45,6 +46,13 @@ final class ByzantineMishaps {
             storm.repairLater(
                     "lie " + lie, () -> liars.forEach(liar -> storm.conspiracy().end(lie, liar)));
         }
+    }
+
+    static void orphaningLeader(Storm storm) {
+        storm.spend(Layer.ORDERING, node -> {
+            storm.record("orphaning-leader", node);
+            Orphaner.possess(node, storm);
+        });
     }
 
     static void garblingNode(Storm storm) {

@@ -48,7 +48,9 @@ final class FaultBudget implements Observer {
 
     /** The honest nodes of which any one could become faulty now. */
     List<SimNode> affordable(Layer layer) {
-        List<SimNode> candidates = left(layer) > 0 ? ledger.world().nodes(layer) : spentOn(layer);
+        int left = left(layer);
+        // Wiping every executor overdraws the budget, which must not make every executor free to lie.
+        List<SimNode> candidates = left > 0 ? ledger.world().nodes(layer) : left == 0 ? spentOn(layer) : List.of();
         return candidates.stream().filter(SimNode::isHonest).toList();
     }
 

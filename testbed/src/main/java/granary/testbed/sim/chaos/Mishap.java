@@ -29,6 +29,7 @@ enum Mishap {
     RUSH(ProcessMishaps::rush),
     TWINS(ByzantineMishaps::twins),
     LIE(ByzantineMishaps::lie),
+    ORPHANING_LEADER(ByzantineMishaps::orphaningLeader),
     GARBLING_NODE(ByzantineMishaps::garblingNode),
     GARBLING_CLIENT(ByzantineMishaps::garblingClient);
 

@@ -110,7 +110,7 @@ final class TruthfulReadiness implements Observer {
     }
 
     private void checkHoldsChain(SimNode orderer, long throughHeight) {
-        List<Disk.Entry> entries = orderer.disk().inspect().scan(new byte[0], new byte[] {-1, -1}, Integer.MAX_VALUE);
+        List<Disk.Entry> entries = orderer.disk().copy().entries();
         int from = 0;
         for (long height = 1; height <= throughHeight; height++) {
             Block block = chain.block(height);
@@ -121,7 +121,8 @@ final class TruthfulReadiness implements Observer {
                     .filter(at ->
                             Disks.holds(new byte[0], entries.get(at).value().array(), encoded))
                     .findFirst()
-                    .orElseThrow(() -> new Violation(orderer + " is ready without block " + block.height()));
+                    .orElseThrow(
+                            () -> new Violation(orderer + " is ready without having synced block " + block.height()));
         }
     }
 

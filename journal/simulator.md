@@ -1,0 +1,71 @@
+# The simulator
+
+How to use it is in [docs/testing.md](../docs/testing.md). This is why it is as it is. The starting design asked for it and
+listed its faults; every figure here was measured, on a 32-core machine that was busy with other work.
+
+## Decisions
+
+**The kernel takes every liberty that the ports allow,** and not only those that today's runtime takes. Messages overtake
+each other even in calm weather, a task runs well before its event, and a write that survived one crash unsynced may be
+lost in the next. A machine that passes does not depend on TCP's order or on how RocksDB recovers.
+
+**Checkers know no layer's insides.** Asking a layer whether it has stored something would let a bug answer for itself. So
+they search a node's synced entries for the bytes of the signature, piece or block, and they count a certificate as made
+from the moment that its votes are on the wire. Searching was 1.6% of the samples in a profile of small runs.
+
+**The budget believes `ready`.** The next disk is wiped when the last node says so, as an operator would do it. The
+alternative, to wait until the checkers know that it is safe, would never test the word that operators rely on.
+
+**Only faulty nodes' messages are mutated.** Links are authenticated, so nobody else can alter one. That in turn allows a
+strong check: any provable blame of an honest node is a violation.
+
+**Each run draws a few kinds of fault,** two to ten of 28. With all of them at once the ledger would mostly stand still.
+This was taken on trust from the idea of swarm testing, and not measured here.
+
+**Messages travel as objects, and signatures are checksums.** A small run has about 35,000 events and costs about 0.2
+CPU-seconds, compiling included, against an aim of 0.15. A run at 31/60/13 has about 400,000. The profile is flat: SHA-256
+has 9% and the simulated disk's maps 8%, so it was left alone.
+
+## Whether it can find anything
+
+The first storms passed 3,000 mixed seeds, which on code written that day said more about the storms. The machines'
+counters showed little of some paths, such as 74 snapshots in 2,000 runs: a chain this short is replayed before a node
+thinks of one. The storms gained slow nodes, a keener snapshot tuning, rolling wipes, wipes right after a vote, flickering
+links, rushes, long storms, and a power cut with no node to spare. Snapshots are still rare, at 76 in 1,000 runs.
+
+Then twelve bugs were planted, one at a time, in copies outside the repository. Small seeds were run from 1 up.
+
+| Planted | First seed to fail | Caught by |
+|---|---|---|
+| No sync before a vote | 1 | `HonestVotes` |
+| Ordering's quorum one short | 1 | `OneChain` |
+| Storage deletes ordered pieces | 1 | `KeptPieces` |
+| The client accepts a read below its floor | 15 | `RightAnswers` |
+| No re-encoding | 29 | an honest node found its own sound disk damaged |
+| Storage is ready without waiting out held-back certificates | 41 | `TruthfulReadiness` |
+| No id window after a snapshot | 43 | `HonestRoots` |
+| A late conflict is taken from one executor | 72 | `RightAnswers` |
+| No fence | 96 | `HonestVotes` |
+| A proposal may skip a view that was not nullified | none of 400; 46 after the change below | `OneChain` |
+| A fence at H + 1 | none of 400 | |
+| An orderer does not sync at start | none of 400 | |
+
+No liar ever proposed on an old parent, so that rule was never put to the test; `Orphaner` now does. The last two need
+several rare steps in one order. The model in `spec/` finds the first of them. Random storms are weak at such bugs, and a
+clean sweep says little about them.
+
+## What it found
+
+Three bugs: a [wrong place on a late retry, and a client stuck on silent dispersers](bugs/client.md), and an orderer that
+was [ready too soon](bugs/ordering.md). Their seeds are kept, though later changes mean that they no longer retrace them.
+
+Four other failures were the simulator's own mistakes. Each was traced to its cause before anything was changed.
+
+| Seed | Symptom | Mistake | Change |
+|---|---|---|---|
+| small 41 | storage nodes never "healed" | It looked only at synced data, and a piece that a node never signed for need not be synced | The final check first writes the disk back, as a system does in time. Signed pieces must still be synced |
+| small 34 | a client blamed an honest executor | A held answer reached the client's next life, where its request number meant another read. A real answer dies with its connection | Held messages do not outlive a client |
+| small 31 | a storage node never caught up | Slowness, bad weather and a stall multiplied into one disk write of minutes, drawn in the storm and still pending in the calm | One delay is at most 20 s |
+| mixed 663, 1916 | false roots and a false expiry were believed | Wiping every executor made all of them count as faulty already, so two of four were let lie | An overdrawn layer affords no new fault |
+
+The last at least shows that one liar too many is noticed.

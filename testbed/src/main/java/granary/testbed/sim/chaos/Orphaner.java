@@ -1,0 +1,71 @@
+package granary.testbed.sim.chaos;
+
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Vote;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
+import granary.protocol.message.OrderingMessage;
+import granary.testbed.sim.Envelope;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A leader that builds on its parent's parent, without the nullification that would allow it. Were that accepted, a block
+ * which is being finalized at that moment would be left off the chain.
+ */
+final class Orphaner implements Observer {
+    private final SimNode leader;
+    private final Storm storm;
+    private final Map<Hash, BlockHeader> proposed = new HashMap<>();
+    private final Set<Message> forgeries = new HashSet<>();
+
+    private Orphaner(SimNode leader, Storm storm) {
+        this.leader = leader;
+        this.storm = storm;
+    }
+
+    static void possess(SimNode leader, Storm storm) {
+        leader.markFaulty();
+        var orphaner = new Orphaner(leader, storm);
+        storm.world().observe(orphaner);
+        storm.world().links().drop(orphaner::replaces);
+    }
+
+    @Override
+    public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
+        if (message instanceof OrderingMessage.Proposal proposal) {
+            proposed.put(proposal.block().digest(), proposal.block().header());
+        }
+    }
+
+    private boolean replaces(Envelope envelope) {
+        if (!envelope.from().equals(leader)
+                || !(envelope.message() instanceof OrderingMessage.Proposal honest)
+                || !(envelope.to() instanceof SimNode voter)
+                || forgeries.contains(honest)) {
+            return false;
+        }
+        BlockHeader header = honest.block().header();
+        BlockHeader parent = proposed.get(header.parent());
+        BlockHeader grandparent = parent == null ? null : proposed.get(parent.parent());
+        if (grandparent == null) {
+            return false;
+        }
+        Block block = Block.after(grandparent, header.view(), header.timeMillis(), List.of());
+        var forgery = new OrderingMessage.Proposal(
+                block, leader.identity().signed(Vote.toNotarize(header.view(), block.digest())));
+        forgeries.add(forgery);
+        storm.count("orphaning-proposal");
+        storm.world().after(0, () -> leader.send(voter.id(), forgery));
+        return true;
+    }
+}
