@@ -28,10 +28,10 @@ has 9% and the simulated disk's maps 8%, so it was left alone.
 
 ## Whether it can find anything
 
-The first storms passed 3,000 mixed seeds, which on code written that day said more about the storms. The machines'
-counters showed little of some paths, such as 74 snapshots in 2,000 runs: a chain this short is replayed before a node
-thinks of one. The storms gained slow nodes, a keener snapshot tuning, rolling wipes, wipes right after a vote, flickering
-links, rushes, long storms, and a power cut with no node to spare. Snapshots are still rare, at 76 in 1,000 runs.
+The first storms passed 3,000 mixed seeds, which on code written that day said more about the storms. They gained rolling
+wipes, wipes right after a vote, flickering links, rushes, long storms, and a power cut with no node to spare. The machines'
+counters then showed only 74 snapshots in 2,000 runs: a chain this short is replayed before a node thinks of one. Slow nodes
+and a keener tuning made that 76 in 1,000, which is still rare.
 
 Then twelve bugs were planted, one at a time, in copies outside the repository. Small seeds were run from 1 up.
 
@@ -59,7 +59,8 @@ clean sweep says little about them.
 Three bugs: a [wrong place on a late retry, and a client stuck on silent dispersers](bugs/client.md), and an orderer that
 was [ready too soon](bugs/ordering.md). Their seeds are kept, though later changes mean that they no longer retrace them.
 
-Four other failures were the simulator's own mistakes. Each was traced to its cause before anything was changed.
+Five other failures were the simulator's own mistakes. For seeds 41 and 31 the cause was inferred from the trace and the
+code, and borne out only by the failure going away with that one change.
 
 | Seed | Symptom | Mistake | Change |
 |---|---|---|---|
@@ -67,5 +68,6 @@ Four other failures were the simulator's own mistakes. Each was traced to its ca
 | small 34 | a client blamed an honest executor | A held answer reached the client's next life, where its request number meant another read. A real answer dies with its connection | Held messages do not outlive a client |
 | small 31 | a storage node never caught up | Slowness, bad weather and a stall multiplied into one disk write of minutes, drawn in the storm and still pending in the calm | One delay is at most 20 s |
 | mixed 663, 1916 | false roots and a false expiry were believed | Wiping every executor made all of them count as faulty already, so two of four were let lie | An overdrawn layer affords no new fault |
+| mixed 1743, 3928 | a vote left "before it was synced" | It had been synced, and then pruned because its view was final, all before the sync's callback | A vote that was synced may be gone, but only if its view is final |
 
-The last at least shows that one liar too many is noticed.
+Seeds 663 and 1916 at least show that one liar too many is noticed.

@@ -34,7 +34,7 @@ public final class Checkers {
         chain = new OneChain(world.genesis());
         model = new Model(world.genesis().timing(), world.keys().accounts());
         ordered = new OrderedCertificates(verifier);
-        honestVotes = new HonestVotes(world, disks);
+        honestVotes = new HonestVotes(world, disks, chain);
         pieces = new KeptPieces(world, disks, batches, ordered, chain);
         roots = new HonestRoots(chain, model);
         answers = new RightAnswers(verifier, chain, model, roots);

@@ -43,6 +43,12 @@ final class Disks implements Observer {
         return null;
     }
 
+    /** Whether such an entry was ever durable on this disk, even if it has been deleted since. */
+    boolean wasSynced(SimNode node, byte[] part) {
+        return syncedBy(node).stream()
+                .anyMatch(put -> holds(put.key().array(), put.value().array(), part));
+    }
+
     static boolean holds(byte[] key, byte @Nullable [] value, byte[]... parts) {
         if (value == null) {
             return false;

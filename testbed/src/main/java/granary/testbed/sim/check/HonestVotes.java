@@ -21,13 +21,15 @@ import java.util.Map;
 final class HonestVotes implements Observer {
     private final World world;
     private final Disks disks;
+    private final OneChain chain;
     private final Map<Ballot, List<Vote>> cast = new HashMap<>();
     private final long[] highestView;
     private final long[] forgottenThroughView;
 
     private record Ballot(int orderer, long view) {}
 
-    HonestVotes(World world, Disks disks) {
+    HonestVotes(World world, Disks disks, OneChain chain) {
+        this.chain = chain;
         this.world = world;
         this.disks = disks;
         highestView = new long[world.genesis().ordering().size()];
@@ -46,6 +48,13 @@ final class HonestVotes implements Observer {
         }
     }
 
+    /** On a slow disk, a vote in a view that is already final may be synced and pruned before its callback comes. */
+    private boolean isSynced(SimNode voter, Signed<Vote> vote) {
+        byte[] signature = vote.signature().bytes();
+        return disks.findSynced(voter, signature) != null
+                || (vote.statement().view() <= chain.tip().view() && disks.wasSynced(voter, signature));
+    }
+
     void onVote(SimProcess firstSender, Signed<Vote> signed) {
         SimNode voter = world.node(NodeId.ordering(signed.signer()));
         if (!voter.isHonest()) {
@@ -53,8 +62,7 @@ final class HonestVotes implements Observer {
         }
         Vote vote = signed.statement();
         Violation.unless(
-                disks.findSynced(voter, signed.signature().bytes()) != null,
-                () -> firstSender + " sent " + vote + " before " + voter + " had synced it");
+                isSynced(voter, signed), () -> firstSender + " sent " + vote + " before " + voter + " had synced it");
         List<Vote> earlier = cast.computeIfAbsent(new Ballot(signed.signer(), vote.view()), _ -> new ArrayList<>(2));
         for (Vote other : earlier) {
             Violation.unless(
