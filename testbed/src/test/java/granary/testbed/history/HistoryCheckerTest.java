@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +80,21 @@ class HistoryCheckerTest {
     @Test
     void goodRecordPasses() throws IOException {
         assertThat(HistoryChecker.check(folder)).isEmpty();
+    }
+
+    @Test
+    void goodRecordPassesWhicheverAnswersTheClientsMissed() throws IOException {
+        List<String> lines = Files.readAllLines(folder.resolve("transfers.csv"));
+        var random = new SplittableRandom(1);
+        for (int trial = 0; trial < 500; trial++) {
+            String record = lines.stream()
+                    .map(line -> line.startsWith("id") || random.nextBoolean()
+                            ? line
+                            : line.replaceFirst("(,[^,]*){4}$", ",,unknown,,"))
+                    .collect(Collectors.joining("\n"));
+            write("transfers.csv", record);
+            assertThat(HistoryChecker.check(folder)).as(record).isEmpty();
+        }
     }
 
     @Test
