@@ -26,5 +26,11 @@ All on a shared 32-core machine with a load average between 50 and 250, so the t
 - Two bugs were planted together in real nodes, and `--only no-quorum-ordering` was run on the small network. With ordering's
   quorum one short, 3,400 transfers were saved during the outage, and *no-quorum-no-save* failed. With funds refused 20,000
   units too early, *right-verdict* failed on 9 of 5,549 transfers. The audit agreed with both, as it must.
-- On the small network at 500 transfers a second, `disks`, `crashes`, `lies` and `wipe-all` passed the first time, in about 3
-  to 4 minutes each. A wiped storage node is the slow step, at about 40 s.
+- On the small network at 500 transfers a second, all five parts passed the first time, in 2 to 4 minutes each.
+  A wiped storage node is the slow step, at about 40 s.
+- The short campaign passed in 2 minutes, and in 9 when it was confined to two cores that other work was using too.
+
+## A wrong guess
+
+Scenarios first followed each other without a pause. `no-quorum-ordering` then showed a 99th percentile of 33 s beside a gap of
+6 s, probably because its last transfers were caught by the next outage. There are now 2 s of calm between scenarios.

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a benchmark through the scenarios of one part, and has the ledger audited before its network goes. */
 final class PartDirector implements Director {
-    /** So that the first fault, like every other, finds saved transfers that it could lose. */
-    private static final long CALM_MICROS = 3_000_000;
+    /** Before each scenario, so that its faults are not counted against the last transfers of the one before. */
+    private static final long CALM_MICROS = 2_000_000;
 
     private final Part part;
     private final Duration leastHold;
@@ -41,8 +41,8 @@ final class PartDirector implements Director {
     /** It stops at the first problem: more faults on a network that is not whole would exceed what is promised. */
     @Override
     public void direct(Levers levers) {
-        levers.clock().sleepUntil(CALM_MICROS);
         for (Scenario scenario : part.scenarios()) {
+            levers.clock().sleepUntil(levers.clock().micros() + CALM_MICROS);
             progress.accept("scenario " + scenario.name());
             Performance performance = new Conductor(scenario, levers).play(leastHold);
             performances.add(performance);
