@@ -1,0 +1,88 @@
+package granary.testbed.fuzz;
+
+import granary.client.Answer;
+import granary.client.ReceiptFile;
+import granary.protocol.chain.Vote;
+import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.ExecutionMessage;
+import granary.protocol.message.Message;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.message.OperatorMessage;
+import granary.protocol.message.OrderingMessage;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.port.Identity;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.verify.Verifier;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.ledger.Simulation;
+import granary.testbed.sim.ledger.Workload;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** True values for mutations to start from, out of one short run in which a node of each layer recovers from a wipe. */
+final class Recording implements Observer {
+    private static final int EACH_KIND = 6;
+
+    static final Recording ONE = new Recording();
+
+    final Simulation ledger = new Simulation(1, new TestGenesis(Size.SMALL));
+    final Verifier verifier = ledger.world().keys().verifier();
+    final List<Message> messages = new ArrayList<>();
+    final ReceiptFile receipt;
+    final Evidence evidence;
+
+    private final Map<Class<?>, Integer> seen = new HashMap<>();
+
+    Recording() {
+        ledger.world().observe(this);
+        Workload workload = new Workload(ledger.start().awaitReady()).start(100);
+        ledger.world().runFor(4_000);
+        List.of(ledger.storage(), ledger.ordering(), ledger.execution())
+                .forEach(layer -> layer.getFirst().wipe());
+        workload.finish();
+        Transaction paid = ledger.awaitReady().transfer(0, 1, 5);
+        Answer.Saved saved = ledger.save(paid);
+        receipt = new ReceiptFile(paid, saved.receipt());
+        Identity traitor = ledger.world().keys().identity(NodeId.ordering(0));
+        evidence = new Evidence.ConflictingVotes(
+                traitor.signed(Vote.toNullify(1)),
+                traitor.signed(Vote.toFinalize(1, verifier.genesis().network())));
+        addWhatTheRunLacks();
+    }
+
+    @Override
+    public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
+        int count = seen.merge(message.getClass(), 1, Integer::sum);
+        // Ever rarer, so that some come from late in the run.
+        if (count <= EACH_KIND || Integer.bitCount(count) == 1) {
+            messages.add(message);
+        }
+    }
+
+    private void addWhatTheRunLacks() {
+        var block = ledger.checkers().chain().block(receipt.receipt().height());
+        messages.addAll(List.of(
+                new StorageMessage.Deferred(block.certificates().getFirst().batch(), 50),
+                new OrderingMessage.BlockRequest(block.digest()),
+                new OrderingMessage.BlockBody(block),
+                new OrderingMessage.CertificatesRequest(1, Long.MAX_VALUE),
+                new OrderingMessage.HistoryRequest(1, 3),
+                new ExecutionMessage.Voided(1),
+                new ExecutionMessage.AttestationRequest(2),
+                new OperatorMessage.StatusRequest(1),
+                new OperatorMessage.Status(1, NodeStatus.ready(2), new TreeMap<>(Map.of("view", 4L))),
+                new OperatorMessage.RootsRequest(2, 1),
+                new OperatorMessage.Roots(2, List.of()),
+                new OperatorMessage.EvidenceRequest(3, 0),
+                new OperatorMessage.EvidenceItem(3, evidence)));
+    }
+}

@@ -1,0 +1,139 @@
+package granary.testbed.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.message.ExecutionMessage.Chunk;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Writes;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.ledger.Simulation;
+import granary.testbed.sim.ledger.Workload;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What a node reads while it comes back: its own disk, and its peers' chunks. These make sense only within a run, so an
+ * input is not the bytes but an {@link Edit} to them, after three bytes that say where it goes.
+ */
+final class Recoveries {
+    static final Target CHUNKS = target(Recoveries::spoilChunks, 15);
+    static final Target DISKS = target(Recoveries::spoilDisk, 45);
+
+    private static final int INPUT_BYTES = 3 + Edit.BYTES;
+
+    private Recoveries() {}
+
+    /** The node's records, grouped by the first byte of their keys. */
+    static List<List<Disk.Entry>> tablesOf(SimNode node) {
+        node.disk().writeBack();
+        return List.copyOf(node.disk().copy().entries().stream()
+                .collect(Collectors.groupingBy(entry -> entry.key().array()[0], TreeMap::new, Collectors.toList()))
+                .values());
+    }
+
+    private static Target target(Consumer<ByteBuffer> check, int seeds) {
+        return new Target(
+                () -> drawInputs(seeds), input -> check.accept(ByteBuffer.wrap(Arrays.copyOf(input, INPUT_BYTES))), 0);
+    }
+
+    private static List<byte[]> drawInputs(int count) {
+        var random = new SplittableRandom(1);
+        return Stream.generate(() -> {
+                    var where = new byte[3];
+                    random.nextBytes(where);
+                    return Edit.draw(random)
+                            .writeTo(ByteBuffer.allocate(INPUT_BYTES).put(where))
+                            .array();
+                })
+                .limit(count)
+                .toList();
+    }
+
+    /** Whatever one teacher sends, the learner must end with the true state, which the checkers hold it to. */
+    private static void spoilChunks(ByteBuffer input) {
+        Simulation ledger = Simulation.of(next(input), Size.SMALL);
+        SimNode liar = ledger.execution().get(next(input) % 3);
+        var honestChunks = new AtomicInteger(next(input) % 4);
+        Edit edit = Edit.read(input);
+        Workload workload = new Workload(ledger).start(60);
+        ledger.world().runFor(3_000);
+        workload.stop();
+
+        liar.markFaulty();
+        ledger.world()
+                .links()
+                .rewrite(envelope -> envelope.from().equals(liar)
+                                && envelope.message() instanceof Chunk(long request, int part, int parts, Bytes bytes)
+                                && parts > 0
+                                && honestChunks.getAndDecrement() <= 0
+                        ? new Chunk(request, part, parts, Bytes.wrap(edit.applyTo(bytes.array())))
+                        : envelope.message());
+        ledger.execution().getLast().wipe();
+        ledger.awaitReady().save(ledger.transfer(0, 1, 1));
+    }
+
+    /**
+     * The record changes behind the store's checksums. The node may find its disk damaged, or stop on a broken invariant,
+     * or notice nothing and be one of the faulty. It may not throw anything else.
+     */
+    private static void spoilDisk(ByteBuffer input) {
+        Simulation ledger = Simulation.small(1);
+        Workload workload = new Workload(ledger).start(100);
+        ledger.world().runFor(1_500);
+        SimNode node = List.of(ledger.storage(), ledger.ordering(), ledger.execution())
+                .get(next(input) % 3)
+                .getFirst();
+        List<String> thrown = watchForThrows(ledger);
+        List<List<Disk.Entry>> tables = tablesOf(node);
+        node.markFaulty();
+        node.cutPower();
+        List<Disk.Entry> table = tables.get(next(input) % tables.size());
+        int choice = next(input);
+        node.disk().tamper(spoil(table.get(choice / 4 % table.size()), choice % 4, Edit.read(input)));
+        node.start();
+
+        // Others then come to it for what it has stored.
+        ledger.world().runFor(500);
+        ledger.world().nodes(node.id().layer()).get(1).restart();
+        workload.retryOld(10);
+        ledger.world().runFor(1_500);
+        assertThat(thrown).allMatch(note -> note.contains(IllegalStateException.class.getName()));
+    }
+
+    private static Writes spoil(Disk.Entry record, int how, Edit edit) {
+        byte[] key = record.key().array();
+        byte[] value = record.value().array();
+        return switch (how) {
+            case 0 -> new Writes().delete(key).put(edit.applyTo(key), value);
+            default -> new Writes().put(key, edit.applyTo(value));
+        };
+    }
+
+    private static List<String> watchForThrows(Simulation ledger) {
+        var thrown = new ArrayList<String>();
+        ledger.world().observe(new Observer() {
+            @Override
+            public void noted(String event) {
+                if (event.contains(" threw ")) {
+                    thrown.add(event);
+                }
+            }
+        });
+        return thrown;
+    }
+
+    private static int next(ByteBuffer input) {
+        return Byte.toUnsignedInt(input.get());
+    }
+}

@@ -1,0 +1,106 @@
+package granary.testbed.fuzz;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.client.EvidenceFile;
+import granary.client.Finding;
+import granary.client.ReceiptFile;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.GenesisFile;
+import granary.runtime.KeyFile;
+import granary.runtime.SetupException;
+import granary.testbed.bench.fault.FaultFile;
+import granary.testbed.bench.load.TraceFile;
+import granary.testbed.local.Plans;
+import granary.testbed.sim.Size;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The files that people edit, or are handed by others. */
+final class TextFiles {
+    private static final Path SCRATCH = newScratchFile();
+
+    static final Target GENESIS = Target.decoder(TextFiles::genesis, MalformedException.class, TextFiles::checkGenesis);
+
+    static final Target RECEIPT = Target.decoder(
+            () -> text(Recording.ONE.receipt.toJson(Recording.ONE.verifier.genesis())),
+            MalformedException.class,
+            TextFiles::checkReceipt);
+
+    static final Target EVIDENCE = Target.decoder(
+            () -> text(new EvidenceFile(Recording.ONE.evidence).toJson(Recording.ONE.verifier.genesis())),
+            MalformedException.class,
+            input -> EvidenceFile.check(new String(input, UTF_8), Recording.ONE.verifier));
+
+    static final Target KEY = Target.decoder(
+            () -> text("0f".repeat(KeyFile.BYTES) + "\n"),
+            SetupException.class,
+            input -> assertThat(KeyFile.read(holding(input))).hasSize(KeyFile.BYTES));
+
+    static final Target PLAN = Target.decoder(
+            () -> text("{\"size\":\"small\",\"accounts\":100,\"opening_balance\":5,\"signing\":\"each\"}"),
+            SetupException.class,
+            input -> assertThat(Plans.read(holding(input))).isNotNull());
+
+    static final Target TRACE = Target.decoder(
+            () -> text("at_us,id,from,to,amount,after\n0,1,2,3,4,\n5,99999999999999999999,3,2,1,1\n9,1,2,3,4,1\n"),
+            SetupException.class,
+            input -> TraceFile.read(holding(input)));
+
+    static final Target FAULTS = Target.decoder(
+            () -> text("at_ms,action,target,duration_ms\n0,kill,storage:0-18,5\n7,pause,ordering:leader,0\n"
+                    + "3,lie:false-root,execution:3,10\n"),
+            SetupException.class,
+            input -> FaultFile.read(holding(input), Size.FULL::of));
+
+    private TextFiles() {}
+
+    private static List<byte[]> genesis() {
+        try {
+            GenesisFile.write(Recording.ONE.verifier.genesis(), SCRATCH);
+            return List.of(Files.readAllBytes(SCRATCH));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The file repeats its own hash, so only addresses can change unnoticed. */
+    private static void checkGenesis(byte[] json) {
+        Genesis genesis = GenesisFile.parse(json);
+        assertThat(genesis.network()).isEqualTo(Recording.ONE.verifier.genesis().network());
+    }
+
+    private static void checkReceipt(byte[] json) {
+        if (ReceiptFile.check(new String(json, UTF_8), Recording.ONE.verifier)
+                instanceof Finding.Genuine<ReceiptFile>(ReceiptFile believed)) {
+            assertThat(believed).isEqualTo(Recording.ONE.receipt);
+        }
+    }
+
+    private static List<byte[]> text(String text) {
+        return List.of(text.getBytes(UTF_8));
+    }
+
+    private static Path holding(byte[] contents) {
+        try {
+            return Files.write(SCRATCH, contents);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Path newScratchFile() {
+        try {
+            Path file = Files.createTempFile("granary-fuzz", null);
+            file.toFile().deleteOnExit();
+            return file;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
