@@ -5,9 +5,9 @@ import picocli.CommandLine.Mixin;
 
 @Command(
         name = "node",
-        description = "Start or run a single node.",
+        description = "Start, run or fence a single node.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {NodeStartCommand.class, NodeRunCommand.class})
+        subcommands = {NodeStartCommand.class, NodeRunCommand.class, NodeFenceCommand.class})
 final class NodeCommand {
     @Mixin
     CommonOptions common;

@@ -226,6 +226,26 @@ class LocalNetworkIT {
     }
 
     @Test
+    void onlyAStoppedOrderersOwnDataCanBeFencedAndItThenSitsOutItsOldViews() {
+        NodeId orderer = NodeId.ordering(2);
+        String genesis = network.genesisFile().toString();
+        String data = network.dataDir(orderer).toString();
+        long viewBefore = figureOf(orderer, "view");
+        granary("node", "fence", "ordering:2").wasBadInput("is in use");
+        granary("node", "fence", "storage:2").wasBadInput("only orderers");
+        network.stop(List.of(orderer));
+        granary("node", "fence", "ordering:1", "--genesis", genesis, "--data", data).wasBadInput("belongs to another node");
+        granary("node", "fence", "ordering:2", "--genesis", genesis, "--data", data + "-typo").wasBadInput("holds no data");
+
+        assertThat(granary("node", "fence", "ordering:2", "--json").json().get("fenced").asBoolean()).isTrue();
+        everyNodeIsReady();
+
+        assertThat(figureOf(orderer, "disk_losses")).isOne();
+        assertThat(figureOf(orderer, "fence")).isGreaterThanOrEqualTo(viewBefore);
+        assertThat(send(transfer(60, 61), PATIENCE)).isInstanceOf(Answer.Settled.class);
+    }
+
+    @Test
     void aSecondNodeOnAFolderIsRefused() {
         Path data = network.dataDir(NodeId.storage(3));
         String key = data.resolveSibling("key").toString();
@@ -270,6 +290,10 @@ class LocalNetworkIT {
                 .setErr(new PrintWriter(err))
                 .execute(args);
         return new Run(exitCode, out.toString(), err.toString());
+    }
+
+    private long figureOf(NodeId node, String name) {
+        return network.status(List.of(node), PATIENCE).getFirst().figures().getOrDefault(name, 0L);
     }
 
     private Verifier verifier() {

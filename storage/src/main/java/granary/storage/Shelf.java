@@ -6,6 +6,7 @@ import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Segment;
 import granary.protocol.codec.Encodable;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Reader;
 import granary.protocol.codec.Writer;
 import granary.protocol.genesis.Genesis;
@@ -49,7 +50,16 @@ final class Shelf {
         }
 
         static Current read(Reader in) {
-            return new Current(in.u16(), in.i32(), in.u8() == 1 ? State.ORDERED : State.HELD);
+            return new Current(in.u16(), in.i32(), readState(in));
+        }
+
+        /** To guess that a batch is not ordered would be to delete its piece. */
+        private static State readState(Reader in) {
+            return switch (in.u8()) {
+                case 0 -> State.HELD;
+                case 1 -> State.ORDERED;
+                default -> throw new MalformedException("unknown state of a batch");
+            };
         }
 
         @Override

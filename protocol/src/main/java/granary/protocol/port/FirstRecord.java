@@ -4,6 +4,7 @@ import granary.protocol.codec.Writer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Written when a node is created, so that a disk without it always means a loss. A node that finds it missing writes it
@@ -11,6 +12,10 @@ import java.util.Arrays;
  */
 public final class FirstRecord {
     private static final byte[] KEY = {0, 0};
+
+    public interface Lookup {
+        byte @Nullable [] get(byte[] key);
+    }
 
     private FirstRecord() {}
 
@@ -20,7 +25,12 @@ public final class FirstRecord {
 
     /** Throws if the disk is another node's, which is an operator's mistake and not a loss. */
     public static boolean isOn(Disk disk, Genesis genesis, NodeId node) {
-        byte[] stored = disk.get(KEY);
+        return isOn(disk::get, genesis, node);
+    }
+
+    /** The same, for whatever can look a key up. */
+    public static boolean isOn(Lookup lookUp, Genesis genesis, NodeId node) {
+        byte[] stored = lookUp.get(KEY);
         if (stored != null && !Arrays.equals(stored, owner(genesis, node))) {
             throw new IllegalStateException("this data folder belongs to another node or network, not to " + node);
         }

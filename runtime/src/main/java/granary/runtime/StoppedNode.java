@@ -1,0 +1,43 @@
+package granary.runtime;
+
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.FirstRecord;
+import granary.protocol.port.Writes;
+import granary.runtime.disk.DataFolder;
+import granary.runtime.disk.DiskFailedException;
+import granary.runtime.disk.Store;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The data of a node that is not running, for an operator to work on. */
+public record StoppedNode(Genesis genesis, NodeId node, Path dataDir) {
+    /**
+     * Syncs the writes to it. Throws a {@link SetupException}, having written nothing, if the node is running or the folder
+     * does not hold its data: a mistyped path must not pass for success.
+     */
+    public void amend(Writes writes) {
+        if (!Files.isDirectory(dataDir)) {
+            throw holdsNoData();
+        }
+        try (DataFolder folder = DataFolder.hold(dataDir, node.layer())) {
+            if (folder.isEmpty()) {
+                throw holdsNoData();
+            }
+            try (Store store = folder.open()) {
+                if (!FirstRecord.isOn(store::get, genesis, node)) {
+                    throw holdsNoData();
+                }
+                store.apply(List.of(writes), true);
+            }
+        } catch (DiskFailedException | DiskDamagedException | IllegalStateException e) {
+            throw new SetupException("cannot change the data of " + node + ": " + e.getMessage(), e);
+        }
+    }
+
+    private SetupException holdsNoData() {
+        return new SetupException(dataDir + " holds no data. A node that starts on it will know that it has lost its disk");
+    }
+}
