@@ -92,6 +92,19 @@ class ExpiryTest {
         assertThat(holder.monitor().figure("losses")).isZero();
     }
 
+    @Test
+    void aDeletionThatAPowerCutUndoesIsDoneAgain() {
+        batch.certify(layer.honest());
+        layer.outlive(batch.header(), layer.honest());
+        holder.cutPower();
+        assertThat(layer.hasOnDisk(holder, batch.pieceOf(holder))).isTrue();
+
+        holder.start();
+        layer.settle(layer.honest());
+
+        assertThat(keepsPieceOf(batch)).isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aPieceThatComesAfterItsBatchWasOrderedIsNotTakenForUnordered(boolean restart) {
