@@ -234,10 +234,16 @@ class LocalNetworkIT {
         granary("node", "fence", "ordering:2").wasBadInput("is in use");
         granary("node", "fence", "storage:2").wasBadInput("only orderers");
         network.stop(List.of(orderer));
-        granary("node", "fence", "ordering:1", "--genesis", genesis, "--data", data).wasBadInput("belongs to another node");
-        granary("node", "fence", "ordering:2", "--genesis", genesis, "--data", data + "-typo").wasBadInput("holds no data");
+        granary("node", "fence", "ordering:1", "--genesis", genesis, "--data", data)
+                .wasBadInput("belongs to another node");
+        granary("node", "fence", "ordering:2", "--genesis", genesis, "--data", data + "-typo")
+                .wasBadInput("holds no data");
 
-        assertThat(granary("node", "fence", "ordering:2", "--json").json().get("fenced").asBoolean()).isTrue();
+        assertThat(granary("node", "fence", "ordering:2", "--json")
+                        .json()
+                        .get("fenced")
+                        .asBoolean())
+                .isTrue();
         everyNodeIsReady();
 
         assertThat(figureOf(orderer, "disk_losses")).isOne();

@@ -38,6 +38,7 @@ public record StoppedNode(Genesis genesis, NodeId node, Path dataDir) {
     }
 
     private SetupException holdsNoData() {
-        return new SetupException(dataDir + " holds no data. A node that starts on it will know that it has lost its disk");
+        return new SetupException(
+                dataDir + " holds no data. A node that starts on it will know that it has lost its disk");
     }
 }

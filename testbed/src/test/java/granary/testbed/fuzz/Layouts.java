@@ -61,7 +61,9 @@ final class Layouts {
 
     private static List<byte[]> seeds() {
         Recording run = Recording.ONE;
-        Stream<Bytes> sent = Stream.concat(run.messages.stream(), Stream.of(run.receipt, run.receipt.transaction().body()))
+        Stream<Bytes> sent = Stream.concat(
+                        run.messages.stream(),
+                        Stream.of(run.receipt, run.receipt.transaction().body()))
                 .flatMap(Layouts::layoutsIn);
         Stream<Bytes> stored = Stream.of(run.ledger.storage(), run.ledger.ordering(), run.ledger.execution())
                 .flatMap(layer -> Recoveries.tablesOf(layer.getLast()).stream())
@@ -113,8 +115,12 @@ final class Layouts {
     private static List<Class<?>> classesUnder(Path root) throws IOException, ClassNotFoundException {
         var classes = new ArrayList<Class<?>>();
         try (Stream<Path> files = Files.walk(root)) {
-            for (Path file : files.filter(path -> path.toString().endsWith(".class")).toList()) {
-                String name = root.relativize(file).toString().replaceFirst("\\.class$", "").replace('/', '.');
+            for (Path file :
+                    files.filter(path -> path.toString().endsWith(".class")).toList()) {
+                String name = root.relativize(file)
+                        .toString()
+                        .replaceFirst("\\.class$", "")
+                        .replace('/', '.');
                 classes.add(Class.forName(name, false, Layouts.class.getClassLoader()));
             }
         }

@@ -62,7 +62,8 @@ final class Messages {
         List<Transaction> transactions = BatchBytes.split(batch);
         try {
             List<Bytes> rebuilt = transactions.stream()
-                    .map(read -> Transaction.of(read.body(), read.authorisations()).bytes())
+                    .map(read ->
+                            Transaction.of(read.body(), read.authorisations()).bytes())
                     .toList();
             assertThat(BatchBytes.join(rebuilt)).isEqualTo(batch);
             assertThat(Recording.ONE.verifier.batches().transactions(rebuilt)).hasSameSizeAs(transactions);

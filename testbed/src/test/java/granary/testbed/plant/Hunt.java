@@ -54,8 +54,8 @@ final class Hunt {
 
     private static boolean fails(String test) {
         String[] classAndMethod = test.split("#");
-        PostDiscoveryFilter named = found -> FilterResult.includedIf(
-                !(found.getSource().orElse(null) instanceof MethodSource method)
+        PostDiscoveryFilter named =
+                found -> FilterResult.includedIf(!(found.getSource().orElse(null) instanceof MethodSource method)
                         || method.getMethodName().equals(classAndMethod[1]));
         var listener = new SummaryGeneratingListener();
         LauncherFactory.create()
