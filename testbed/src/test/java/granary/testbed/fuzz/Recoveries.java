@@ -6,6 +6,8 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.message.ExecutionMessage.Chunk;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Writes;
+import granary.protocol.message.StorageMessage.Pieces;
+import granary.testbed.sim.Links;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.Size;
@@ -79,7 +81,12 @@ final class Recoveries {
                                 && honestChunks.getAndDecrement() <= 0
                         ? new Chunk(request, part, parts, Bytes.wrap(edit.applyTo(bytes.array())))
                         : envelope.message());
-        ledger.execution().getLast().wipe();
+        // Replaying takes no time in the simulator, so with pieces to read the learner would never need a snapshot.
+        SimNode learner = ledger.execution().getLast();
+        Links.Rule noPieces = ledger.world().links().drop(envelope -> envelope.to().equals(learner) && envelope.carries(Pieces.class));
+        learner.wipe();
+        ledger.world().runUntil(() -> learner.monitor().figure("snapshot.adopted") > 0, Simulation.PATIENCE_MILLIS);
+        noPieces.lift();
         ledger.awaitReady().save(ledger.transfer(0, 1, 1));
     }
 

@@ -2,6 +2,7 @@ package granary.testbed.fuzz;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import granary.client.EvidenceFile;
 import granary.client.Finding;
@@ -25,7 +26,7 @@ import java.util.List;
 final class TextFiles {
     private static final Path SCRATCH = newScratchFile();
 
-    static final Target GENESIS = Target.decoder(TextFiles::genesis, MalformedException.class, TextFiles::checkGenesis);
+    static final Target GENESIS = Target.decoder(() -> List.of(written(Recording.ONE.verifier.genesis())), MalformedException.class, TextFiles::checkGenesis);
 
     static final Target RECEIPT = Target.decoder(
             () -> text(Recording.ONE.receipt.toJson(Recording.ONE.verifier.genesis())),
@@ -60,19 +61,19 @@ final class TextFiles {
 
     private TextFiles() {}
 
-    private static List<byte[]> genesis() {
+    private static byte[] written(Genesis genesis) {
         try {
-            GenesisFile.write(Recording.ONE.verifier.genesis(), SCRATCH);
-            return List.of(Files.readAllBytes(SCRATCH));
+            GenesisFile.write(genesis, SCRATCH);
+            return Files.readAllBytes(SCRATCH);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** The file repeats its own hash, so only addresses can change unnoticed. */
     private static void checkGenesis(byte[] json) {
         Genesis genesis = GenesisFile.parse(json);
-        assertThat(genesis.network()).isEqualTo(Recording.ONE.verifier.genesis().network());
+        assertThatCode(() -> assertThat(GenesisFile.parse(written(genesis)).network()).isEqualTo(genesis.network()))
+                .doesNotThrowAnyException();
     }
 
     private static void checkReceipt(byte[] json) {

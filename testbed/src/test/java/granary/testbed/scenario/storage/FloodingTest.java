@@ -92,6 +92,17 @@ class FloodingTest {
     }
 
     @Test
+    void aFullBatchIsSignedAlthoughSmallOnesHaveSpentTheBatchRate() {
+        var layer = new StorageLayer(StorageLayer.SMALL, 0);
+        HandCut full = HandCut.of(layer, 0, HandCut.code(layer).encode(new byte[BatchHeader.MAX_LENGTH]));
+
+        IntStream.range(0, 50).forEach(_ -> HandCut.of(layer, 0).sendTo(List.of(layer.node(1))));
+
+        assertThat(full.isSignedBy(layer.node(1))).isTrue();
+        assertThat(layer.node(1).monitor().figure("pieces_deferred")).isPositive();
+    }
+
+    @Test
     void aMinorityOfExecutorsSlowsAdmissionButCannotStopIt() {
         var layer = new StorageLayer(StorageLayer.SMALL, 0);
         layer.chain.stopExecutors(2);
