@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.codec.Bytes;
 import granary.protocol.message.ExecutionMessage.Chunk;
+import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Writes;
-import granary.protocol.message.StorageMessage.Pieces;
 import granary.testbed.sim.Links;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimNode;
@@ -83,7 +83,9 @@ final class Recoveries {
                         : envelope.message());
         // Replaying takes no time in the simulator, so with pieces to read the learner would never need a snapshot.
         SimNode learner = ledger.execution().getLast();
-        Links.Rule noPieces = ledger.world().links().drop(envelope -> envelope.to().equals(learner) && envelope.carries(Pieces.class));
+        Links.Rule noPieces = ledger.world()
+                .links()
+                .drop(envelope -> envelope.to().equals(learner) && envelope.carries(Pieces.class));
         learner.wipe();
         ledger.world().runUntil(() -> learner.monitor().figure("snapshot.adopted") > 0, Simulation.PATIENCE_MILLIS);
         noPieces.lift();

@@ -26,7 +26,10 @@ import java.util.List;
 final class TextFiles {
     private static final Path SCRATCH = newScratchFile();
 
-    static final Target GENESIS = Target.decoder(() -> List.of(written(Recording.ONE.verifier.genesis())), MalformedException.class, TextFiles::checkGenesis);
+    static final Target GENESIS = Target.decoder(
+            () -> List.of(written(Recording.ONE.verifier.genesis())),
+            MalformedException.class,
+            TextFiles::checkGenesis);
 
     static final Target RECEIPT = Target.decoder(
             () -> text(Recording.ONE.receipt.toJson(Recording.ONE.verifier.genesis())),
@@ -72,7 +75,8 @@ final class TextFiles {
 
     private static void checkGenesis(byte[] json) {
         Genesis genesis = GenesisFile.parse(json);
-        assertThatCode(() -> assertThat(GenesisFile.parse(written(genesis)).network()).isEqualTo(genesis.network()))
+        assertThatCode(() -> assertThat(GenesisFile.parse(written(genesis)).network())
+                        .isEqualTo(genesis.network()))
                 .doesNotThrowAnyException();
     }
 
