@@ -36,7 +36,7 @@
     <bouncycastle.version>1.87</bouncycastle.version>
     <!-- Empty means the jar with every platform's library; the linux-x86_64 profile narrows it. -->
     <rocksdb.classifier/>
-    <test.jvm.flags>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</test.jvm.flags>
+    <test.jvm.flags>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</test.jvm.flags>
     <!-- So that -Dtest=Name works together with -am, whose other modules have no such test. -->
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
@@ -179,6 +179,9 @@
           <compilerArgs>
             <!-- Without a class for every package-info.java, Maven finds the module stale on each run. -->
             <arg>-Xpkginfo:always</arg>
+            <!-- For granary.protocol.curve. Without the module at run time, signatures are checked one by one. -->
+            <arg>--add-modules=jdk.incubator.vector</arg>
+            <arg>-Xlint:-incubating</arg>
           </compilerArgs>
         </configuration>
       </plugin>
@@ -263,7 +266,7 @@
                   </annotationProcessorPaths>
                   <compilerArgs combine.children="append">
                     <!-- Nothing here is ever serialized by Java, or subclassed by strangers. -->
-                    <arg>-Xlint:all,-serial,-this-escape,-classfile,-path,-try</arg>
+                    <arg>-Xlint:all,-serial,-this-escape,-classfile,-path,-try,-incubating</arg>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
                     <!-- Records carry byte arrays and enums are numbered on purpose; both are hot paths. -->

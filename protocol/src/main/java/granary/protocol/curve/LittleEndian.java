@@ -1,0 +1,27 @@
+package granary.protocol.curve;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.math.BigInteger;
+import java.nio.ByteOrder;
+
+/** Numbers as Ed25519 writes them. */
+final class LittleEndian {
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private LittleEndian() {}
+
+    /** At least 57 bits, starting at this one. Those beyond the end of the array are zero. */
+    static long bitsFrom(byte[] number, int bit) {
+        int start = Math.min(bit >> 3, number.length - Long.BYTES);
+        return (long) WORDS.get(number, start) >>> (bit - start * Byte.SIZE);
+    }
+
+    static byte[] bytes(BigInteger value) {
+        var bytes = new byte[32];
+        for (int i = 0; i < bytes.length; i++) {
+            bytes[i] = value.shiftRight(i * Byte.SIZE).byteValue();
+        }
+        return bytes;
+    }
+}
