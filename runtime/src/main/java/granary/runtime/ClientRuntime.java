@@ -22,6 +22,7 @@ public final class ClientRuntime implements AutoCloseable {
     public ClientRuntime(int threads) {
         loops = Transport.eventLoops("client", threads);
         pools = Pools.forClients(threads);
+        SignatureWarmUp.start();
     }
 
     /**

@@ -32,6 +32,7 @@ public final class NodeProcess {
             host.close();
             LOG.info("{} has stopped", self);
         }));
+        SignatureWarmUp.start();
         Seat seat = identity.genesis().seat(self);
         LOG.info(
                 "{} is listening on {}:{}, as process {}",

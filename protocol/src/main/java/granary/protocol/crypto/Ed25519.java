@@ -1,5 +1,10 @@
 package granary.protocol.crypto;
 
+import granary.protocol.curve.BatchEquation;
+import granary.protocol.curve.Equation;
+import granary.protocol.curve.KnownKeys;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +19,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The native library checks the equation without the cofactor. That is stricter, so its yes is final and its no
  * is put to the portable library. The verdict is therefore the same on machines where native code does not load.
+ *
+ * <p>Once a {@link BatchRehearsal} has approved it, a list of claims is first put to the {@link BatchEquation}, which
+ * is several times cheaper. Its no is put to the libraries too, so it can never be the reason for a refusal.
  */
 public final class Ed25519 implements SignatureScheme {
     public static final Ed25519 SCHEME = new Ed25519(NativeEd25519.load());
 
     private static final int SEED_BYTES = 32;
 
+    // The batch equation costs about five single checks however short the batch, or two if the keys are known.
+    private static final int MIN_BATCH = 7;
+    private static final int MIN_BATCH_OF_KNOWN_KEYS = 3;
+
     private final @Nullable NativeEd25519 accelerator;
+    private final KnownKeys knownKeys = new KnownKeys();
+    private volatile boolean batchEquationIsFast;
 
     Ed25519(@Nullable NativeEd25519 accelerator) {
         this.accelerator = accelerator;
@@ -35,6 +49,44 @@ public final class Ed25519 implements SignatureScheme {
             return true;
         }
         return PortableEd25519.verify(key.bytes(), message, signature.bytes());
+    }
+
+    @Override
+    public boolean verifyAll(List<Claim> claims) {
+        return (batchEquationIsFast && isWorthABatch(claims) && holdTogether(claims)) || holdOneByOne(claims);
+    }
+
+    @Override
+    public void expect(List<PublicKey> keys) {
+        keys.forEach(key -> knownKeys.add(key.encoding()));
+    }
+
+    void useBatchEquation() {
+        batchEquationIsFast = true;
+    }
+
+    boolean holdOneByOne(List<Claim> claims) {
+        return SignatureScheme.super.verifyAll(claims);
+    }
+
+    boolean holdTogether(List<Claim> claims) {
+        var equations = new ArrayList<Equation>(claims.size());
+        for (Claim claim : claims) {
+            byte[] key = claim.key().bytes();
+            byte[] signature = claim.signature().bytes();
+            if (!Ed25519Encoding.isAcceptable(key, signature)) {
+                return false;
+            }
+            equations.add(Equation.of(key, claim.message().array(), signature));
+        }
+        return BatchEquation.holds(equations, knownKeys);
+    }
+
+    private boolean isWorthABatch(List<Claim> claims) {
+        return claims.size() >= MIN_BATCH
+                || (claims.size() >= MIN_BATCH_OF_KNOWN_KEYS
+                        && claims.stream()
+                                .allMatch(claim -> knownKeys.has(claim.key().encoding())));
     }
 
     /** Does no curve arithmetic: the public key, which costs more than a signature, is derived on first use. */

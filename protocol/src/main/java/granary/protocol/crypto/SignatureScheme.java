@@ -16,6 +16,9 @@ public interface SignatureScheme {
         return true;
     }
 
+    /** A hint that these keys will sign again and again. It changes no verdict. */
+    default void expect(List<PublicKey> keys) {}
+
     /** The signer whose private key is these 32 bytes. */
     Signer signer(byte[] seed);
 }

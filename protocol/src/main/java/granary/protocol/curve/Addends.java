@@ -1,67 +1,40 @@
 package granary.protocol.curve;
 
-import static granary.protocol.curve.Field.LANES;
 import static granary.protocol.curve.Field.LIMBS;
 
-/** One point in each lane, in the form that is cheapest to add to {@link Points}. No weight is above 2. */
+/** One point in each lane, in the form that is cheapest to add to {@link Points}: (y+x)/2, (y-x)/2 and dxy. */
 final class Addends {
-    /** The length of one lane's point in a table. A limb of weight 2 fits an int. */
+    /** The length of one saved point, which has -dxy too. Its negation is then the same numbers in another order. */
     static final int INTS = 4 * LIMBS;
 
-    /** A table whose only entry is the identity. */
-    private static final int[] IDENTITY = identity();
+    final long[] halfSum = Curve.HALF.clone();
+    final long[] halfDifference = Curve.HALF.clone();
+    final long[] dxy = Field.zero();
 
-    final long[] yPlusX = Field.zero();
-    final long[] yMinusX = Field.zero();
-    final long[] twiceZ = Field.zero();
-    final long[] twiceDt = Field.zero();
-
+    /** The points must have z = 1. Until this is called, every lane is the identity. */
     void set(Points points) {
-        Field.add(yPlusX, points.y, points.x);
-        Field.subtract(yMinusX, points.y, points.x);
-        Field.add(twiceZ, points.z, points.z);
-        Field.multiply(twiceDt, points.t, Curve.TWICE_D);
-    }
-
-    void copyLane(int lane, int sourceLane) {
-        Lane.copy(yPlusX, lane, yPlusX, sourceLane);
-        Lane.copy(yMinusX, lane, yMinusX, sourceLane);
-        Lane.copy(twiceZ, lane, twiceZ, sourceLane);
-        Lane.copy(twiceDt, lane, twiceDt, sourceLane);
+        Field.addAndSubtract(halfSum, halfDifference, points.y, points.x);
+        Field.multiply(dxy, points.t, Curve.D);
+        Field.multiply(halfSum, halfSum, Curve.HALF);
+        Field.multiply(halfDifference, halfDifference, Curve.HALF);
     }
 
     void save(int lane, int[] table, int entry) {
         int start = entry * INTS;
-        for (int limb = 0; limb < LIMBS; limb++) {
-            int at = limb * LANES + lane;
-            table[start + limb] = (int) yPlusX[at];
-            table[start + LIMBS + limb] = (int) yMinusX[at];
-            table[start + 2 * LIMBS + limb] = (int) twiceZ[at];
-            table[start + 3 * LIMBS + limb] = (int) twiceDt[at];
+        Lane.save(halfSum, lane, table, start);
+        Lane.save(halfDifference, lane, table, start + LIMBS);
+        Lane.save(dxy, lane, table, start + 2 * LIMBS);
+        for (int at = start + 2 * LIMBS; at < start + 3 * LIMBS; at++) {
+            table[at + LIMBS] = -table[at];
         }
     }
 
-    /** Puts a multiple of P in the lane, where the table has P at {@code first}, then 2P, and so on. */
-    void pick(int lane, int[] table, int first, int multiple) {
-        int[] source = multiple == 0 ? IDENTITY : table;
-        int start = multiple == 0 ? 0 : (first + Math.abs(multiple) - 1) * INTS;
-        // Negating a point negates x and t. The sign is random, so a branch on it would be guessed wrong half the time.
-        int negative = multiple >> 31;
-        int swap = negative & LIMBS;
-        for (int limb = 0; limb < LIMBS; limb++) {
-            int at = limb * LANES + lane;
-            yPlusX[at] = source[start + swap + limb];
-            yMinusX[at] = source[start + LIMBS - swap + limb];
-            twiceZ[at] = source[start + 2 * LIMBS + limb];
-            twiceDt[at] = (source[start + 3 * LIMBS + limb] ^ negative) - negative;
-        }
-    }
-
-    private static int[] identity() {
-        var table = new int[INTS];
-        table[0] = 1;
-        table[LIMBS] = 1;
-        table[2 * LIMBS] = 2;
-        return table;
+    /** Loads entry {@code choice / 2}, negated if the choice is odd. Signs are random, so nothing branches on one. */
+    void load(int lane, int[] table, int choice) {
+        int start = (choice >> 1) * INTS;
+        int swap = (choice & 1) * LIMBS;
+        Lane.load(halfSum, lane, table, start + swap);
+        Lane.load(halfDifference, lane, table, start + LIMBS - swap);
+        Lane.load(dxy, lane, table, start + 2 * LIMBS + swap);
     }
 }

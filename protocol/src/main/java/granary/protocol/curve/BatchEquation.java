@@ -1,56 +1,73 @@
 package granary.protocol.curve;
 
-import granary.protocol.curve.WeightedSum.Term;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Checks many equations as one. Each is multiplied by its own unpredictable z, and they are added:
  *
  * <pre>[8]( sum [z]R + sum [zk]A - [sum zS]B ) = 0</pre>
  *
- * The factor 8 removes every part of small order, so the sum holds whenever each equation does. Safe for any thread.
+ * The factor 8 removes every part of small order, so the sum holds whenever each equation does.
  */
 public final class BatchEquation {
-    private static final ThreadLocal<WeightedSum> SUM = ThreadLocal.withInitial(WeightedSum::new);
-    private static final byte[] MINUS_BASE = minusBase();
+    /** Longer batches are checked in parts: they would be no cheaper, and would fall out of the processor's cache. */
+    private static final int MAX_EQUATIONS = 2048;
+
+    private static final KnownPoint MINUS_BASE = Objects.requireNonNull(KnownPoint.of(Curve.negated(Curve.BASE)));
 
     private record KeyShare(byte[] key, Scalar weight) {}
 
+    private final Terms terms;
+    private final Coefficients coefficients;
+    private final Scalar baseWeight = new Scalar();
     private final List<KeyShare> shares = new ArrayList<>();
 
     /** Finds a key that came before. Keys that meet in a slot only miss a saving, so crafted keys slow nothing. */
     private final KeyShare[] recent;
 
-    private BatchEquation(int size) {
-        recent = new KeyShare[4 * Integer.highestOneBit(size + 1)];
+    private BatchEquation(List<Equation> equations) {
+        terms = new Terms(3 * equations.size() + 2);
+        coefficients = new Coefficients(equations);
+        recent = new KeyShare[8 * Integer.highestOneBit(equations.size())];
     }
 
-    /** How many numbers this processor works on at once. */
-    public static int lanes() {
-        return Field.LANES;
-    }
-
-    public static boolean holds(List<Equation> equations) {
-        return SUM.get().vanishes(new BatchEquation(equations.size()).terms(equations));
-    }
-
-    private List<Term> terms(List<Equation> equations) {
-        var coefficients = new Coefficients(equations);
-        var terms = new ArrayList<Term>(2 * equations.size() + 1);
-        var baseWeight = new Scalar();
-        for (Equation equation : equations) {
-            long[] z = coefficients.next();
-            terms.add(new Term(equation.signature(), Scalar.of(z).digits()));
-            weightOf(equation.key()).addProduct(z, equation.k());
-            baseWeight.addProduct(z, equation.s());
+    /** Whether every R and A is on the curve and every equation holds. Any thread may call this. */
+    public static boolean holds(List<Equation> equations, KnownKeys known) {
+        int parts = Math.ceilDiv(equations.size(), MAX_EQUATIONS);
+        for (int part = 0; part < parts; part++) {
+            List<Equation> some = equations.subList((int) ((long) equations.size() * part / parts), (int)
+                    ((long) equations.size() * (part + 1) / parts));
+            var batch = new BatchEquation(some);
+            some.forEach(batch::add);
+            if (!batch.balances(known)) {
+                return false;
+            }
         }
+        return true;
+    }
+
+    private void add(Equation equation) {
+        Weight z = coefficients.next();
+        long[] limbs = Scalar.limbs(z);
+        terms.add(equation.signature(), z);
+        weightOf(equation.key()).addProduct(limbs, equation.k());
+        baseWeight.addProduct(limbs, equation.s());
+    }
+
+    private boolean balances(KnownKeys known) {
         for (KeyShare share : shares) {
-            terms.add(new Term(share.key(), share.weight().digits()));
+            KnownPoint point = known.find(share.key());
+            if (point == null) {
+                terms.add(share.key(), share.weight().reduced());
+            } else {
+                terms.add(point, share.weight().reduced());
+            }
         }
-        terms.add(new Term(MINUS_BASE, baseWeight.digits()));
-        return terms;
+        terms.add(MINUS_BASE, baseWeight.reduced());
+        return terms.finish() && new WeightedSum(terms, WeightedSum.cheapestWidth(terms)).vanishes();
     }
 
     private Scalar weightOf(byte[] key) {
@@ -62,11 +79,5 @@ public final class BatchEquation {
             shares.add(share);
         }
         return share.weight();
-    }
-
-    private static byte[] minusBase() {
-        byte[] encoding = Curve.BASE.clone();
-        encoding[31] |= (byte) 0x80;
-        return encoding;
     }
 }

@@ -5,11 +5,11 @@ import java.security.MessageDigest;
 import java.util.List;
 
 /**
- * Numbers of 128 bits that depend on every byte of a batch. A forger who changes anything to suit them gets others, so
+ * Signed numbers of 128 bits that depend on every byte of a batch. A forger who changes anything to suit them gets others, so
  * each batch that he tries passes with a chance of 2^-128.
  */
 final class Coefficients {
-    private static final int BYTES = 16;
+    private static final int BITS = 128;
     private static final int PER_HASH = 4;
 
     private final MessageDigest sha512 = Equation.newSha512();
@@ -24,12 +24,13 @@ final class Coefficients {
         seed = sha512.digest();
     }
 
-    long[] next() {
+    Weight next() {
         if (drawn % PER_HASH == 0) {
             sha512.update(seed);
             block = sha512.digest(
                     ByteBuffer.allocate(Integer.BYTES).putInt(drawn).array());
         }
-        return Scalar.limbs(block, drawn++ % PER_HASH * BYTES, BYTES);
+        int bit = drawn++ % PER_HASH * BITS;
+        return Weight.of(LittleEndian.bitsFrom(block, bit), LittleEndian.bitsFrom(block, bit + Long.SIZE));
     }
 }

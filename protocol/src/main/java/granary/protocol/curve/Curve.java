@@ -8,6 +8,7 @@ import java.math.BigInteger;
 final class Curve {
     static final long[] ZERO = Field.zero();
     static final long[] ONE = Lane.constant(BigInteger.ONE);
+    static final long[] HALF = Lane.constant(ratio(1, 2));
     static final long[] D = Lane.constant(ratio(-121_665, 121_666));
     static final long[] TWICE_D = Lane.constant(ratio(-2 * 121_665, 121_666));
     static final long[] ROOT_OF_MINUS_ONE = Lane.constant(BigInteger.TWO.modPow(PRIME.shiftRight(2), PRIME));
@@ -16,6 +17,12 @@ final class Curve {
     static final byte[] BASE = LittleEndian.bytes(ratio(4, 5));
 
     private Curve() {}
+
+    static byte[] negated(byte[] encoding) {
+        byte[] negated = encoding.clone();
+        negated[31] ^= (byte) 0x80;
+        return negated;
+    }
 
     private static BigInteger ratio(int numerator, int denominator) {
         return BigInteger.valueOf(numerator)

@@ -43,19 +43,13 @@ final class Field {
         System.arraycopy(a, 0, target, 0, LIMBS * LANES);
     }
 
-    static void add(long[] target, long[] a, long[] b) {
+    /** Nearly every formula wants both, and each method here is one more that must be compiled before use. */
+    static void addAndSubtract(long[] sum, long[] difference, long[] a, long[] b) {
         for (int at = 0; at < LIMBS * LANES; at += LANES) {
-            LongVector.fromArray(SPECIES, a, at)
-                    .add(LongVector.fromArray(SPECIES, b, at))
-                    .intoArray(target, at);
-        }
-    }
-
-    static void subtract(long[] target, long[] a, long[] b) {
-        for (int at = 0; at < LIMBS * LANES; at += LANES) {
-            LongVector.fromArray(SPECIES, a, at)
-                    .sub(LongVector.fromArray(SPECIES, b, at))
-                    .intoArray(target, at);
+            LongVector left = LongVector.fromArray(SPECIES, a, at);
+            LongVector right = LongVector.fromArray(SPECIES, b, at);
+            left.add(right).intoArray(sum, at);
+            left.sub(right).intoArray(difference, at);
         }
     }
 

@@ -46,6 +46,31 @@ final class Lane {
         }
     }
 
+    /** Packs a number of weight 1 into nine ints. Written out, since a loop this short costs more than its body. */
+    static void save(long[] element, int lane, int[] target, int start) {
+        target[start] = (int) element[lane];
+        target[start + 1] = (int) element[lane + LANES];
+        target[start + 2] = (int) element[lane + 2 * LANES];
+        target[start + 3] = (int) element[lane + 3 * LANES];
+        target[start + 4] = (int) element[lane + 4 * LANES];
+        target[start + 5] = (int) element[lane + 5 * LANES];
+        target[start + 6] = (int) element[lane + 6 * LANES];
+        target[start + 7] = (int) element[lane + 7 * LANES];
+        target[start + 8] = (int) element[lane + 8 * LANES];
+    }
+
+    static void load(long[] element, int lane, int[] source, int start) {
+        element[lane] = source[start];
+        element[lane + LANES] = source[start + 1];
+        element[lane + 2 * LANES] = source[start + 2];
+        element[lane + 3 * LANES] = source[start + 3];
+        element[lane + 4 * LANES] = source[start + 4];
+        element[lane + 5 * LANES] = source[start + 5];
+        element[lane + 6 * LANES] = source[start + 6];
+        element[lane + 7 * LANES] = source[start + 7];
+        element[lane + 8 * LANES] = source[start + 8];
+    }
+
     static void negate(long[] element, int lane) {
         for (int at = 0; at < LIMBS * LANES; at += LANES) {
             element[at + lane] = -element[at + lane];

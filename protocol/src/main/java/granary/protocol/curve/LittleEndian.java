@@ -11,7 +11,7 @@ final class LittleEndian {
 
     private LittleEndian() {}
 
-    /** At least 57 bits, starting at this one. Those beyond the end of the array are zero. */
+    /** The bits from this one on: 64 from the start of a byte, else at least 57. Those beyond the end of the array are zero. */
     static long bitsFrom(byte[] number, int bit) {
         int start = Math.min(bit >> 3, number.length - Long.BYTES);
         return (long) WORDS.get(number, start) >>> (bit - start * Byte.SIZE);

@@ -1,35 +1,28 @@
 package granary.protocol.curve;
 
-import static granary.protocol.curve.Field.LANES;
-import static granary.protocol.curve.Field.add;
+import static granary.protocol.curve.Field.LIMBS;
+import static granary.protocol.curve.Field.addAndSubtract;
 import static granary.protocol.curve.Field.multiply;
-import static granary.protocol.curve.Field.subtract;
 
 /**
  * One point in each lane, in the extended coordinates of Hisil, Wong, Carter and Dawson (2008), each of weight 1. On
  * this curve their formulas are complete: they hold for any points, equal, opposite or of small order.
  */
 final class Points {
-    /** Room for intermediate values, which the points of one thread share. */
-    static final class Scratch {
-        private final long[] e = Field.zero();
-        private final long[] f = Field.zero();
-        private final long[] g = Field.zero();
-        private final long[] h = Field.zero();
-    }
+    /** The length of one saved point. */
+    static final int INTS = 4 * LIMBS;
 
     final long[] x = Field.zero();
     final long[] y = Curve.ONE.clone();
     final long[] z = Curve.ONE.clone();
     final long[] t = Field.zero();
 
-    private final Scratch scratch;
+    private final long[] e = Field.zero();
+    private final long[] f = Field.zero();
+    private final long[] g = Field.zero();
+    private final long[] h = Field.zero();
 
-    /** Starts as the identity. */
-    Points(Scratch scratch) {
-        this.scratch = scratch;
-    }
-
+    /** Makes every lane the identity, as it is at first. */
     void clear() {
         Field.copy(x, Curve.ZERO);
         Field.copy(y, Curve.ONE);
@@ -37,32 +30,28 @@ final class Points {
         Field.copy(t, Curve.ZERO);
     }
 
-    void plus(Addends other) {
-        subtract(scratch.e, y, x);
-        add(scratch.h, y, x);
-        multiply(x, scratch.e, other.yMinusX);
-        multiply(y, scratch.h, other.yPlusX);
-        multiply(t, t, other.twiceDt);
-        multiply(z, z, other.twiceZ);
-        subtract(scratch.e, y, x);
-        add(scratch.h, y, x);
-        subtract(scratch.f, z, t);
-        add(scratch.g, z, t);
+    void add(Addends other) {
+        addAndSubtract(h, e, y, x);
+        multiply(t, t, other.dxy);
+        multiply(x, e, other.halfDifference);
+        multiply(y, h, other.halfSum);
+        addAndSubtract(g, f, z, t);
+        addAndSubtract(h, e, y, x);
         finish();
     }
 
-    /** Has the heaviest product in the package: e of weight 3 times f of weight 4. */
-    void twice() {
-        add(t, x, y);
-        multiply(t, t, t);
-        multiply(x, x, x);
-        multiply(y, y, y);
-        multiply(z, z, z);
-        add(scratch.h, x, y);
-        subtract(scratch.e, scratch.h, t);
-        subtract(scratch.g, x, y);
-        add(z, z, z);
-        add(scratch.f, z, scratch.g);
+    /** The other must be a different object. */
+    void add(Points other) {
+        addAndSubtract(h, e, y, x);
+        addAndSubtract(g, f, other.y, other.x);
+        multiply(t, t, other.t);
+        multiply(z, z, other.z);
+        multiply(x, e, f);
+        multiply(y, h, g);
+        multiply(t, t, Curve.TWICE_D);
+        addAndSubtract(z, f, z, z);
+        addAndSubtract(h, e, y, x);
+        addAndSubtract(g, f, z, t);
         finish();
     }
 
@@ -72,26 +61,52 @@ final class Points {
         }
     }
 
-    /** Leaves in each of the first {@code width} lanes the sum of all lanes that equal it modulo that power of two. */
-    void foldLanes(int width, Addends spare) {
-        for (int half = LANES / 2; half >= width; half /= 2) {
-            spare.set(this);
-            for (int lane = 0; lane < half; lane++) {
-                spare.copyLane(lane, lane + half);
-            }
-            plus(spare);
-        }
+    /** Has the heaviest product in the package: e of weight 3 times f of weight 4. */
+    private void twice() {
+        addAndSubtract(t, e, x, y);
+        multiply(x, x, x);
+        multiply(y, y, y);
+        multiply(z, z, z);
+        multiply(t, t, t);
+        addAndSubtract(h, g, x, y);
+        addAndSubtract(z, x, z, z);
+        addAndSubtract(f, x, z, g);
+        addAndSubtract(y, e, h, t);
+        finish();
+    }
+
+    /** Makes z 1. */
+    void normalise(Powers powers) {
+        powers.invert(e, z);
+        multiply(x, x, e);
+        multiply(y, y, e);
+        multiply(t, t, e);
+        Field.copy(z, Curve.ONE);
     }
 
     boolean isIdentity(int lane) {
-        subtract(scratch.e, y, z);
-        return Lane.isZero(x, lane) && Lane.isZero(scratch.e, lane);
+        addAndSubtract(h, e, y, z);
+        return Lane.isZero(x, lane) && Lane.isZero(e, lane);
+    }
+
+    void save(int lane, int[] target, int entry) {
+        Lane.save(x, lane, target, entry * INTS);
+        Lane.save(y, lane, target, entry * INTS + LIMBS);
+        Lane.save(z, lane, target, entry * INTS + 2 * LIMBS);
+        Lane.save(t, lane, target, entry * INTS + 3 * LIMBS);
+    }
+
+    void load(int lane, int[] source, int entry) {
+        Lane.load(x, lane, source, entry * INTS);
+        Lane.load(y, lane, source, entry * INTS + LIMBS);
+        Lane.load(z, lane, source, entry * INTS + 2 * LIMBS);
+        Lane.load(t, lane, source, entry * INTS + 3 * LIMBS);
     }
 
     private void finish() {
-        multiply(x, scratch.e, scratch.f);
-        multiply(y, scratch.g, scratch.h);
-        multiply(z, scratch.f, scratch.g);
-        multiply(t, scratch.e, scratch.h);
+        multiply(z, f, g);
+        multiply(x, e, f);
+        multiply(y, g, h);
+        multiply(t, e, h);
     }
 }

@@ -2,12 +2,6 @@ package granary.protocol.curve;
 
 /** A sum of products modulo the group's order L = 2^252 + c, in limbs of 28 bits so that 2^252 is a whole limb. */
 final class Scalar {
-    /** A scalar is written as this many signed digits of {@link #DIGIT_BITS} bits. */
-    static final int DIGITS = 64;
-
-    static final int DIGIT_BITS = 4;
-    static final int MAX_DIGIT = 8;
-
     private static final int LIMB_BITS = 28;
     private static final long LIMB_MASK = (1L << LIMB_BITS) - 1;
     private static final int LOW_LIMBS = 9;
@@ -27,10 +21,17 @@ final class Scalar {
         return limbs;
     }
 
-    static Scalar of(long[] number) {
-        var scalar = new Scalar();
-        System.arraycopy(number, 0, scalar.limbs, 0, number.length);
-        return scalar;
+    /** The limbs of a number that fits 128 bits with its sign. */
+    static long[] limbs(Weight small) {
+        long low = small.word0();
+        long high = small.word1();
+        return new long[] {
+            low & LIMB_MASK,
+            low >>> 28 & LIMB_MASK,
+            (low >>> 56 | high << 8) & LIMB_MASK,
+            high >>> 20 & LIMB_MASK,
+            high >> 48
+        };
     }
 
     /** Adds a number of at most 128 bits times one of at most 512. */
@@ -43,32 +44,20 @@ final class Scalar {
         carry(limbs.length - 1);
     }
 
-    /** Digits from -8 to 7, lowest first, of a number that equals this one modulo L. */
-    byte[] digits() {
-        reduce();
-        var digits = new byte[DIGITS];
-        int perLimb = LIMB_BITS / DIGIT_BITS;
-        long rest = 0;
-        for (int i = 0; i < DIGITS; i++) {
-            if (i % perLimb == 0) {
-                rest += limbs[i / perLimb];
-            }
-            long raised = rest + MAX_DIGIT;
-            digits[i] = (byte) ((raised & (2 * MAX_DIGIT - 1)) - MAX_DIGIT);
-            rest = raised >> DIGIT_BITS;
-        }
-        return digits;
-    }
-
     /**
-     * Replaces 2^252 by -c, which takes 127 bits off each time: 672 bits become 546, 420, 294 and then 253. The result
-     * may be negative, which signed digits do not mind.
+     * A number within 2^253 of zero that equals this one modulo L. Each fold replaces 2^252 by -c, which takes 127 bits
+     * off: 672 bits become 546, 420, 294 and then 253.
      */
-    private void reduce() {
+    Weight reduced() {
         fold(23, 19);
         fold(19, 14);
         fold(14, 10);
         fold(10, LOW_LIMBS);
+        return new Weight(
+                limbs[0] | limbs[1] << 28 | limbs[2] << 56,
+                limbs[2] >>> 8 | limbs[3] << 20 | limbs[4] << 48,
+                limbs[4] >>> 16 | limbs[5] << 12 | limbs[6] << 40,
+                limbs[6] >>> 24 | limbs[7] << 4 | limbs[8] << 32 | limbs[9] << 60);
     }
 
     private void fold(int top, int newTop) {

@@ -1,97 +1,111 @@
 package granary.protocol.curve;
 
 import static granary.protocol.curve.Field.LANES;
-import static granary.protocol.curve.Scalar.DIGITS;
-import static granary.protocol.curve.Scalar.MAX_DIGIT;
-
-import java.util.List;
 
 /**
- * A sum of multiples of points, by Straus's method: all terms share one run of doublings. There is a running total for
- * each digit position, so terms stream through, a vector at a time, and memory does not grow with their number.
+ * A sum of multiples of points, by Pippenger's method, with one window of the weights' bits in each lane.
+ *
+ * <p>A lane adds its points to one running sum, those with the largest digits first, and takes a snapshot each time the
+ * digits drop by one. A point with digit d is then in d snapshots, so the snapshots add up to the window's share. Every
+ * lane is busy at every step, however unevenly the digits fall, and no bucket is ever read back.
  */
 final class WeightedSum {
-    /** The point that an encoding begins with, times the number that has these {@linkplain Scalar#digits digits}. */
-    record Term(byte[] encoding, byte[] digits) {}
+    private static final int MIN_WIDTH = 3;
+    private static final int MAX_WIDTH = 8;
 
-    private static final Term NOTHING = new Term(Curve.BASE, new byte[DIGITS]);
+    /** What taking and adding a snapshot costs, in additions of a term. */
+    private static final int SNAPSHOT_COST = 2;
 
-    private final Points.Scratch scratch = new Points.Scratch();
-    private final Points[] totals = new Points[DIGITS];
-    private final Points points = new Points(scratch);
-    private final Addends step = new Addends();
+    private final Terms terms;
+    private final int width;
+    private final int windows;
+    private final Buckets[] buckets = new Buckets[LANES];
+    private final int[] nextSnapshot = new int[LANES];
+    private final int[] snapshots;
+    private final int[] shares;
+    private final Points running = new Points();
+    private final Points loaded = new Points();
     private final Addends addends = new Addends();
-    private final Decoder decoder = new Decoder();
-    private final byte[][] encodings = new byte[LANES][];
-    private final byte[][] digits = new byte[LANES][];
-    private final int[] multiples = new int[LANES * MAX_DIGIT * Addends.INTS];
 
-    WeightedSum() {
-        for (int position = 0; position < DIGITS; position++) {
-            totals[position] = new Points(scratch);
-        }
-    }
-
-    /** Whether all the points are on the curve, and eight times the sum is the identity. Put short terms together. */
-    boolean vanishes(List<Term> terms) {
-        for (Points total : totals) {
-            total.clear();
-        }
-        for (int first = 0; first < terms.size(); first += LANES) {
-            for (int lane = 0; lane < LANES; lane++) {
-                Term term = first + lane < terms.size() ? terms.get(first + lane) : NOTHING;
-                encodings[lane] = term.encoding();
-                digits[lane] = term.digits();
-            }
-            if (!decoder.decode(points, encodings)) {
-                return false;
-            }
-            tabulate();
-            for (int position = 0; position < DIGITS; position++) {
-                addDigitsAt(position);
-            }
-        }
-        return totalVanishes();
-    }
-
-    private void tabulate() {
-        step.set(points);
-        save(step, 1);
-        for (int multiple = 2; multiple <= MAX_DIGIT; multiple++) {
-            points.plus(step);
-            addends.set(points);
-            save(addends, multiple);
-        }
-    }
-
-    private void save(Addends source, int multiple) {
+    WeightedSum(Terms terms, int width) {
+        this.terms = terms;
+        this.width = width;
+        windows = Math.ceilDiv(terms.longCount() == 0 ? Weight.HALF_BITS : 2 * Weight.HALF_BITS, width);
         for (int lane = 0; lane < LANES; lane++) {
-            source.save(lane, multiples, lane * MAX_DIGIT + multiple - 1);
+            buckets[lane] = new Buckets(terms, width);
         }
+        snapshots = new int[Buckets.largestDigit(width) * LANES * Points.INTS];
+        shares = new int[(windows + LANES) * Points.INTS];
     }
 
-    private void addDigitsAt(int position) {
-        int any = 0;
-        for (byte[] number : digits) {
-            any |= number[position];
-        }
-        if (any != 0) {
-            for (int lane = 0; lane < LANES; lane++) {
-                addends.pick(lane, multiples, lane * MAX_DIGIT, digits[lane][position]);
+    /** Wide windows are fewer, but each has more snapshots. */
+    static int cheapestWidth(Terms terms) {
+        int longCount = terms.longCount();
+        int cheapest = MIN_WIDTH;
+        for (int width = MIN_WIDTH + 1; width <= MAX_WIDTH; width++) {
+            if (cost(terms.count(), longCount, width) < cost(terms.count(), longCount, cheapest)) {
+                cheapest = width;
             }
-            totals[position].plus(addends);
+        }
+        return cheapest;
+    }
+
+    private static int cost(int count, int longCount, int width) {
+        int perPass = SNAPSHOT_COST * Buckets.largestDigit(width);
+        int shortPasses = Math.ceilDiv(Weight.HALF_BITS, width * LANES);
+        int longPasses = longCount == 0 ? 0 : Math.ceilDiv(2 * Weight.HALF_BITS, width * LANES) - shortPasses;
+        return shortPasses * (count + perPass) + longPasses * (longCount + perPass);
+    }
+
+    /** Whether eight times the sum is the identity. */
+    boolean vanishes() {
+        for (int first = 0; first < windows; first += LANES) {
+            takeSnapshots(first);
+            addSnapshots(first);
+        }
+        running.clear();
+        for (int window = windows - 1; window >= 0; window--) {
+            loaded.load(0, shares, window);
+            running.add(loaded);
+            running.timesTwoToThe(window > 0 ? width : 3);
+        }
+        return running.isIdentity(0);
+    }
+
+    private void takeSnapshots(int firstWindow) {
+        int steps = 0;
+        for (int lane = 0; lane < LANES; lane++) {
+            buckets[lane].sort(firstWindow + lane);
+            nextSnapshot[lane] = Buckets.largestDigit(width);
+            steps = Math.max(steps, buckets[lane].atLeast(1));
+        }
+        running.clear();
+        for (int step = 0; step < steps; step++) {
+            prepare(step);
+            running.add(addends);
+        }
+        prepare(steps);
+    }
+
+    private void prepare(int step) {
+        for (int lane = 0; lane < LANES; lane++) {
+            while (nextSnapshot[lane] > 0 && buckets[lane].atLeast(nextSnapshot[lane]) == step) {
+                running.save(lane, snapshots, --nextSnapshot[lane] * LANES + lane);
+            }
+            addends.load(lane, terms.table(), buckets[lane].choice(step));
         }
     }
 
-    private boolean totalVanishes() {
-        Points sum = totals[DIGITS - 1];
-        for (int position = DIGITS - 2; position >= 0; position--) {
-            sum.timesTwoToThe(Scalar.DIGIT_BITS);
-            addends.set(totals[position]);
-            sum.plus(addends);
+    private void addSnapshots(int firstWindow) {
+        running.clear();
+        for (int snapshot = 0; snapshot < Buckets.largestDigit(width); snapshot++) {
+            for (int lane = 0; lane < LANES; lane++) {
+                loaded.load(lane, snapshots, snapshot * LANES + lane);
+            }
+            running.add(loaded);
         }
-        sum.foldLanes(1, addends);
-        sum.timesTwoToThe(3);
-        return sum.isIdentity(0);
+        for (int lane = 0; lane < LANES; lane++) {
+            running.save(lane, shares, firstWindow + lane);
+        }
     }
 }

@@ -13,10 +13,16 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks signatures against one committee. Each method returns the fault that it found, or null. */
 record CommitteeCheck(Genesis genesis, Committee committee, SignatureScheme scheme) {
+    CommitteeCheck {
+        scheme.expect(
+                IntStream.range(0, committee.size()).mapToObj(committee::key).toList());
+    }
+
     @Nullable
     Fault one(Statement statement, int signer, Signature signature) {
         if (!committee.has(signer)) {

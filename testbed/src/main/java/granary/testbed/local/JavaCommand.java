@@ -24,6 +24,10 @@ final class JavaCommand {
     private static final List<String> COMMON_FLAGS = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
+            "--add-modules=jdk.incubator.vector",
+            // Each copy of a vector kernel that is inlined into a caller costs the compiler a tenth of a second.
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=dontinline,granary.protocol.curve.Field::*",
             "-XX:+ExitOnOutOfMemoryError",
             // The JVM's counters live in a mapped file, and a busy disk can stall a collection that updates them.
             "-XX:-UsePerfData",

@@ -1,0 +1,31 @@
+package granary.protocol.curve;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A point P that is decoded once and kept, with 2^128 P beside it. A weight on it splits into two of half the length, so
+ * a sum of known points and short weights needs half the doublings.
+ *
+ * @param addends the two points, as {@link Addends} saves them
+ */
+record KnownPoint(int[] addends) {
+    /** Null if the encoding is not on the curve. */
+    static @Nullable KnownPoint of(byte[] encoding) {
+        var encodings = new byte[Field.LANES][];
+        Arrays.fill(encodings, encoding);
+        var points = new Points();
+        if (!new Decoder().decode(points, encodings)) {
+            return null;
+        }
+        var saved = new int[2 * Addends.INTS];
+        var addends = new Addends();
+        addends.set(points);
+        addends.save(0, saved, 0);
+        points.timesTwoToThe(Weight.HALF_BITS);
+        points.normalise(new Powers());
+        addends.set(points);
+        addends.save(0, saved, 1);
+        return new KnownPoint(saved);
+    }
+}

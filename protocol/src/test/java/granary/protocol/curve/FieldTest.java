@@ -1,0 +1,145 @@
+package granary.protocol.curve;
+
+import static granary.protocol.curve.Field.HALF_LIMB;
+import static granary.protocol.curve.Field.LANES;
+import static granary.protocol.curve.Field.LIMBS;
+import static granary.protocol.curve.Field.LIMB_BITS;
+import static granary.protocol.curve.Lane.PRIME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FieldTest {
+    private static final long WEIGHT_ONE = HALF_LIMB + (1 << 17);
+
+    private final Random random = new Random(1);
+
+    @ParameterizedTest
+    @CsvSource({"1,1", "2,2", "3,4", "4,3", "1,14", "14,1", "2,7"})
+    void productsAreRightAndOfWeightOneUpToTheLimitOfTheWeights(int leftWeight, int rightWeight) {
+        for (int round = 0; round < 2_000; round++) {
+            long[] a = element(leftWeight);
+            long[] b = element(rightWeight);
+            long[] product = a.clone();
+
+            Field.multiply(product, product, b);
+
+            assertThat(Arrays.stream(product).map(Math::abs).max().orElseThrow())
+                    .isLessThanOrEqualTo(WEIGHT_ONE);
+            for (int lane = 0; lane < LANES; lane++) {
+                assertThat(value(product, lane))
+                        .isEqualTo(value(a, lane).multiply(value(b, lane)).mod(PRIME));
+            }
+        }
+    }
+
+    @Test
+    void sumsAndDifferencesMayOverwriteTheirOperands() {
+        long[] a = element(2);
+        long[] b = element(2);
+        long[] sum = b.clone();
+        long[] difference = a.clone();
+
+        Field.addAndSubtract(sum, difference, difference, sum);
+
+        for (int lane = 0; lane < LANES; lane++) {
+            assertThat(value(sum, lane))
+                    .isEqualTo(value(a, lane).add(value(b, lane)).mod(PRIME));
+            assertThat(value(difference, lane))
+                    .isEqualTo(value(a, lane).subtract(value(b, lane)).mod(PRIME));
+        }
+    }
+
+    @Test
+    void theCanonicalFormIsRightAtTheLimbsBounds() {
+        for (int round = 0; round < 2_000; round++) {
+            long[] element = element(4);
+            for (int lane = 0; lane < LANES; lane++) {
+                assertThat(join(Lane.canonical(element, lane))).isEqualTo(value(element, lane));
+            }
+        }
+    }
+
+    @Test
+    void theCanonicalFormIsRightAroundEveryMultipleOfThePrime() {
+        for (int multiple = -128; multiple <= 128; multiple++) {
+            for (int offset = -40; offset <= 40; offset++) {
+                long[] element = Field.zero();
+                element[(LIMBS - 1) * LANES] = (long) multiple << 23;
+                element[0] = offset - 19L * multiple;
+
+                assertThat(join(Lane.canonical(element, 0)))
+                        .isEqualTo(BigInteger.valueOf(offset).mod(PRIME));
+                assertThat(Lane.isZero(element, 0)).isEqualTo(offset == 0);
+            }
+        }
+    }
+
+    @Test
+    void writingTakes255BitsAndGivesWeightOne() {
+        for (int bits = 0; bits <= 256; bits++) {
+            BigInteger ones = BigInteger.TWO.pow(bits).subtract(BigInteger.ONE);
+            for (BigInteger number : new BigInteger[] {ones, new BigInteger(bits, random)}) {
+                long[] element = Field.zero();
+
+                Lane.write(element, LANES - 1, LittleEndian.bytes(number));
+
+                assertThat(value(element, LANES - 1))
+                        .isEqualTo(number.clearBit(255).mod(PRIME));
+                assertThat(Arrays.stream(element)).allMatch(limb -> Math.abs(limb) <= HALF_LIMB);
+            }
+        }
+    }
+
+    @Test
+    void powersAreThoseThatTheyClaimToBe() {
+        long[] base = element(1);
+        long[] root = Field.zero();
+        long[] inverse = Field.zero();
+
+        new Powers().nearRoot(root, base);
+        new Powers().invert(inverse, base);
+
+        for (int lane = 0; lane < LANES; lane++) {
+            assertThat(value(root, lane)).isEqualTo(value(base, lane).modPow(PRIME.shiftRight(3), PRIME));
+            assertThat(value(inverse, lane)).isEqualTo(value(base, lane).modInverse(PRIME));
+        }
+    }
+
+    /** A lane has every limb at the top, or at the bottom, or at either, or anywhere between. */
+    private long[] element(int weight) {
+        long bound = weight * WEIGHT_ONE;
+        long[] element = Field.zero();
+        for (int lane = 0; lane < LANES; lane++) {
+            int kind = random.nextInt(4);
+            for (int limb = 0; limb < LIMBS; limb++) {
+                element[limb * LANES + lane] = switch (kind) {
+                    case 0 -> bound;
+                    case 1 -> -bound;
+                    case 2 -> random.nextBoolean() ? bound : -bound;
+                    default -> random.nextLong(-bound, bound + 1);
+                };
+            }
+        }
+        return element;
+    }
+
+    private static BigInteger value(long[] element, int lane) {
+        var limbs = new long[LIMBS];
+        Arrays.setAll(limbs, limb -> element[limb * LANES + lane]);
+        return join(limbs).mod(PRIME);
+    }
+
+    private static BigInteger join(long[] limbs) {
+        BigInteger number = BigInteger.ZERO;
+        for (int limb = LIMBS - 1; limb >= 0; limb--) {
+            number = number.shiftLeft(LIMB_BITS).add(BigInteger.valueOf(limbs[limb]));
+        }
+        return number;
+    }
+}
