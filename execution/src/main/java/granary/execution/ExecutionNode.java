@@ -103,7 +103,7 @@ public final class ExecutionNode implements NodeMachine {
     @Override
     public void connected(Peer peer) {
         if (peer instanceof NodeId node && node.layer() != Layer.EXECUTION) {
-            withReplica(current -> reports.greet(node, current.height()));
+            withReplica(current -> reports.greet(node, current.reportedHeight()));
         }
     }
 
@@ -188,7 +188,7 @@ public final class ExecutionNode implements NodeMachine {
     }
 
     private void tick(Replica current) {
-        reports.tick(current.height());
+        reports.tick(current.reportedHeight());
         attestor.tick();
         learner.tick();
         withReplica(survivor -> survivor.tick(learner.wantsReplayPaused()));

@@ -15,11 +15,17 @@ public record ExecutionTuning(
         int recentBlocks,
         int tipLagBlocks,
         Checkpointer.Period checkpoints,
-        Learner.Limits snapshots) {
-    public static final ExecutionTuning STANDARD =
-            new ExecutionTuning(4096, 256, 128, new Checkpointer.Period(64, 200_000), new Learner.Limits(512, 15_000));
+        Learner.Limits snapshots,
+        Appetite.Limits appetite) {
+    public static final ExecutionTuning STANDARD = new ExecutionTuning(
+            4096,
+            256,
+            128,
+            new Checkpointer.Period(64, 200_000),
+            new Learner.Limits(512, 15_000),
+            Appetite.Limits.STANDARD);
 
     /** So small that a simulated minute meets slices, checkpoints, the disk and snapshots. */
-    public static final ExecutionTuning BRISK =
-            new ExecutionTuning(3, 4, 16, new Checkpointer.Period(5, 50), new Learner.Limits(20, 4000));
+    public static final ExecutionTuning BRISK = new ExecutionTuning(
+            3, 4, 16, new Checkpointer.Period(5, 50), new Learner.Limits(20, 4000), Appetite.Limits.STANDARD);
 }

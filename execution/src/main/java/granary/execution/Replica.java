@@ -47,6 +47,7 @@ final class Replica {
     private final ClientDesk clients;
     private final Teacher teacher;
     private final Standing standing;
+    private final Appetite appetite;
     private @Nullable Running running;
     private int unwrittenBlocks;
     private boolean yielding;
@@ -61,10 +62,16 @@ final class Replica {
         clients = new ClientDesk(node.identity, host, node.archive, restored, node.tuning.recentBlocks());
         teacher = new Teacher(node.identity.genesis(), host, node.archive, ledger);
         standing = new Standing(node.follower, node.tuning.tipLagBlocks());
+        appetite = new Appetite(node.tuning.appetite());
     }
 
     long height() {
         return ledger.head().height();
+    }
+
+    /** What back-pressure goes by. Idle blocks still come while it holds batches back, and those empty the window. */
+    long reportedHeight() {
+        return appetite.isSated() ? 0 : height();
     }
 
     boolean isAtTip() {
@@ -150,6 +157,10 @@ final class Replica {
         updateStanding();
         clients.ran(block, source.finalization() != null);
         teacher.ran(block);
+        appetite.ran(
+                block.head().timeMillis(),
+                block.record().results(),
+                ledger.window().size());
         checkpointer.ran(block, source.finalization());
         host.monitor().count("results", block.record().results());
         if (!source.transactions().isEmpty()) {

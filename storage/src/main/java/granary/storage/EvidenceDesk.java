@@ -18,7 +18,7 @@ final class EvidenceDesk {
     private final Host host;
     private final EvidenceLocker locker;
     private final Allowance allowance;
-    private final FairQueue<Question> waiting = new FairQueue<>(_ -> 1);
+    private final FairQueue<Question> waiting = new FairQueue<>();
 
     EvidenceDesk(Host host, EvidenceLocker locker) {
         this.host = host;

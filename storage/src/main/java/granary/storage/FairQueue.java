@@ -9,9 +9,13 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
-/** A queue for each owner, served in turn, so that one with much waiting delays another by one item at most. */
+/**
+ * A queue for each owner, served in turn, so that one with much waiting delays another by one turn at most. A turn is a
+ * weight and not an item, or an owner of heavy items would starve one of light ones.
+ */
 final class FairQueue<T> {
     private final ToIntFunction<T> weight;
+    private final int turnWeight;
     /** Only owners with something waiting, the next to be served first. */
     private final LinkedHashMap<Integer, Line<T>> lines = new LinkedHashMap<>();
 
@@ -20,10 +24,17 @@ final class FairQueue<T> {
     private static final class Line<T> {
         private final Deque<T> items = new ArrayDeque<>();
         private long weight;
+        private long takenInTurn;
     }
 
-    FairQueue(ToIntFunction<T> weight) {
+    /** For items that all cost alike. */
+    FairQueue() {
+        this(_ -> 1, 1);
+    }
+
+    FairQueue(ToIntFunction<T> weight, int turnWeight) {
         this.weight = weight;
+        this.turnWeight = turnWeight;
     }
 
     boolean isEmpty() {
@@ -47,11 +58,15 @@ final class FairQueue<T> {
 
     /** The queue must not be empty. */
     T remove() {
-        Map.Entry<Integer, Line<T>> turn = lines.pollFirstEntry();
+        Map.Entry<Integer, Line<T>> turn = lines.firstEntry();
         Line<T> line = turn.getValue();
         T item = removeFirst(line);
-        if (!line.items.isEmpty()) {
-            lines.put(turn.getKey(), line);
+        line.takenInTurn += weight.applyAsInt(item);
+        if (line.items.isEmpty()) {
+            lines.remove(turn.getKey());
+        } else if (line.takenInTurn >= turnWeight) {
+            line.takenInTurn = 0;
+            lines.putLast(turn.getKey(), line);
         }
         return item;
     }

@@ -33,12 +33,14 @@ final class Intake {
     private static final long MAX_WAIT_MILLIS = 3000;
 
     private static final int MAX_TASKS = 4;
+    /** What a member may take in one turn, and what is worth a task. The last parcel may go beyond it. */
+    private static final int TURN_BYTES = Parcel.MAX_BYTES / 4;
 
     private final Identity identity;
     private final Host host;
     private final Shelf shelf;
     private final Runnable grew;
-    private final FairQueue<Parcel> unchecked = new FairQueue<>(Parcel::memoryBytes);
+    private final FairQueue<Parcel> unchecked = new FairQueue<>(Parcel::memoryBytes, TURN_BYTES);
     private final Deque<Parcel> checked = new ArrayDeque<>();
     private int checkedBytes;
     private int tasks;
@@ -115,7 +117,7 @@ final class Intake {
     private List<Parcel> takeTurns() {
         var parcels = new ArrayList<Parcel>();
         int bytes = 0;
-        while (!unchecked.isEmpty() && bytes < Parcel.MAX_BYTES / 4) {
+        while (!unchecked.isEmpty() && bytes < TURN_BYTES) {
             parcels.add(unchecked.remove());
             bytes += parcels.getLast().memoryBytes();
         }

@@ -28,7 +28,7 @@ final class ServingLane {
     private final Disk disk;
     private final long bytesPerSecondEach;
     private final Map<Integer, Allowance> allowances = new HashMap<>();
-    private final FairQueue<Request> waiting = new FairQueue<>(_ -> 1);
+    private final FairQueue<Request> waiting = new FairQueue<>();
     private boolean reading;
 
     ServingLane(Host host, Disk disk, long bytesPerSecondEach) {

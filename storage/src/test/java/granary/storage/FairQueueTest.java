@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FairQueueTest {
-    private final FairQueue<String> queue = new FairQueue<>(String::length);
+    private final FairQueue<String> queue = new FairQueue<>(String::length, 2);
 
     @Test
     void ownersTakeTurns() {
@@ -16,6 +16,14 @@ class FairQueueTest {
 
         assertThat(Stream.generate(queue::remove).limit(5)).containsExactly("a1", "b1", "a2", "b2", "a3");
         assertThat(queue.isEmpty()).isTrue();
+    }
+
+    @Test
+    void aTurnTakesAsManyLightItemsAsWeighOneTurn() {
+        List.of("heavy", "heavy").forEach(item -> queue.add(7, item));
+        List.of("a", "b", "c").forEach(item -> queue.add(3, item));
+
+        assertThat(Stream.generate(queue::remove).limit(5)).containsExactly("heavy", "a", "b", "heavy", "c");
     }
 
     @Test

@@ -9,6 +9,9 @@ import java.util.SortedMap;
 
 /** Signatures by distinct nodes of one committee on one statement, in rising order of node. */
 public record Signatures(List<Entry> entries) implements Encodable {
+    /** No committee is larger. So whoever keeps a certificate before checking it knows what that can cost. */
+    public static final int MAX_SIGNERS = 255;
+
     public record Entry(int signer, Signature signature) implements Encodable {
         public static Entry read(Reader in) {
             return new Entry(in.u16(), Signature.read(in));
@@ -22,6 +25,7 @@ public record Signatures(List<Entry> entries) implements Encodable {
 
     public Signatures {
         entries = List.copyOf(entries);
+        MalformedException.require(entries.size() <= MAX_SIGNERS, "there are more signers than any committee has");
         int previous = -1;
         for (Entry entry : entries) {
             MalformedException.require(entry.signer() > previous, "signers must be distinct and in rising order");

@@ -32,7 +32,10 @@ public sealed interface ExecutionMessage extends Message {
         }
     }
 
-    /** To storage and ordering, a few times a second: the height that the sender has attested, for back-pressure. */
+    /**
+     * To storage and ordering, a few times a second, for back-pressure: the height that the sender has attested, or zero
+     * while it has no room for more transactions.
+     */
     record Progress(long height) implements ExecutionMessage {}
 
     /** To storage, which cannot see it from one piece: a batch that this disperser lately cut is void. */

@@ -14,9 +14,9 @@ import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Transaction;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Checks transactions, pieces and whole batches. Every verdict depends on the bytes and on genesis alone. */
@@ -97,7 +97,7 @@ public final class BatchVerifier {
      */
     private @Nullable Fault faultIn(List<Transaction> transactions) {
         int networkTag = Body.networkTag(genesis);
-        var claims = new LinkedHashSet<Claim>();
+        var claims = new TreeSet<>(Claim.BY_BYTES);
         for (Transaction transaction : transactions) {
             Body body = transaction.body();
             if (body.networkTag() != networkTag) {

@@ -1,6 +1,5 @@
 package granary.protocol.wire;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ClientMessage;
@@ -10,6 +9,7 @@ import granary.protocol.message.OperatorMessage;
 import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.wire.generated.EnvelopeProto.Envelope;
+import java.io.IOException;
 
 public final class Wire {
     private Wire() {}
@@ -32,8 +32,9 @@ public final class Wire {
     public static Message decode(byte[] frame) {
         Envelope envelope;
         try {
+            FieldLimit.check(frame, Envelope.getDescriptor());
             envelope = Envelope.parseFrom(frame);
-        } catch (InvalidProtocolBufferException e) {
+        } catch (IOException e) {
             throw new MalformedException("the frame is not a message");
         }
         return switch (envelope.getFamilyCase()) {

@@ -1,6 +1,7 @@
 package granary.runtime.link;
 
 import granary.protocol.port.Network;
+import java.util.function.LongConsumer;
 
 /** What one node, or all the clients of one member together, may take up here. */
 final class Allowance {
@@ -8,8 +9,17 @@ final class Allowance {
     private static final long MAX_BYTES = 4L * Network.MAX_MESSAGE_BYTES;
     private static final long TURN_NANOS = 1_000_000;
 
+    private final LongConsumer grew;
     private int connections;
     private long heldBytes;
+
+    Allowance(LongConsumer grew) {
+        this.grew = grew;
+    }
+
+    long heldBytes() {
+        return heldBytes;
+    }
 
     boolean hasRoomForConnection() {
         return connections < MAX_CONNECTIONS;
@@ -29,6 +39,7 @@ final class Allowance {
             return false;
         }
         heldBytes += bytes;
+        grew.accept(bytes);
         return true;
     }
 

@@ -46,6 +46,10 @@ final class Link extends ChannelInboundHandlerAdapter {
         return peer;
     }
 
+    Allowance allowance() {
+        return allowance;
+    }
+
     Outbox outbox() {
         return outbox;
     }

@@ -47,6 +47,7 @@ public final class Links implements Network {
     private final Map<Peer, Link> links = new HashMap<>();
     private final Map<Integer, Allowance> memberAllowances = new HashMap<>();
     private final Set<Outbox> unflushed = new LinkedHashSet<>();
+    private final Crowding crowding;
     private Admission admission = Admission.ANYBODY_ELSE;
     private @Nullable Doorway doorway;
     private long clientConnections;
@@ -65,6 +66,7 @@ public final class Links implements Network {
         this.monitor = monitor;
         this.listener = listener;
         tls = new Tls(genesis, signer, handshakes);
+        crowding = new Crowding(() -> loop.execute(this::makeRoom));
     }
 
     /** Takes the node's port, or says why not. Callers wait at the door until {@link #open}. Not for the event loop. */
@@ -181,11 +183,11 @@ public final class Links implements Network {
         if (old != null) {
             old.close();
         }
-        add(node, channel, new Allowance());
+        add(node, channel, new Allowance(crowding::grew));
     }
 
     private void admitClient(int member, Channel channel) {
-        Allowance allowance = memberAllowances.computeIfAbsent(member, _ -> new Allowance());
+        Allowance allowance = memberAllowances.computeIfAbsent(member, _ -> new Allowance(crowding::grew));
         var client = new ClientId(member, ++clientConnections);
         if (allowance.hasRoomForConnection()) {
             add(client, channel, allowance);
@@ -218,6 +220,15 @@ public final class Links implements Network {
         }
         unflushed.add(outbox);
         return true;
+    }
+
+    private void makeRoom() {
+        for (Link link : Crowding.excessAmong(links.values())) {
+            warn(
+                    "evicted_links",
+                    () -> "dropped the link to " + link.peer() + ", which held the most when memory ran short");
+            link.close();
+        }
     }
 
     private void flush() {

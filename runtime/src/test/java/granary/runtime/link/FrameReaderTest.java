@@ -36,7 +36,7 @@ class FrameReaderTest {
 
     @Test
     void aMembersUnfinishedFramesAreBoundedTogether() {
-        var allowance = new Allowance();
+        var allowance = new Allowance(_ -> {});
         byte[] unfinished = new Writer()
                 .i32(Network.MAX_MESSAGE_BYTES)
                 .raw(new byte[Network.MAX_MESSAGE_BYTES - 1])
@@ -48,7 +48,7 @@ class FrameReaderTest {
     }
 
     private static List<byte[]> read(byte[] stream, int cut) {
-        var reader = new FrameReader(1 << 16, new Allowance());
+        var reader = new FrameReader(1 << 16, new Allowance(_ -> {}));
         var frames = new ArrayList<byte[]>();
         for (int from = 0; from < stream.length; from += cut) {
             ByteBuf part = Unpooled.wrappedBuffer(stream, from, Math.min(cut, stream.length - from));

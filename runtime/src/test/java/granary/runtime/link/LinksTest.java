@@ -247,6 +247,36 @@ class LinksTest {
     }
 
     @Test
+    void manyPeersThatEachStayWithinTheirAllowanceCannotFillTheHeapTogether() throws Exception {
+        Probe store = net.start(STORE).nextLife();
+        Probe honest = net.client(1, STORE);
+        Peer honestId = store.nextConnected();
+        Submit large = submit(Network.MAX_MESSAGE_BYTES - 100);
+        var hoarders = new ArrayList<SSLSocket>();
+
+        for (NodeId node : net.genesis.nodes()) {
+            if (!node.equals(STORE)) {
+                hoarders.add(bareLink(Loopback.key(node)));
+                assertThat(store.nextConnected()).isEqualTo(node);
+                var out = new DataOutputStream(hoarders.getLast().getOutputStream());
+                out.writeInt(Network.MAX_MESSAGE_BYTES);
+                out.write(new byte[Network.MAX_MESSAGE_BYTES - 1]);
+            }
+        }
+        await(() -> {
+            net.genesis.nodes().stream().filter(node -> !node.equals(STORE)).forEach(deaf -> store.send(deaf, large));
+            return store.ask(() -> !store.disconnected.isEmpty());
+        });
+
+        honest.send(STORE, new Progress(1));
+        assertThat(store.nextReceived()).isEqualTo(new Received(honestId, new Progress(1)));
+        assertThat(net.figure(STORE, "evicted_links")).isPositive();
+        for (SSLSocket hoarder : hoarders) {
+            hoarder.close();
+        }
+    }
+
+    @Test
     void aQuietPeerIsHeardInTheMidstOfAFlood() throws Exception {
         int flood = 1000;
         Probe store = net.start(STORE).nextLife();
@@ -281,11 +311,12 @@ class LinksTest {
 
     /** The first member's link, with nothing behind it to keep the rules. */
     private SSLSocket bareLink() throws Exception {
+        return bareLink(Loopback.member(0));
+    }
+
+    private SSLSocket bareLink(Signer key) throws Exception {
         SSLContext context = SSLContext.getInstance("TLSv1.3");
-        context.init(
-                new KeyManager[] {new OwnKey(Loopback.member(0))},
-                new TrustManager[] {new PinnedKeys(net.genesis)},
-                null);
+        context.init(new KeyManager[] {new OwnKey(key)}, new TrustManager[] {new PinnedKeys(net.genesis)}, null);
         var socket = (SSLSocket) context.getSocketFactory().createSocket(net.socketTo(STORE), null, 0, true);
         SSLParameters parameters = socket.getSSLParameters();
         parameters.setApplicationProtocols(new String[] {"granary/1/" + net.genesis.network()});

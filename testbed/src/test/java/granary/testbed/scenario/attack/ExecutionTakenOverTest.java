@@ -1,0 +1,133 @@
+package granary.testbed.scenario.attack;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.client.Answer;
+import granary.execution.ledger.Ledger;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerklePath;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.ChainMessage.Blocks;
+import granary.protocol.message.ChainMessage.BlocksRequest;
+import granary.protocol.message.ClientMessage.Absent;
+import granary.protocol.message.ClientMessage.BlockResults;
+import granary.protocol.message.ClientMessage.Outcomes;
+import granary.protocol.message.ClientMessage.Watch;
+import granary.protocol.message.ExecutionMessage.Attested;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.state.Absence;
+import granary.protocol.state.Attestation;
+import granary.protocol.state.BlockRecord;
+import granary.protocol.state.Outcome;
+import granary.protocol.state.ProvenBlock;
+import granary.protocol.state.ProvenResult;
+import granary.protocol.state.Result;
+import granary.protocol.state.Seal;
+import granary.protocol.state.StateSummary;
+import granary.protocol.transaction.TransactionKey;
+import granary.testbed.audit.Replay;
+import granary.testbed.audit.Replay.Replayed;
+import granary.testbed.sim.Puppet;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.TestGenesis;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+
+/** Five of thirteen executors are faulty, and the other two layers are honest. SECURITY.md makes these claims. */
+class ExecutionTakenOverTest {
+    private static final int LIARS = 5;
+
+    private final Takeover ledger = new Takeover(new Size(4, 4, 13), Layer.EXECUTION, LIARS);
+
+    @Test
+    void theyCanMakeAClientBelieveThatAnOverdraftSettledButAReplayShowsTheLie() {
+        Puppet liar = ledger.puppets.getFirst();
+        ledger.world.runFor(3000);
+        liar.send(NodeId.ordering(0), new BlocksRequest(1));
+        ledger.world.runUntil(() -> !liar.received(Blocks.class).isEmpty(), Takeover.PATIENCE_MILLIS);
+        VoteCertificate finalization =
+                liar.received(Blocks.class).getFirst().segment().finalization();
+        liar.on(
+                Watch.class,
+                (client, watch) -> liar.send(client, settled(watch.keys().getFirst(), finalization)));
+
+        Answer answer = ledger.submit(ledger.client(0), ledger.transfer(0, 1, 2 * TestGenesis.OPENING_BALANCE));
+
+        assertThat(answer).isInstanceOf(Answer.Settled.class);
+        Seal believed = ((Answer.Settled) answer).receipt().seal();
+        assertThat(replayTo(believed.height()).stateRoot())
+                .isNotEqualTo(believed.attestation().stateRoot());
+    }
+
+    @Test
+    void theyCanMakeAClientBelieveThatATransferExpiredAlthoughItRuns() {
+        ledger.world.runFor(3000);
+        eachLiar((liar, node) -> liar.on(
+                Watch.class,
+                (client, watch) -> liar.send(
+                        client,
+                        new Absent(ledger.keys
+                                .identity(node)
+                                .signed(new Absence(watch.keys().getFirst()))))));
+
+        Answer answer = ledger.submit(ledger.client(0), ledger.transfer(0, 1, 5));
+
+        assertThat(answer).isInstanceOf(Answer.Expired.class);
+        ledger.world.runUntil(() -> ledger.figure(Layer.EXECUTION, "results") == 13 - LIARS, Takeover.PATIENCE_MILLIS);
+    }
+
+    @Test
+    void theyCanHaltTheHonestExecutorsButNotMakeThemSignTheirRoot() {
+        var honestRoots = new ArrayList<Hash>();
+        eachLiar((liar, node) -> liar.on(Attested.class, (honest, word) -> {
+            Attestation truth = word.attestation().statement();
+            honestRoots.add(truth.stateRoot());
+            var lie = new Attestation(truth.height(), truth.block(), truth.timeMillis(), Hash.ZERO, Hash.ZERO);
+            liar.send(honest, new Attested(ledger.keys.identity(node).signed(lie)));
+        }));
+
+        ledger.world.runFor(10_000);
+
+        assertThat(ledger.honestNodes(Layer.EXECUTION))
+                .allMatch(executor -> executor.status().state() == NodeStatus.State.HALTED);
+        assertThat(honestRoots).isNotEmpty().doesNotContain(Hash.ZERO);
+    }
+
+    private void eachLiar(BiConsumer<Puppet, NodeId> action) {
+        for (int index = 0; index < LIARS; index++) {
+            action.accept(ledger.puppets.get(index), NodeId.execution(index));
+        }
+    }
+
+    /** A history of one block with one result, hung from a true finalization. */
+    private Outcomes settled(TransactionKey key, VoteCertificate finalization) {
+        var result = new Result(key, Outcome.SETTLED);
+        var record = new BlockRecord(1, finalization.vote().block(), ledger.world.wallMillis(), 1, result.leaf());
+        var state = new StateSummary(0, Hash.ZERO, record.leaf());
+        var lie = new Attestation(1, record.block(), record.timeMillis(), state.root(), record.resultsRoot());
+        return new Outcomes(
+                new Seal(lie, ledger.keys.signedBy(Layer.EXECUTION, LIARS, lie), finalization, state),
+                List.of(new BlockResults(
+                        new ProvenBlock(record, MerklePath.EMPTY),
+                        List.of(new ProvenResult(result, 0, MerklePath.EMPTY)))));
+    }
+
+    private Attestation replayTo(long height) {
+        var replayed = new ArrayList<Replayed>();
+        ledger.world.startClient(1, host -> {
+            var replay = new Replay(
+                    ledger.keys.verifier(),
+                    host,
+                    Ledger.open(ledger.keys.genesis(), ledger.keys.accounts(), 1),
+                    replayed::add);
+            replay.runTo(height);
+            return replay;
+        });
+        ledger.world.runUntil(() -> replayed.size() == height, Takeover.PATIENCE_MILLIS);
+        return replayed.getLast().attestation();
+    }
+}

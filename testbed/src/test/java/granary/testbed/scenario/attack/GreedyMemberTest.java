@@ -1,0 +1,83 @@
+package granary.testbed.scenario.attack;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.client.Answer;
+import granary.execution.Appetite;
+import granary.execution.ExecutionTuning;
+import granary.protocol.codec.Bytes;
+import granary.protocol.genesis.Timing;
+import granary.protocol.message.ClientMessage.Busy;
+import granary.protocol.message.ClientMessage.Dispersed;
+import granary.protocol.message.ClientMessage.Submit;
+import granary.testbed.sim.Puppet;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.World;
+import granary.testbed.sim.ledger.Simulation;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** One member's keys, and nothing else. */
+class GreedyMemberTest {
+    @Test
+    void largeRequestsDoNotStarveAMemberThatSendsManySmallOnes() {
+        Simulation ledger = Simulation.small(1);
+        World world = ledger.world();
+        SimNode disperser = ledger.disperser(0);
+        Puppet modest = world.puppetClient(0);
+        Puppet greedy = world.puppetClient(1);
+        world.runFor(100);
+        // Stands for parcels that are dear to check: a thousand signatures take about 50 ms.
+        disperser.setSlowdown(266);
+        List<Bytes> parcel = List.of(Bytes.wrap(new byte[127 << 10]));
+
+        int requests = 1000;
+        for (int request = 0; request < requests; request++) {
+            greedy.send(disperser.id(), new Submit(request, parcel));
+            modest.send(
+                    disperser.id(),
+                    new Submit(request, List.of(ledger.transfer(0, 1, 1).bytes())));
+            world.runFor(10);
+        }
+        world.runFor(10_000);
+
+        assertThat(greedy.received(Busy.class))
+                .as("the disperser is overloaded")
+                .isNotEmpty();
+        assertThat(modest.received(Busy.class).size()).isZero();
+        assertThat(modest.received(Dispersed.class)).hasSize(requests);
+    }
+
+    @Test
+    void aFloodOfTransactionsThatAreAllRefusedCannotGrowTheIdWindowBeyondItsBound() {
+        var limits = new Appetite.Limits(1000, 200);
+        ExecutionTuning usual = ExecutionTuning.BRISK;
+        var tuning = new ExecutionTuning(
+                4096, usual.recentBlocks(), usual.tipLagBlocks(), usual.checkpoints(), usual.snapshots(), limits);
+        var timing = new Timing(30_000, 1_000, 4_000);
+        var ledger = new Simulation(1, new TestGenesis(Size.SMALL, timing, TestGenesis.ACCOUNTS), tuning);
+        World world = ledger.start().awaitReady().world();
+        Puppet greedy = world.puppetClient(1);
+        // Lag is counted in blocks, so a chain must have some before it can show any.
+        world.runFor(60_000);
+
+        long mostIds = 0;
+        for (int request = 0; request < 400; request++) {
+            List<Bytes> strangers = Stream.generate(
+                            () -> ledger.transfer(-1, 0, 1).bytes())
+                    .limit(200)
+                    .toList();
+            greedy.send(ledger.disperser(1).id(), new Submit(request, strangers));
+            world.runFor(100);
+            mostIds = Math.max(mostIds, ledger.execution().getFirst().monitor().figure("ids_in_window"));
+        }
+
+        // Unchecked it would be 60,000. A pause takes hold only after a report, and so lets a little more through.
+        long paced = limits.crowdedIds() + limits.resultsPerSecond() * timing.idWindowMillis() / 1000;
+        assertThat(mostIds).isBetween(limits.crowdedIds(), paced * 3 / 2);
+        assertThat(ledger.save(ledger.transfer(0, 1, 1))).isInstanceOf(Answer.Settled.class);
+    }
+}
