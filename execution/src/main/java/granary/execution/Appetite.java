@@ -10,6 +10,8 @@ public final class Appetite {
     private static final long LEEWAY_MICROS = 2_000_000;
 
     /**
+     * How much the window may take in.
+     *
      * @param crowdedIds up to this many in the window, results may come at any rate
      * @param resultsPerSecond the pace beyond that
      */

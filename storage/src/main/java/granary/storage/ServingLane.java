@@ -6,7 +6,9 @@ import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Host;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class ServingLane {
     private static final int MAX_WAITING_EACH = 512;
     private static final int READS_PER_TASK = 16;
+    private static final int BYTES_PER_TASK = 2 << 20;
     /** What a request costs beyond its bytes, so that asking for tiny or unknown pieces is not free. */
     private static final int REQUEST_COST_BYTES = 1024;
 
@@ -29,6 +32,9 @@ final class ServingLane {
     private final long bytesPerSecondEach;
     private final Map<Integer, Allowance> allowances = new HashMap<>();
     private final FairQueue<Request> waiting = new FairQueue<>();
+    /** Those whose turn has come, and that are being read or will be next. */
+    private final Deque<Request> taken = new ArrayDeque<>();
+
     private boolean reading;
 
     ServingLane(Host host, Disk disk, long bytesPerSecondEach) {
@@ -54,30 +60,37 @@ final class ServingLane {
     }
 
     private void readMore() {
-        var requests = new ArrayList<Request>();
-        while (!reading && !waiting.isEmpty() && requests.size() < READS_PER_TASK) {
+        if (reading) {
+            return;
+        }
+        taken.removeIf(this::refuseIfUnaffordable);
+        while (!waiting.isEmpty() && taken.size() < READS_PER_TASK) {
             Request request = waiting.remove();
-            if (isAffordable(request)) {
-                requests.add(request);
-            } else {
-                refuse(request);
+            if (!refuseIfUnaffordable(request)) {
+                taken.add(request);
             }
         }
-        if (requests.isEmpty()) {
+        if (taken.isEmpty()) {
             return;
         }
         reading = true;
-        List<BatchKey> keys = requests.stream().map(Request::key).toList();
-        host.workers().runInBackground(() -> keys.stream().map(this::read).toList(), found -> {
+        List<BatchKey> keys = taken.stream().map(Request::key).toList();
+        host.workers().runInBackground(() -> readSome(keys), found -> {
             reading = false;
-            for (int i = 0; i < requests.size(); i++) {
-                answer(requests.get(i), found.get(i));
-            }
+            found.forEach(pieces -> answer(taken.remove(), pieces));
             readMore();
         });
     }
 
-    /** Runs as a task. */
+    /** Runs as a task. It may stop early, because the proof of a wrongly coded batch is as large as the batch. */
+    private List<List<Piece>> readSome(List<BatchKey> keys) {
+        var found = new ArrayList<List<Piece>>();
+        for (int bytes = 0; found.size() < keys.size() && bytes < BYTES_PER_TASK; bytes += bytesOf(found.getLast())) {
+            found.add(read(keys.get(found.size())));
+        }
+        return found;
+    }
+
     private List<Piece> read(BatchKey key) {
         byte[] stored = disk.get(Table.PIECES.key(key));
         return stored == null
@@ -85,18 +98,29 @@ final class ServingLane {
                 : DiskDamagedException.decodeStored(stored, Holding::read).pieces();
     }
 
+    private boolean refuseIfUnaffordable(Request request) {
+        boolean refused = !isAffordable(request);
+        if (refused) {
+            refuse(request);
+        }
+        return refused;
+    }
+
     private boolean isAffordable(Request request) {
         return request.allowance().waitMillis(bytesPerSecondEach, host.clock().steadyMillis()) == 0;
     }
 
     private void answer(Request request, List<Piece> pieces) {
-        int bytes = pieces.stream().mapToInt(piece -> piece.data().length()).sum();
-        request.allowance().spend(REQUEST_COST_BYTES + bytes);
+        request.allowance().spend(REQUEST_COST_BYTES + bytesOf(pieces));
         host.network().send(request.reader(), new Pieces(request.key().batch(), pieces));
     }
 
     private void refuse(Request request) {
         host.monitor().count("reads_refused", 1);
         host.network().send(request.reader(), new Pieces(request.key().batch(), List.of()));
+    }
+
+    private static int bytesOf(List<Piece> pieces) {
+        return pieces.stream().mapToInt(piece -> piece.data().length()).sum();
     }
 }

@@ -41,6 +41,10 @@ public final class ChainFollower {
 
     private static final long SURVEY_MILLIS = 2000;
     private static final int MAX_SOURCES = 8;
+    /** Even an idle chain's newest block is younger than this. */
+    private static final long STALE_MILLIS = 2000;
+    /** In blocks and certificates. A full segment has far more, and so many at our patience outrun any chain. */
+    private static final int GENEROUS_ITEMS = 128;
 
     public enum Pace {
         /** Each block as soon as it is final. */
@@ -191,15 +195,34 @@ public final class ChainFollower {
     private void deliver(NodeId orderer, Verified<Segment> verified) {
         head = verified.value().last();
         survey.raiseTo(head);
-        prefer(orderer);
+        boolean stale = isStale();
+        if (stale && isMeagre(verified.value())) {
+            sources.remove(orderer);
+        } else {
+            prefer(orderer);
+        }
+        boolean behind = stale || isBehind();
         boolean busy = !verified.value().blocks().getLast().certificates().isEmpty();
-        long silenceMillis = busy || isBehind() ? BUSY_SILENCE_MILLIS : SILENCE_MILLIS;
-        if (pace.restMillis == 0 || isBehind()) {
+        long silenceMillis = busy || behind ? BUSY_SILENCE_MILLIS : SILENCE_MILLIS;
+        if (pace.restMillis == 0 || behind) {
             ask(silenceMillis);
         } else {
             rest(silenceMillis);
         }
         next.accept(verified);
+    }
+
+    /** The clock covers for surveys that liars leave unanswered. A wrong one only makes us change sources needlessly. */
+    private boolean isStale() {
+        return Math.max(host.clock().wallMillis(), survey.tip().timeMillis()) - head.timeMillis() > STALE_MILLIS;
+    }
+
+    /** A source that gives little when much is owed may be dripping, just fast enough never to seem silent. */
+    private static boolean isMeagre(Segment segment) {
+        return segment.blocks().stream()
+                        .mapToInt(block -> 1 + block.certificates().size())
+                        .sum()
+                < GENEROUS_ITEMS;
     }
 
     private void prefer(NodeId orderer) {

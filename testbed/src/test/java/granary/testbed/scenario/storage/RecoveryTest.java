@@ -2,6 +2,7 @@ package granary.testbed.scenario.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.crypto.Hash;
@@ -82,6 +83,31 @@ class RecoveryTest {
                         .value()
                         .accused())
                 .isEqualTo(layer.ranked(0));
+    }
+
+    /** The proof is twenty times the size of a piece, and a reader is charged only once it has been read. */
+    @Test
+    void askingManyTimesAtOnceForTheProofOfAWronglyCodedBatchReadsLittleBeyondTheBudget() {
+        var layer = new StorageLayer(StorageLayer.FULL, 0);
+        var junk = new byte[60][(2 << 20) / 20 + 1];
+        junk[0][0] = 1;
+        HandCut batch = HandCut.of(layer, 0, BatchCode.commit(new byte[2 << 20], junk));
+        SimNode healer = layer.honest().getLast();
+        batch.order(layer.honest().subList(0, layer.honest().size() - 1));
+        layer.await(() -> healer.monitor().figure("pieces_healed") == 1);
+        layer.world.runFor(1000);
+        var request = new PieceRequest(batch.header().id(), batch.header().expiryMillis());
+        healer.pause();
+
+        for (int i = 0; i < 17; i++) {
+            layer.client(0).send(healer.id(), request);
+        }
+        layer.world.runFor(100);
+        healer.resume();
+        layer.world.runFor(1000);
+
+        // The budget is 8 MB, and each proof has 2.
+        assertThat(healer.monitor().figure("reads_refused")).isBetween(11L, 13L);
     }
 
     @Test
