@@ -23,7 +23,8 @@
  *       void: it runs as empty, and is kept as evidence.
  *   <li><b>Other executors:</b> it takes a snapshot and old results only under a seal. It never adopts their root in
  *       place of its own, and never waits for them.
- *   <li><b>Clients:</b> what they can make it hold or do is bounded for each member.
+ *   <li><b>Clients:</b> what they can make it hold or do is bounded for each member, and the id window for all together
+ *       ({@code Appetite}).
  *   <li><b>Itself:</b> when a quorum signs another root, it halts.
  * </ul>
  *
