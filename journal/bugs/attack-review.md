@@ -24,6 +24,10 @@ For the id window, a hard cap was rejected on paper. A flood would reach it in a
 could run until those ids closed, minutes later. A pace gives pauses of seconds. It has a price: an honest load of 120,000
 a second is slowed after about a minute. A larger heap and larger `Appetite.Limits` lift that.
 
+The change to following shifted one seed in `ThreeDangersTest`. All 49 of its transfers were saved, but none went through
+the withholding disperser, so it had no batch to examine: it had relied on that liar serving a client before the client
+left it. It now starts each transfer with a client that has no such memory. Its seed and its assertions are as they were.
+
 ## Found and left
 
 These come from reading alone. None has a test.

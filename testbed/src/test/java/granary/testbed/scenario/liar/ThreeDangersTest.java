@@ -96,7 +96,11 @@ class ThreeDangersTest {
 
         Answer.Saved saved = Stream.iterate(0, payer -> payer + 1)
                 .limit(TestGenesis.ACCOUNTS - 1)
-                .map(payer -> ledger.save(ledger.transfer(payer, payer + 1, 5)))
+                .map(payer -> {
+                    // A client that has once been let down leaves that disperser, and would never try it again here.
+                    ledger.clientOf(payer).restart();
+                    return ledger.save(ledger.transfer(payer, payer + 1, 5));
+                })
                 .filter(answer -> ledger.checkers()
                                 .certificateOf(answer.receipt())
                                 .header()
