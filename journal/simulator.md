@@ -71,3 +71,6 @@ code, and borne out only by the failure going away with that one change.
 | mixed 1743, 3928 | a vote left "before it was synced" | It had been synced, and then pruned because its view was final, all before the sync's callback | A vote that was synced may be gone, but only if its view is final |
 
 Seeds 663 and 1916 at least show that one liar too many is noticed.
+
+After these changes, mixed seeds 1 to 5,000 were clean: 4,376 small, 601 between and 23 at full size. One of them took about
+seven minutes. A thread dump showed it searching a disk once for every piece of a wrongly coded batch, which is now one search.

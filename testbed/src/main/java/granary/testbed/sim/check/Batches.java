@@ -72,6 +72,12 @@ final class Batches implements Observer {
                 .orElse(null);
     }
 
+    List<byte[]> sentPieces(Hash batch) {
+        return dispersal(batch).pieces().values().stream()
+                .map(piece -> piece.value().data().array())
+                .toList();
+    }
+
     boolean isWronglyCoded(Hash batch) {
         return open(batch) instanceof Rejected<List<Transaction>>(Fault fault) && fault == Fault.BAD_CODING;
     }

@@ -43,6 +43,19 @@ final class Disks implements Observer {
         return null;
     }
 
+    /** The key of a durable entry that holds the name and any one of the alternatives, found in one pass. */
+    byte @Nullable [] findSyncedWithAny(SimNode node, byte[] name, List<byte[]> alternatives) {
+        for (Writes.Put put : syncedBy(node).reversed()) {
+            byte[] key = put.key().array();
+            if (holds(key, put.value().array(), name)
+                    && alternatives.stream()
+                            .anyMatch(part -> holds(key, node.disk().durableValue(key), name, part))) {
+                return key;
+            }
+        }
+        return null;
+    }
+
     /** Whether such an entry was ever durable on this disk, even if it has been deleted since. */
     boolean wasSynced(SimNode node, byte[] part) {
         return syncedBy(node).stream()

@@ -5,7 +5,6 @@ import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.chain.Block;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Layer;
-import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage;
@@ -111,13 +110,9 @@ final class KeptPieces implements Observer {
         if (known != null) {
             return node.disk().durableValue(known) != null;
         }
-        byte[] key = find(node, node.id(), batch);
+        byte[] key = find(node, batch);
         if (key == null && ordered.has(batch) && batches.isWronglyCoded(batch)) {
-            key = world.genesis().storage().nodes().stream()
-                    .map(other -> find(node, other, batch))
-                    .filter(Objects::nonNull)
-                    .findFirst()
-                    .orElse(null);
+            key = disks.findSyncedWithAny(node, batch.encode(), batches.sentPieces(batch));
         }
         if (key != null) {
             keys.put(batch, key);
@@ -125,8 +120,8 @@ final class KeptPieces implements Observer {
         return key != null;
     }
 
-    private byte @Nullable [] find(SimNode node, NodeId owner, Hash batch) {
-        Piece piece = batches.pieceFor(owner, batch);
+    private byte @Nullable [] find(SimNode node, Hash batch) {
+        Piece piece = batches.pieceFor(node.id(), batch);
         return piece == null
                 ? null
                 : disks.findSynced(node, batch.encode(), piece.data().array());
