@@ -221,6 +221,32 @@ class CatchUpTest {
                 .isEqualTo(layer.blockAt(1).attestation());
     }
 
+    /** Only after one snapshot has failed does the replay race the next. */
+    @Test
+    void snapshotThatArrivesAfterTheReplayHasWonIsNotAdopted() {
+        runUnderLoad(5000);
+        layer.setOrdering(false);
+        Links.Rule slowReplay = world.links()
+                .hold(envelope -> envelope.to().equals(learner) && envelope.carries(StorageMessage.Pieces.class));
+        Links.Rule slowSnapshot = world.links()
+                .hold(envelope -> envelope.message() instanceof ExecutionMessage.ChunkRequest request
+                        && request.wanted() instanceof Wanted.Accounts);
+        learner.wipe();
+        world.runUntil(
+                () -> learner.monitor().figure("snapshot.abandoned") == 1
+                        && learner.status().detail().contains("pages of accounts"),
+                ExecutionLayer.DEADLINE_MILLIS);
+        slowReplay.lift();
+        layer.awaitReady();
+
+        slowSnapshot.lift();
+        world.runFor(10_000);
+
+        assertThat(learner.monitor().figure("snapshot.abandoned")).isEqualTo(1);
+        assertThat(learner.monitor().figure("snapshot.adopted")).isZero();
+        assertThat(client.receiptFrom(learner, ancient).height()).isEqualTo(ancientHeight);
+    }
+
     @Test
     void resultsThatNoExecutorHoldsAnyMoreAreReplayedFromStorage() {
         runUnderLoad(LONG_HISTORY_MILLIS);

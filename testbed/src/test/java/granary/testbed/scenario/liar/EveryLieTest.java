@@ -53,24 +53,35 @@ class EveryLieTest {
     @Test
     void badSnapshotIsToldAndCaughtAndTheLearnerStillGetsATrueOne() {
         var siege = Siege.of(1, MIDDLING);
-        siege.atFullStrength(Lie.BAD_SNAPSHOT);
+        List<SimNode> tellers = siege.atFullStrength(Lie.BAD_SNAPSHOT);
         Workload members = new Workload(siege.ledger()).start(40);
         siege.world().runFor(3000);
         SimNode learner = siege.ledger().execution().getLast();
 
+        wipeAndTeach(siege, learner);
+        members.finish();
+        siege.everyMemberPays();
+        assertThat(siege.liars().told(Lie.BAD_SNAPSHOT)).isPositive();
+        assertThat(learner.monitor().figure("blamed.bad-snapshot")).isPositive();
+
+        tellers.forEach(node -> siege.liars().end(Lie.BAD_SNAPSHOT, node));
+        siege.ledger().awaitReady(siege.world().nodes());
+        long told = siege.liars().told(Lie.BAD_SNAPSHOT);
+        wipeAndTeach(siege, learner);
+        siege.everyMemberPays();
+        assertThat(siege.liars().told(Lie.BAD_SNAPSHOT)).isEqualTo(told);
+    }
+
+    private static void wipeAndTeach(Siege siege, SimNode learner) {
+        long adopted = learner.monitor().figure("snapshot.adopted");
         Links.Rule noReplay = siege.world()
                 .links()
                 .drop(envelope ->
                         envelope.carries(Pieces.class) && envelope.to().is(learner.id()));
         learner.wipe();
-        siege.runUntil("a snapshot", () -> learner.monitor().figure("snapshot.adopted") > 0);
+        siege.runUntil("a snapshot", () -> learner.monitor().figure("snapshot.adopted") > adopted);
         noReplay.lift();
-
         siege.ledger().awaitReady();
-        members.finish();
-        siege.everyMemberPays();
-        assertThat(siege.liars().told(Lie.BAD_SNAPSHOT)).isPositive();
-        assertThat(learner.monitor().figure("blamed.bad-snapshot")).isPositive();
     }
 
     @ParameterizedTest
