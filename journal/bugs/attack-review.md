@@ -16,7 +16,7 @@ stall honest nodes. Each test below was seen to fail before its fix.
 | **Orderers that drip true blocks stop storage signing.** With 3 of 10 doing so a holder fell 8.9 s behind. At 5 s it signs nothing, and with a third of storage silent every holder is needed | A source was left only when silent, or one time in eight | A source that gives little while the head is 2 s old is left at once. The worst lag became 2.6 s | `DrippingOrderersTest` |
 | **One member starves another** at a disperser: 738 of 1,000 small requests were turned away | A turn was one parcel, of 1 transaction or of 128 | A turn is a weight. None is turned away | `GreedyMemberTest` |
 | A batch of 8,000 forged signatures with one hash code took 399 ms to refuse, against 21. It grows with the square, and every executor does it twice | A hash set of values that the peer chose | A sorted set | `CollidingSignaturesTest` |
-| 17 requests for the proof of a wrongly coded batch had 34 MB read, against a budget of 8, and each of three kinds of reader can do so | Reads were 16 to a task and charged afterwards, but a proof is 20 pieces | A task stops at 2 MiB | `RecoveryTest` |
+| 17 requests for the proof of a wrongly coded batch had 34 MiB read, against a budget of 8 MB, and each of three kinds of reader can do so | Reads were 16 to a task and charged afterwards, but a proof is 20 pieces | A task stops at 2 MiB | `RecoveryTest` |
 
 Most have one cause: a limit counted something other than what it cost.
 
