@@ -8,6 +8,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
+import granary.protocol.verify.Forgers;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
@@ -22,7 +23,7 @@ import java.util.function.Consumer;
 
 /**
  * Counts votes in the views around the current one. Each orderer has one vote of each kind in a view, however often it
- * is sent. Signatures are checked only once enough votes agree, and only as many as the certificate needs.
+ * is sent. Signatures are checked together, once enough votes agree, and only as many as the certificate needs.
  */
 final class Tally {
     private final Verifier verifier;
@@ -32,6 +33,7 @@ final class Tally {
     private final Consumer<Verified<VoteCertificate>> certified;
     private final Consumer<Verified<Evidence>> caught;
     private final NavigableMap<Long, Ballots> byView = new TreeMap<>();
+    private final Forgers forgers = new Forgers();
 
     private static final class Ballots {
         final Map<Integer, List<Signed<Vote>>> byVoter = new HashMap<>();
@@ -115,7 +117,7 @@ final class Tally {
         List<Signed<Vote>> votes = List.copyOf(count.unchecked.subList(0, needed));
         count.unchecked.subList(0, needed).clear();
         count.checking = true;
-        host.workers().run(() -> votes.stream().map(verifier.ordering()::vote).toList(), verdicts -> {
+        host.workers().run(() -> verifier.ordering().votes(votes, forgers), verdicts -> {
             count.checking = false;
             for (int i = 0; i < votes.size(); i++) {
                 switch (verdicts.get(i)) {

@@ -9,12 +9,16 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.Signatures;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Signed;
+import granary.protocol.genesis.Statement;
 import granary.protocol.message.StorageMessage.Available;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
 import granary.protocol.verify.Fault;
+import granary.protocol.verify.Forgers;
 import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verified;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +57,7 @@ final class Dispersal {
 
     private final long startedMillis;
     private final SortedMap<NodeId, Delivery> deliveries = new TreeMap<>();
+    private final List<Signed<Statement>> unchecked = new ArrayList<>();
     private final SortedMap<Integer, Signature> signatures = new TreeMap<>();
     private @Nullable Available available;
     private long certifiedMillis;
@@ -86,16 +91,17 @@ final class Dispersal {
         deliveries.forEach((holder, delivery) -> send(holder, delivery, startedMillis));
     }
 
-    /** Each holder gets one check, and none once the certificate is whole. */
-    void onStored(NodeId holder, Signature signature) {
+    /** Each holder gets one try. Signatures are checked together, once there are enough for a certificate. */
+    void onStored(NodeId holder, Signature signature, Forgers forgers) {
         if (deliveries.remove(holder) == null || isCertified()) {
             return;
         }
-        switch (identity.verifier().storage().holder(batch, holder.index(), signature)) {
-            case Rejected<Signature>(Fault fault) -> host.monitor().blame(holder, fault);
-            case Verified<Signature> verified -> signatures.put(holder.index(), verified.value());
+        unchecked.add(new Signed<>(AvailabilityCertificate.held(batch), holder.index(), signature));
+        int quorum = identity.genesis().storage().quorum();
+        if (signatures.size() + unchecked.size() == quorum) {
+            checkSignatures(forgers);
         }
-        if (signatures.size() == identity.genesis().storage().quorum()) {
+        if (signatures.size() == quorum) {
             certify();
         }
     }
@@ -147,6 +153,20 @@ final class Dispersal {
             delivery.dueMillis += backedOff(SILENCE_MILLIS, ++delivery.sends);
             host.network().send(holder, new Store(signedHeader, delivery.piece));
         }
+    }
+
+    private void checkSignatures(Forgers forgers) {
+        List<Verdict<Signed<Statement>>> verdicts =
+                identity.verifier().storage().holders(unchecked, forgers);
+        for (int i = 0; i < verdicts.size(); i++) {
+            Signed<Statement> promise = unchecked.get(i);
+            switch (verdicts.get(i)) {
+                case Rejected<Signed<Statement>>(Fault fault) ->
+                    host.monitor().blame(NodeId.storage(promise.signer()), fault);
+                case Verified<Signed<Statement>> _ -> signatures.put(promise.signer(), promise.signature());
+            }
+        }
+        unchecked.clear();
     }
 
     private void certify() {

@@ -20,6 +20,7 @@ import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
 import granary.protocol.verify.Fault;
+import granary.protocol.verify.Forgers;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,7 @@ final class Disperser {
     private final Quotas quotas;
     private final Intake intake;
     private final Map<Hash, Dispersal> dispersals = new LinkedHashMap<>();
+    private final Forgers forgers = new Forgers();
     private boolean coding;
     private long lastCutTimeMillis;
     private long nextCutMillis;
@@ -83,7 +85,7 @@ final class Disperser {
     void onStored(NodeId holder, Stored stored) {
         Dispersal dispersal = dispersals.get(stored.batch());
         if (dispersal != null) {
-            dispersal.onStored(holder, stored.signature());
+            dispersal.onStored(holder, stored.signature(), forgers);
         }
     }
 

@@ -28,9 +28,9 @@ public final class Ed25519 implements SignatureScheme {
 
     private static final int SEED_BYTES = 32;
 
-    // The batch equation costs about five single checks however short the batch, or two if the keys are known.
-    private static final int MIN_BATCH = 7;
-    private static final int MIN_BATCH_OF_KNOWN_KEYS = 3;
+    // The batch equation costs about six single checks however short the batch, or four if the keys are known.
+    private static final int MIN_BATCH = 8;
+    private static final int MIN_BATCH_OF_KNOWN_KEYS = 5;
 
     private final @Nullable NativeEd25519 accelerator;
     private final KnownKeys knownKeys = new KnownKeys();

@@ -9,6 +9,8 @@ import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Signed;
 import granary.protocol.genesis.Statement;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +38,31 @@ record CommitteeCheck(Genesis genesis, Committee committee, SignatureScheme sche
         return Verified.unless(one(signed.statement(), signed.signer(), signed.signature()), signed);
     }
 
+    /** A verdict on each, in order, for the price of one joint check unless somebody forges for the first time. */
+    <S extends Statement> List<Verdict<Signed<S>>> each(List<Signed<S>> statements, Forgers forgers) {
+        var joint = new BitSet();
+        var claims = new ArrayList<Claim>();
+        for (int i = 0; i < statements.size(); i++) {
+            Signed<S> signed = statements.get(i);
+            if (committee.has(signed.signer()) && !forgers.has(signed.signer())) {
+                var message = Bytes.wrap(genesis.bytesToSign(signed.statement()));
+                claims.add(new Claim(committee.key(signed.signer()), message, signed.signature()));
+                joint.set(i);
+            }
+        }
+        boolean jointHolds = scheme.verifyAll(claims);
+        var verdicts = new ArrayList<Verdict<Signed<S>>>();
+        for (int i = 0; i < statements.size(); i++) {
+            Signed<S> signed = statements.get(i);
+            Verdict<Signed<S>> verdict = jointHolds && joint.get(i) ? new Verified<>(signed) : signed(signed);
+            if (joint.get(i) && !verdict.holds()) {
+                forgers.add(signed.signer());
+            }
+            verdicts.add(verdict);
+        }
+        return verdicts;
+    }
+
     /** Every signature must be valid, also those beyond the quorum, so that a certificate never wrongs a signer. */
     @Nullable
     Fault quorum(Statement statement, Signatures signatures) {
@@ -52,7 +79,7 @@ record CommitteeCheck(Genesis genesis, Committee committee, SignatureScheme sche
         return scheme.verifyAll(claims) ? null : Fault.BAD_SIGNATURE;
     }
 
-    /** A quorum out of signatures that were checked one by one, or nothing while they are too few. */
+    /** A quorum out of signatures that were checked, or nothing while they are too few. */
     <S extends Statement> Optional<Signatures> gather(S statement, Collection<Verified<Signed<S>>> candidates) {
         var bySigner = new TreeMap<Integer, Signature>();
         for (Verified<Signed<S>> candidate : candidates) {

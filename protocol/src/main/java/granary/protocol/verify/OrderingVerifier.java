@@ -10,6 +10,7 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Signed;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,11 @@ public final class OrderingVerifier {
 
     public Verdict<Signed<Vote>> vote(Signed<Vote> vote) {
         return ordering.signed(vote);
+    }
+
+    /** A verdict on each vote, in order. They must have come from their voters' own links. */
+    public List<Verdict<Signed<Vote>>> votes(List<Signed<Vote>> votes, Forgers forgers) {
+        return ordering.each(votes, forgers);
     }
 
     public Verdict<VoteCertificate> certificate(VoteCertificate certificate) {

@@ -7,6 +7,9 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Signed;
+import granary.protocol.genesis.Statement;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what storage nodes sign. It needs no transaction bytes, so the ordering layer can use it. */
@@ -26,6 +29,11 @@ public final class StorageVerifier {
     /** Checks one holder's promise to keep its piece of a batch. */
     public Verdict<Signature> holder(Hash batch, int signer, Signature signature) {
         return Verified.unless(storage.one(AvailabilityCertificate.held(batch), signer, signature), signature);
+    }
+
+    /** A verdict on each holder's {@linkplain AvailabilityCertificate#held promise}, taken from its own link. */
+    public List<Verdict<Signed<Statement>>> holders(List<Signed<Statement>> promises, Forgers forgers) {
+        return storage.each(promises, forgers);
     }
 
     public Verdict<AvailabilityCertificate> certificate(AvailabilityCertificate certificate) {
