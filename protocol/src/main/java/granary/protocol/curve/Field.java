@@ -10,8 +10,8 @@ import jdk.incubator.vector.VectorSpecies;
  * Arithmetic modulo 2^255 - 19, on one number in each lane. A number is nine signed limbs of 29 bits, and an element is
  * a {@code long[]} that holds limb 0 of every lane, then limb 1 of every lane, and so on.
  *
- * <p>Sums are not carried, so the caller keeps count of <em>weight</em>. A product, and anything that {@link Lane}
- * writes, has weight 1: no limb is further from zero than 2^28 + 2^17. Adding or subtracting adds the weights.
+ * <p>Sums are not carried, so the caller keeps count of <em>magnitude</em>. A product, and anything that {@link Lane}
+ * writes, has magnitude 1: no limb is further from zero than 2^28 + 2^17. Adding or subtracting adds the magnitudes.
  *
  * <p>The target of an operation may be one of its operands.
  */
@@ -54,7 +54,7 @@ final class Field {
     }
 
     /**
-     * The weights, multiplied, must not pass 14: a column sums nine products of limbs, and 9 * 14 * 2^56 is below 2^63.
+     * The magnitudes, multiplied, must not pass 14: a column sums nine products of limbs, and 9 * 14 * 2^56 is below 2^63.
      *
      * <p>It is one method because vectors stay in registers only within a method, and a loop because the compiler's
      * time grows with each vector operation that is written out.
@@ -120,6 +120,94 @@ final class Field {
         h6.and(mask).sub(half).intoArray(target, 6 * LANES);
         h7.and(mask).sub(half).intoArray(target, 7 * LANES);
         h8.and(mask).sub(half).intoArray(target, 8 * LANES);
+    }
+
+    /**
+     * The magnitude must not pass 3. It takes 45 products where a multiplication takes 81, and two thirds of the time.
+     * Columns 0 to 8 are {@code low} in turn, and columns 9 to 16 are {@code high}, which wraps round into them.
+     */
+    static void square(long[] target, long[] a) {
+        LongVector mask = LongVector.fromArray(SPECIES, MASKS, 0);
+        LongVector bits = LongVector.fromArray(SPECIES, SHIFTS, 0);
+        LongVector wrap = LongVector.fromArray(SPECIES, WRAPS, 0);
+        LongVector half = LongVector.fromArray(SPECIES, HALVES, 0);
+        LongVector a0 = LongVector.fromArray(SPECIES, a, 0);
+        LongVector a1 = LongVector.fromArray(SPECIES, a, LANES);
+        LongVector a2 = LongVector.fromArray(SPECIES, a, 2 * LANES);
+        LongVector a3 = LongVector.fromArray(SPECIES, a, 3 * LANES);
+        LongVector a4 = LongVector.fromArray(SPECIES, a, 4 * LANES);
+        LongVector a5 = LongVector.fromArray(SPECIES, a, 5 * LANES);
+        LongVector a6 = LongVector.fromArray(SPECIES, a, 6 * LANES);
+        LongVector a7 = LongVector.fromArray(SPECIES, a, 7 * LANES);
+        LongVector a8 = LongVector.fromArray(SPECIES, a, 8 * LANES);
+        LongVector d0 = a0.add(a0);
+        LongVector d1 = a1.add(a1);
+        LongVector d2 = a2.add(a2);
+        LongVector d3 = a3.add(a3);
+        LongVector d4 = a4.add(a4);
+        LongVector d5 = a5.add(a5);
+        LongVector d6 = a6.add(a6);
+        LongVector d7 = a7.add(a7);
+
+        LongVector high = d1.mul(a8).add(d2.mul(a7)).add(d3.mul(a6)).add(d4.mul(a5));
+        LongVector h0 = a0.mul(a0).add(half).add(high.and(mask).mul(wrap));
+        LongVector low = h0;
+        high = d2.mul(a8).add(d3.mul(a7)).add(d4.mul(a6)).add(a5.mul(a5)).add(high.lanewise(ASHR, bits));
+        low = d0.mul(a1).add(half).add(high.and(mask).mul(wrap)).add(low.lanewise(ASHR, bits));
+        LongVector h1 = low;
+        high = d3.mul(a8).add(d4.mul(a7)).add(d5.mul(a6)).add(high.lanewise(ASHR, bits));
+        low = d0.mul(a2).add(a1.mul(a1)).add(half).add(high.and(mask).mul(wrap)).add(low.lanewise(ASHR, bits));
+        low.and(mask).sub(half).intoArray(target, 2 * LANES);
+        high = d4.mul(a8).add(d5.mul(a7)).add(a6.mul(a6)).add(high.lanewise(ASHR, bits));
+        low = d0.mul(a3).add(d1.mul(a2)).add(half).add(high.and(mask).mul(wrap)).add(low.lanewise(ASHR, bits));
+        low.and(mask).sub(half).intoArray(target, 3 * LANES);
+        high = d5.mul(a8).add(d6.mul(a7)).add(high.lanewise(ASHR, bits));
+        low = d0.mul(a4)
+                .add(d1.mul(a3))
+                .add(a2.mul(a2))
+                .add(half)
+                .add(high.and(mask).mul(wrap))
+                .add(low.lanewise(ASHR, bits));
+        low.and(mask).sub(half).intoArray(target, 4 * LANES);
+        high = d6.mul(a8).add(a7.mul(a7)).add(high.lanewise(ASHR, bits));
+        low = d0.mul(a5)
+                .add(d1.mul(a4))
+                .add(d2.mul(a3))
+                .add(half)
+                .add(high.and(mask).mul(wrap))
+                .add(low.lanewise(ASHR, bits));
+        low.and(mask).sub(half).intoArray(target, 5 * LANES);
+        high = d7.mul(a8).add(high.lanewise(ASHR, bits));
+        low = d0.mul(a6)
+                .add(d1.mul(a5))
+                .add(d2.mul(a4))
+                .add(a3.mul(a3))
+                .add(half)
+                .add(high.and(mask).mul(wrap))
+                .add(low.lanewise(ASHR, bits));
+        low.and(mask).sub(half).intoArray(target, 6 * LANES);
+        high = a8.mul(a8).add(high.lanewise(ASHR, bits));
+        low = d0.mul(a7)
+                .add(d1.mul(a6))
+                .add(d2.mul(a5))
+                .add(d3.mul(a4))
+                .add(half)
+                .add(high.and(mask).mul(wrap))
+                .add(low.lanewise(ASHR, bits));
+        low.and(mask).sub(half).intoArray(target, 7 * LANES);
+        low = d0.mul(a8)
+                .add(d1.mul(a7))
+                .add(d2.mul(a6))
+                .add(d3.mul(a5))
+                .add(a4.mul(a4))
+                .add(half)
+                .add(high.lanewise(ASHR, bits).mul(wrap))
+                .add(low.lanewise(ASHR, bits));
+        low.and(mask).sub(half).intoArray(target, 8 * LANES);
+
+        h0 = h0.and(mask).add(low.lanewise(ASHR, bits).mul(wrap));
+        h0.and(mask).sub(half).intoArray(target, 0);
+        h1.and(mask).sub(half).add(h0.lanewise(ASHR, bits)).intoArray(target, LANES);
     }
 
     private static long[] inEachLane(long value) {

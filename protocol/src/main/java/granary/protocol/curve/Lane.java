@@ -46,7 +46,7 @@ final class Lane {
         }
     }
 
-    /** Packs a number of weight 1 into nine ints. Written out, since a loop this short costs more than its body. */
+    /** Packs a number of magnitude 1 into nine ints. Written out, since a loop this short costs more than its body. */
     static void save(long[] element, int lane, int[] target, int start) {
         target[start] = (int) element[lane];
         target[start + 1] = (int) element[lane + LANES];

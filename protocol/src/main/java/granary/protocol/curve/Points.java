@@ -3,9 +3,10 @@ package granary.protocol.curve;
 import static granary.protocol.curve.Field.LIMBS;
 import static granary.protocol.curve.Field.addAndSubtract;
 import static granary.protocol.curve.Field.multiply;
+import static granary.protocol.curve.Field.square;
 
 /**
- * One point in each lane, in the extended coordinates of Hisil, Wong, Carter and Dawson (2008), each of weight 1. On
+ * One point in each lane, in the extended coordinates of Hisil, Wong, Carter and Dawson (2008), each of magnitude 1. On
  * this curve their formulas are complete: they hold for any points, equal, opposite or of small order.
  */
 final class Points {
@@ -61,13 +62,13 @@ final class Points {
         }
     }
 
-    /** Has the heaviest product in the package: e of weight 3 times f of weight 4. */
+    /** Has the largest product in the package: e of magnitude 3 times f of magnitude 4. */
     private void twice() {
         addAndSubtract(t, e, x, y);
-        multiply(x, x, x);
-        multiply(y, y, y);
-        multiply(z, z, z);
-        multiply(t, t, t);
+        square(x, x);
+        square(y, y);
+        square(z, z);
+        square(t, t);
         addAndSubtract(h, g, x, y);
         addAndSubtract(z, x, z, z);
         addAndSubtract(f, x, z, g);

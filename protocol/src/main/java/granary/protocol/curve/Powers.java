@@ -1,6 +1,7 @@
 package granary.protocol.curve;
 
 import static granary.protocol.curve.Field.multiply;
+import static granary.protocol.curve.Field.square;
 
 /** The two large powers that the curve needs, of one number in each lane. The target must not be the base. */
 final class Powers {
@@ -33,7 +34,7 @@ final class Powers {
     private void append(long[] target, long[] high, int bits, long[] low) {
         Field.copy(shifted, high);
         for (int i = 0; i < bits; i++) {
-            multiply(shifted, shifted, shifted);
+            square(shifted, shifted);
         }
         multiply(target, shifted, low);
     }

@@ -15,25 +15,41 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class FieldTest {
-    private static final long WEIGHT_ONE = HALF_LIMB + (1 << 17);
+    private static final long MAGNITUDE_ONE = HALF_LIMB + (1 << 17);
 
     private final Random random = new Random(1);
 
     @ParameterizedTest
     @CsvSource({"1,1", "2,2", "3,4", "4,3", "1,14", "14,1", "2,7"})
-    void productsAreRightAndOfWeightOneUpToTheLimitOfTheWeights(int leftWeight, int rightWeight) {
+    void productsAreRightAndOfMagnitudeOneUpToTheLimitOfTheMagnitudes(int leftMagnitude, int rightMagnitude) {
         for (int round = 0; round < 2_000; round++) {
-            long[] a = element(leftWeight);
-            long[] b = element(rightWeight);
+            long[] a = element(leftMagnitude);
+            long[] b = element(rightMagnitude);
             long[] product = a.clone();
 
             Field.multiply(product, product, b);
 
             assertThat(Arrays.stream(product).map(Math::abs).max().orElseThrow())
-                    .isLessThanOrEqualTo(WEIGHT_ONE);
+                    .isLessThanOrEqualTo(MAGNITUDE_ONE);
             for (int lane = 0; lane < LANES; lane++) {
                 assertThat(value(product, lane))
                         .isEqualTo(value(a, lane).multiply(value(b, lane)).mod(PRIME));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "2", "3"})
+    void squaresAreRightAndOfMagnitudeOneUpToTheLimitOfTheMagnitude(int magnitude) {
+        for (int round = 0; round < 2_000; round++) {
+            long[] a = element(magnitude);
+            long[] square = a.clone();
+
+            Field.square(square, square);
+
+            assertThat(Arrays.stream(square).map(Math::abs).max().orElseThrow()).isLessThanOrEqualTo(MAGNITUDE_ONE);
+            for (int lane = 0; lane < LANES; lane++) {
+                assertThat(value(square, lane)).isEqualTo(value(a, lane).pow(2).mod(PRIME));
             }
         }
     }
@@ -81,7 +97,7 @@ class FieldTest {
     }
 
     @Test
-    void writingTakes255BitsAndGivesWeightOne() {
+    void writingTakes255BitsAndGivesMagnitudeOne() {
         for (int bits = 0; bits <= 256; bits++) {
             BigInteger ones = BigInteger.TWO.pow(bits).subtract(BigInteger.ONE);
             for (BigInteger number : new BigInteger[] {ones, new BigInteger(bits, random)}) {
@@ -112,8 +128,8 @@ class FieldTest {
     }
 
     /** A lane has every limb at the top, or at the bottom, or at either, or anywhere between. */
-    private long[] element(int weight) {
-        long bound = weight * WEIGHT_ONE;
+    private long[] element(int magnitude) {
+        long bound = magnitude * MAGNITUDE_ONE;
         long[] element = Field.zero();
         for (int lane = 0; lane < LANES; lane++) {
             int kind = random.nextInt(4);
