@@ -12,6 +12,7 @@ import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.port.Disk;
+import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.Verified;
 import java.util.ArrayList;
@@ -86,8 +87,16 @@ final class Chain {
         writtenHeight = head.height();
         while (block != null && block.header().timeMillis() > head.timeMillis() - batchLifetimeMillis) {
             rememberBatches(block);
-            block = Table.FINAL_BLOCKS.lastBelow(disk, block.height(), Block::read);
+            block = storedBelow(disk, block.height());
         }
+    }
+
+    private static @Nullable Block storedBelow(Disk disk, long height) {
+        Block block = Table.FINAL_BLOCKS.lastBelow(disk, height, Block::read);
+        if (block != null && block.height() >= height) {
+            throw new DiskDamagedException("block " + block.height() + " is filed under another height");
+        }
+        return block;
     }
 
     BlockHeader head() {

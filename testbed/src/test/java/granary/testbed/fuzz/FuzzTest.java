@@ -2,6 +2,11 @@ package granary.testbed.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.port.Disk;
+import granary.protocol.port.Writes;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.ledger.Simulation;
+import org.junit.jupiter.api.Timeout;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
@@ -12,6 +17,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** The short, repeatable form of {@code scripts/fuzz}. */
 class FuzzTest {
+    private static final int FINAL_BLOCKS_TAG = 7;
+
     @ParameterizedTest
     @EnumSource
     void holdsOnItsSeedsOnWhatOnceBrokeItAndOnMutations(Targets named) throws IOException {
@@ -33,6 +40,26 @@ class FuzzTest {
         assertThat(Layouts.READERS)
                 .map(reader -> reader.getDeclaringClass().getSimpleName())
                 .contains("Body", "Segment", "Evidence", "Holding", "Gap", "Checkpoint");
+    }
+
+    @Test
+    @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aBlockFiledUnderALowerHeightIsDamageAndNotAnEndlessWalk() {
+        Simulation ledger = Simulation.small(1);
+        ledger.world().runFor(5_000);
+        SimNode orderer = ledger.ordering().getFirst();
+        List<Disk.Entry> blocks = Recoveries.tablesOf(orderer).stream()
+                .filter(table -> table.getFirst().key().array()[0] == FINAL_BLOCKS_TAG)
+                .findFirst()
+                .orElseThrow();
+        orderer.markFaulty();
+        orderer.cutPower();
+        orderer.disk().tamper(new Writes().put(blocks.get(blocks.size() - 2).key().array(), blocks.getLast().value().array()));
+
+        orderer.start();
+
+        ledger.awaitReady(List.of(orderer));
+        assertThat(orderer.monitor().figure("disk_losses")).isOne();
     }
 
     private static void check(Targets named, byte[] input) {

@@ -5,6 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.protocol.codec.Bytes;
 import granary.protocol.message.ExecutionMessage.Chunk;
 import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.genesis.Layer;
+import granary.protocol.message.ChainMessage.BlocksRequest;
+import granary.protocol.message.ClientMessage.Watch;
+import granary.protocol.message.ExecutionMessage.ChunkRequest;
+import granary.protocol.message.OperatorMessage.RootsRequest;
+import granary.protocol.message.StorageMessage.PieceRequest;
+import granary.protocol.message.Wanted;
+import granary.protocol.transaction.Transaction;
+import granary.testbed.sim.Puppet;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Writes;
 import granary.testbed.sim.Links;
@@ -98,8 +108,15 @@ final class Recoveries {
      */
     private static void spoilDisk(ByteBuffer input) {
         Simulation ledger = Simulation.small(1);
-        Workload workload = new Workload(ledger).start(100);
-        ledger.world().runFor(1_500);
+        var workload = new Workload(ledger);
+        workload.rush(10);
+        Transaction old = ledger.transfer(0, 1, 1);
+        ledger.save(old);
+        // So that some ids are known only to the disk.
+        ledger.world().runFor(ledger.world().genesis().timing().idWindowMillis() + 6_000);
+        workload.rush(5);
+        ledger.world().runFor(150);
+
         SimNode node = List.of(ledger.storage(), ledger.ordering(), ledger.execution())
                 .get(next(input) % 3)
                 .getFirst();
@@ -107,26 +124,44 @@ final class Recoveries {
         List<List<Disk.Entry>> tables = tablesOf(node);
         node.markFaulty();
         node.cutPower();
-        List<Disk.Entry> table = tables.get(next(input) % tables.size());
-        int choice = next(input);
-        node.disk().tamper(spoil(table.get(choice / 4 % table.size()), choice % 4, Edit.read(input)));
+        node.disk().tamper(spoil(tables.get(next(input) % tables.size()), next(input), Edit.read(input)));
         node.start();
-
-        // Others then come to it for what it has stored.
         ledger.world().runFor(500);
-        ledger.world().nodes(node.id().layer()).get(1).restart();
-        workload.retryOld(10);
+        askForEverything(ledger, node, old);
         ledger.world().runFor(1_500);
+
         assertThat(thrown).allMatch(note -> note.contains(IllegalStateException.class.getName()));
     }
 
-    private static Writes spoil(Disk.Entry record, int how, Edit edit) {
-        byte[] key = record.key().array();
-        byte[] value = record.value().array();
-        return switch (how) {
-            case 0 -> new Writes().delete(key).put(edit.applyTo(key), value);
-            default -> new Writes().put(key, edit.applyTo(value));
-        };
+    /** One key, one value, or every value of the table. */
+    private static Writes spoil(List<Disk.Entry> table, int choice, Edit edit) {
+        Disk.Entry one = table.get(choice / 4 % table.size());
+        var writes = new Writes();
+        if (choice % 4 == 0) {
+            return writes.delete(one.key().array()).put(edit.applyTo(one.key().array()), one.value().array());
+        }
+        for (Disk.Entry entry : choice % 4 == 1 ? List.of(one) : table) {
+            writes.put(entry.key().array(), edit.applyTo(entry.value().array()));
+        }
+        return writes;
+    }
+
+    private static void askForEverything(Simulation ledger, SimNode node, Transaction old) {
+        Puppet client = ledger.world().puppetClient(0);
+        ledger.world().runFor(100);
+        client.send(node.id(), new BlocksRequest(1));
+        client.send(node.id(), new RootsRequest(1, 0));
+        for (long height = 1; height <= ledger.checkers().chain().tip().height(); height++) {
+            for (AvailabilityCertificate certificate : ledger.checkers().chain().block(height).certificates()) {
+                client.send(node.id(), new PieceRequest(certificate.batch(), certificate.header().expiryMillis()));
+            }
+        }
+        client.send(node.id(), new Watch(List.of(old.key())));
+        if (node.isIn(Layer.EXECUTION)) {
+            SimNode peer = ledger.execution().getLast();
+            peer.send(node.id(), new ChunkRequest(-1, new Wanted.Records(2, 5)));
+            peer.send(node.id(), new ChunkRequest(-2, new Wanted.Results(1, 5)));
+        }
     }
 
     private static List<String> watchForThrows(Simulation ledger) {

@@ -1,0 +1,70 @@
+# Planted bugs
+
+A check that has never failed may be unable to. `scripts/plant-bugs` plants each bug of `scripts/planted-bugs` in a scratch
+copy of one source file, runs the test that should guard it, and runs storms from seed 1 until one fails. "No progress"
+means that something the storm waited for never came. Seeds shift with any change to a machine, so these are one day's.
+
+## Across the layers and the client (100 storms each)
+
+| Bug | First storm that fails | Named tests that fail |
+|---|---|---|
+| (no bug) | none in 100 | none |
+| batch-named-by-root | seed 2, `OrderedCertificates` | `ExpiryTest.theSameBytesUnderAnotherHeaderExpireWithoutTakingTheOrderedPiece` |
+| certificate-outside-its-life | seed 5, `OrderedCertificates` | `BadProposalTest.blockTimePastTheExpiryAlthoughTheVotersClockIsNot` |
+| certificates-unchecked | seed 5, `OrderedCertificates` | `BadProposalTest.certificateThatIsOneSignatureShort` |
+| client-reads-below-floor | seed 6, `RightAnswers` | `AnswersTest.readBelowWhatWasSeenSavedIsNotBelieved` |
+| client-takes-another-account | none in 100 | `AnswersTest.trueProofOfAnotherAccountIsNotBelieved` |
+| execution-quorum-short | seed 5, no progress | `GenesisTest.fullSizeHasTheThresholdsOfTheDesign` |
+| executor-reads-below-floor | none in 100 | `ClientLimitsTest.readWaitsForItsFloor` |
+| fence-one-short | none in 100 | `StartCheckTest.wipedNodeSignsNothingThroughTwoViewsPastTheHighestCertificate` |
+| fenced-by-a-pruned-vote | seed 1, no progress | `StartCheckTest.liarCannotFenceANodeWithAVoteThatWasPrunedOrForged` |
+| finalize-after-nullify | seed 1, `HonestVotes` | `SimplexPitfallsTest.resendingAndRestartingNeverFinalizeAViewThatWasNullified` |
+| id-forgotten-early | seed 2, `RightAnswers` | `LedgerTest.idIsRememberedToTheLastMillisecondOfItsOwnWindowWhereverThatFallsInABucket` |
+| inner-nodes-hash-as-leaves | seed 1, `FairBlame` | `MerkleTreeTest.twoChildrenCannotPassForALeaf` |
+| late-piece-deleted | none in 100 | `ExpiryTest.aLatePieceIsNotTakenForUnorderedWhileTheChainStandsOnItsExpiry` |
+| no-fence | none in 100 | `StartCheckTest.wipedNodeSignsNothingThroughTwoViewsPastTheHighestCertificate` |
+| no-id-window-after-restore | seed 1, `HonestRoots` | `CatchUpTest.transferResentAfterASnapshotIsNotPaidTwice` |
+| no-re-encoding | seed 6, `HonestRoots` | `BatchChecksTest.wronglyCodedBatchIsVoid` |
+| ordering-quorum-short | seed 1, `OneChain` | `GenesisTest.fullSizeHasTheThresholdsOfTheDesign` |
+| piece-deleted-early | seed 1, `KeptPieces` | `ExpiryTest.aCertificateOrderedInItsLastMillisecondFindsItsPiecesWhateverTheClocksSay` |
+| piece-not-synced | seed 1, `KeptPieces` | `HoldingTest.aPieceIsDurableBeforeItsSignatureLeavesHoweverOftenItIsSent` |
+| ready-before-old-promises-end | seed 53, `TruthfulReadiness` | `RecoveryTest.aWipedNodeIsNotReadyWhileAHeldBackCertificateCanStillBeOrdered` |
+| ready-without-history | none in 100 | `DiskLossTest.wipedNodeVotesOnceItHasTheRecentBlocksButIsNotReadyWithoutTheRest` |
+| repeat-signed-early | seed 1, `KeptPieces` | `HoldingTest.aPieceIsDurableBeforeItsSignatureLeavesHoweverOftenItIsSent` |
+| result-path-unchecked | seed 21, `RightAnswers` | `AnswersTest.falseOutcomeUnderATrueSealIsNotBelieved` |
+| seal-without-finalization | none in 100 | `ProofsTest.aSealNeedsTheFinalizationOfItsOwnBlock` |
+| signature-cached-by-root | none in 100 | `BatchVerifierTest.aForgedSignatureDoesNotPassBehindATrueOneOnTheSameRoot` |
+| snapshot-without-results | seed 22, an honest node stopped itself | `CatchUpTest.noBlockRunsOnASnapshotWhoseIdWindowIsMissing` |
+| storage-quorum-short | seed 1, `OrderedCertificates` | `GenesisTest.fullSizeHasTheThresholdsOfTheDesign` |
+| suspects-unbounded | none in 100 | `BadLeaderTest.atMostAThirdAreSuspectedWhenEveryLeaderFails` |
+| verifier-one-short | seed 5, `OrderedCertificates` | `ProofsTest.oneSignatureShortIsNoQuorumInAnyLayer` |
+| view-skipped | none in 100 | `SimplexPitfallsTest.blockThatSkipsAViewGetsNoVoteUntilThatViewsNullificationIsShown` |
+| vote-not-synced | seed 1, `HonestVotes` | `CrashTest.wholeClusterLosesPowerAgainAndAgain` |
+| votes-forgotten | seed 1, no progress | `SimplexPitfallsTest.secondProposalGetsNoVoteAfterARestart` |
+| wrong-key-pays | seed 1, `HonestRoots` | `LedgerTest.strangerCannotUseUpAnId` |
+
+## Against the remaining rules that close holes (20 storms each)
+
+| Bug | First storm that fails | Named tests that fail |
+|---|---|---|
+| absence-without-the-window | none in 20 | `CatchUpTest.nodeWithoutOlderResultsIsNotReadyAndSignsNoAbsenceForThem` |
+| checkpoint-not-atomic | seed 1, an honest node stopped itself | `CatchUpTest.restartAfterAPowerCutReplaysOnlyWhatFollowedTheCheckpoint` |
+| fenced-again-by-an-old-vote | none in 20 | `StartCheckTest.liarCannotFenceANodeAgainWithAVoteFromBeforeItsLastFence` |
+| holders-ignore-lag | none in 20 | `FloodingTest.holdersEnforceBackPressureOnADisperserThatIgnoresIt` |
+| leaders-ignore-lag | none in 20 | `NormalOperationTest.leadersProposeNoBatchesWhileExecutionIsFarBehind` |
+| minority-stops-admission | none in 20 | `FloodingTest.aMinorityOfExecutorsSlowsAdmissionButCannotStopIt` |
+| no-floor-for-dispersers | seed 20, an honest node stopped itself | `FloodingTest.onlyAQuorumOfExecutorsCanCutADisperserDownToOneBatchASecond` |
+| no-notarize-after-timeout | none in 20 | `SimplexPitfallsTest.nodeMayStillNotarizeAViewThatItTimedOut` |
+| ranking-has-no-claim | none in 20 | `SharedBudgetTest.twentyFloodersTakeNothingFromThePreferredAndStayNearTheTotal` |
+| suspicion-feeds-itself | none in 20 | `BadLeaderTest.viewsCutShortAreNoEvidenceSoOneTimelyProposalStillClearsTheLeader` |
+| full-batch-waits | none in 20 | `FloodingTest.aFullBatchIsSignedAlthoughSmallOnesHaveSpentTheBatchRate` |
+
+## What it showed
+
+- `full-batch-waits` had survived storage's own tests, and survived the first test written for it. That test spent the
+  batch rate at 15 a second; the one that catches it spends it at 1 a second.
+- Storms find missing syncs, short quorums and early deletion within a few seeds. They are weak where an attack must be
+  aimed: 100 of them did not notice a missing fence, a skipped view or a seal without its finalization. For those the
+  named tests are the guard, and a clean sweep says little.
+- The three `quorum-short` bugs change the thresholds that the checkers read too. `GenesisTest` pins them as plain numbers.
+- The run with no bug was made with the first table's tests. The second table's were not run through it.
