@@ -6,12 +6,12 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.Writes;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.ledger.Simulation;
-import org.junit.jupiter.api.Timeout;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -54,7 +54,11 @@ class FuzzTest {
                 .orElseThrow();
         orderer.markFaulty();
         orderer.cutPower();
-        orderer.disk().tamper(new Writes().put(blocks.get(blocks.size() - 2).key().array(), blocks.getLast().value().array()));
+        orderer.disk()
+                .tamper(new Writes()
+                        .put(
+                                blocks.get(blocks.size() - 2).key().array(),
+                                blocks.getLast().value().array()));
 
         orderer.start();
 

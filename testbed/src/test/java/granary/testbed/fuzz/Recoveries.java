@@ -2,23 +2,23 @@ package granary.testbed.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.protocol.codec.Bytes;
-import granary.protocol.message.ExecutionMessage.Chunk;
-import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.Layer;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ClientMessage.Watch;
+import granary.protocol.message.ExecutionMessage.Chunk;
 import granary.protocol.message.ExecutionMessage.ChunkRequest;
 import granary.protocol.message.OperatorMessage.RootsRequest;
 import granary.protocol.message.StorageMessage.PieceRequest;
+import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.Wanted;
-import granary.protocol.transaction.Transaction;
-import granary.testbed.sim.Puppet;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Writes;
+import granary.protocol.transaction.Transaction;
 import granary.testbed.sim.Links;
 import granary.testbed.sim.Observer;
+import granary.testbed.sim.Puppet;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.Size;
 import granary.testbed.sim.ledger.Simulation;
@@ -138,7 +138,8 @@ final class Recoveries {
         Disk.Entry one = table.get(choice / 4 % table.size());
         var writes = new Writes();
         if (choice % 4 == 0) {
-            return writes.delete(one.key().array()).put(edit.applyTo(one.key().array()), one.value().array());
+            return writes.delete(one.key().array())
+                    .put(edit.applyTo(one.key().array()), one.value().array());
         }
         for (Disk.Entry entry : choice % 4 == 1 ? List.of(one) : table) {
             writes.put(entry.key().array(), edit.applyTo(entry.value().array()));
@@ -152,8 +153,12 @@ final class Recoveries {
         client.send(node.id(), new BlocksRequest(1));
         client.send(node.id(), new RootsRequest(1, 0));
         for (long height = 1; height <= ledger.checkers().chain().tip().height(); height++) {
-            for (AvailabilityCertificate certificate : ledger.checkers().chain().block(height).certificates()) {
-                client.send(node.id(), new PieceRequest(certificate.batch(), certificate.header().expiryMillis()));
+            for (AvailabilityCertificate certificate :
+                    ledger.checkers().chain().block(height).certificates()) {
+                client.send(
+                        node.id(),
+                        new PieceRequest(
+                                certificate.batch(), certificate.header().expiryMillis()));
             }
         }
         client.send(node.id(), new Watch(List.of(old.key())));

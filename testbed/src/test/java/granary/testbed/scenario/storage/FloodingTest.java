@@ -96,7 +96,10 @@ class FloodingTest {
         var layer = new StorageLayer(StorageLayer.SMALL, 0);
         HandCut full = HandCut.of(layer, 0, HandCut.code(layer).encode(new byte[BatchHeader.MAX_LENGTH]));
         // At one batch a second, the rate is still spent when the full batch arrives.
-        layer.chain.executors().forEach(executor -> executor.send(layer.ranked(1), new Voided(layer.ranked(0).index())));
+        layer.chain
+                .executors()
+                .forEach(executor -> executor.send(
+                        layer.ranked(1), new Voided(layer.ranked(0).index())));
         layer.world.runFor(100);
 
         IntStream.range(0, 5).forEach(_ -> HandCut.of(layer, 0).sendTo(List.of(layer.node(1))));
