@@ -16,6 +16,8 @@ does not accept. Where ACCP does not load, Bouncy Castle works alone and reaches
 The tests run 65 edge cases through both paths. Ten of them are valid only with the cofactor. Another test works the
 small-order points out from the curve's equation, since the code holds them as constants.
 
+Lists of signatures now go first to our own [batch equation](batch-verification.md), under the same rule.
+
 ## What was measured
 
 One thread, JDK 25, an EPYC shared with other work, 80-byte messages, the best of six loops over 4,000 keys.

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Rehearses batch verification in the background, and turns it on once it has been seen to win, so that no transfer
- * waits for cold code. On a processor with narrow vectors, or without the optimising compiler, it never wins.
+ * waits for cold code. Without the optimising compiler it never wins.
  */
 final class SignatureWarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(SignatureWarmUp.class);

@@ -1,6 +1,7 @@
 package granary.protocol.crypto;
 
 import granary.protocol.codec.Bytes;
+import granary.protocol.curve.Vectors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,7 +16,7 @@ public final class BatchRehearsal {
     private final Ed25519 scheme;
     private final List<Claim> claims = new ArrayList<>();
 
-    private BatchRehearsal(Ed25519 scheme) {
+    BatchRehearsal(Ed25519 scheme) {
         this.scheme = scheme;
         Signer nobody = scheme.signer(new byte[32]);
         for (int i = 0; i < CLAIMS; i++) {
@@ -24,9 +25,9 @@ public final class BatchRehearsal {
         }
     }
 
-    /** Empty if this JVM was started without the Vector API. */
+    /** Empty if this JVM was started without the Vector API, or the processor's vectors are narrow. */
     public static Optional<BatchRehearsal> of(Ed25519 scheme) {
-        return ModuleLayer.boot().findModule("jdk.incubator.vector").map(_ -> new BatchRehearsal(scheme));
+        return Vectors.areWide() ? Optional.of(new BatchRehearsal(scheme)) : Optional.empty();
     }
 
     public void checkOneByOne() {

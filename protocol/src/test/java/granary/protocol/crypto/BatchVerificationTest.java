@@ -73,7 +73,7 @@ class BatchVerificationTest {
 
     @Test
     void anApprovedSchemeGivesTheSameVerdictsAtEverySize() {
-        BatchRehearsal rehearsal = BatchRehearsal.of(scheme).orElseThrow();
+        var rehearsal = new BatchRehearsal(scheme);
         rehearsal.checkOneByOne();
         rehearsal.checkTogether();
         rehearsal.approve();
