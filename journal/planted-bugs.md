@@ -67,4 +67,4 @@ means that something the storm waited for never came. Seeds shift with any chang
   aimed: 100 of them did not notice a missing fence, a skipped view or a seal without its finalization. For those the
   named tests are the guard, and a clean sweep says little.
 - The three `quorum-short` bugs change the thresholds that the checkers read too. `GenesisTest` pins them as plain numbers.
-- The run with no bug was made with the first table's tests. The second table's were not run through it.
+- With no bug planted, the named tests of both tables pass.

@@ -8,13 +8,20 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.message.OrderingMessage.BlockRequest;
 import granary.protocol.message.OrderingMessage.CertificatesRequest;
 import granary.protocol.port.Disk;
+import granary.protocol.port.DiskDamagedException;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The chain, and what may grow on it: Simplex's rule for parents, and the step from a finalization to final blocks. */
 record BlockTree(Chain chain, PendingBlocks pending, Certificates certificates) {
     static BlockTree on(Disk disk, Genesis genesis) {
-        return new BlockTree(new Chain(genesis, disk), new PendingBlocks(disk), new Certificates(disk));
+        var certificates = new Certificates(disk);
+        if (certificates.highest().stream()
+                .flatMap(certificate -> certificate.voters().entries().stream())
+                .anyMatch(voter -> !genesis.ordering().has(voter.signer()))) {
+            throw new DiskDamagedException("a stored certificate names a voter that does not exist");
+        }
+        return new BlockTree(new Chain(genesis, disk), new PendingBlocks(disk), certificates);
     }
 
     /** A block needs a notarized parent, and a nullification of every view between the two. */

@@ -4,9 +4,11 @@ import granary.execution.ledger.PackedResults;
 import granary.execution.ledger.Place;
 import granary.execution.ledger.Scatter;
 import granary.execution.ledger.Trace;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Writer;
 import granary.protocol.genesis.Timing;
 import granary.protocol.port.Disk;
+import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Writes;
 import granary.protocol.state.Result;
 import granary.protocol.transaction.TransactionKey;
@@ -74,7 +76,7 @@ public final class IdIndex {
         for (long packed : candidates) {
             Place place = Place.unpack(packed);
             if (place.height() <= ranHeight && gap.endsBefore(place.height())) {
-                Result result = blocks.results(blocks.record(place.height())).get(place.position());
+                Result result = resultAt(place);
                 if (result.key().equals(key)) {
                     return Optional.of(new Trace.Ran(place));
                 }
@@ -88,6 +90,16 @@ public final class IdIndex {
         return holdsWholeWindow ? Optional.of(trace) : Optional.empty();
     }
 
+    private Result resultAt(Place place) {
+        PackedResults results = blocks.results(blocks.record(place.height()));
+        try {
+            MalformedException.require(place.position() >= 0 && place.position() < results.count(), "no such position");
+            return results.get(place.position());
+        } catch (MalformedException e) {
+            throw new DiskDamagedException("the id index names a result that cannot be read", e);
+        }
+    }
+
     private void collect(TransactionKey key, long hash, Set<Long> places) {
         long bin = bin(key, hash);
         byte[] from = Table.INDEX.key(bin);
@@ -95,6 +107,9 @@ public final class IdIndex {
         do {
             runs = disk.scan(from, Table.INDEX.key(bin + 1), RUNS_PER_SCAN);
             for (Disk.Entry run : runs) {
+                if (run.value().length() % (Integer.BYTES + Long.BYTES) != 0) {
+                    throw new DiskDamagedException("a run of the id index is cut short");
+                }
                 for (ByteBuffer items = ByteBuffer.wrap(run.value().array()); items.hasRemaining(); ) {
                     int fingerprint = items.getInt();
                     long place = items.getLong();
