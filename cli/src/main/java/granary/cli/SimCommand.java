@@ -6,6 +6,8 @@ import granary.testbed.sim.chaos.ChaosRun;
 import granary.testbed.sim.chaos.RunReport;
 import granary.testbed.sim.chaos.Sizes;
 import granary.testbed.sim.chaos.Sweep;
+import granary.testbed.sim.chaos.Watchdog;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,6 +20,7 @@ import picocli.CommandLine.Option;
 @Command(name = "sim", description = "Run the ledger in the deterministic simulator, under faults drawn from a seed.")
 final class SimCommand implements Callable<Integer> {
     private static final long PROGRESS_NANOS = 5_000_000_000L;
+    private static final Duration OVERDUE = Duration.ofMinutes(1);
 
     @Mixin
     CommonOptions common;
@@ -46,7 +49,10 @@ final class SimCommand implements Callable<Integer> {
         if (runs < 1 || threads < 1 || (trace && runs > 1)) {
             throw new SetupException("--runs and --threads must be at least 1, and --trace is for a single run");
         }
-        Sweep.Summary summary = Sweep.of(seed, runs, threads, this::run, this::onFinished);
+        Sweep.Summary summary;
+        try (var watchdog = new Watchdog(OVERDUE, common::progress)) {
+            summary = Sweep.of(seed, runs, threads, watchdog.watching(this::run), this::onFinished);
+        }
         common.print(asJson(summary), forPeople(summary));
         return summary.failures().isEmpty() ? ExitCode.DONE : ExitCode.REFUSED;
     }

@@ -34,6 +34,10 @@ final class ByzantineMishaps {
         if (lie == Lie.FLOOD && storm.random().nextInt(FLOOD_RARITY) != 0) {
             return;
         }
+        tell(storm, lie);
+    }
+
+    static void tell(Storm storm, Lie lie) {
         List<SimNode> liars = storm.world().nodes(lie.layer()).stream()
                 .filter(node -> !node.isHonest())
                 .collect(Collectors.toCollection(ArrayList::new));

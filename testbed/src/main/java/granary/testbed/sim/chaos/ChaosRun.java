@@ -92,6 +92,10 @@ public final class ChaosRun {
             // There are as many lies as other mishaps, so they get more than one share.
             mishaps.addAll(List.of(Mishap.LIE, Mishap.LIE));
         }
+        if (random.nextInt(3) == 0) {
+            // Nothing else leads to a snapshot at all often, and snapshots should meet every other mishap.
+            mishaps.add(Mishap.STARVED_EXECUTOR);
+        }
         long windowMillis = world.genesis().timing().idWindowMillis();
         // A few storms are long enough for one recovery to follow another.
         int length = random.nextInt(12) == 0 ? 4 : 1;

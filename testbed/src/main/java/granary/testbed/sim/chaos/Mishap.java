@@ -26,6 +26,7 @@ enum Mishap {
     LOSE_ONE_KIND(NetworkMishaps::loseOneKind),
     DELAY_ONE_KIND(NetworkMishaps::delayOneKind),
     FLICKER(NetworkMishaps::flicker),
+    STARVED_EXECUTOR(SnapshotMishaps::starvedExecutor),
     RUSH(ProcessMishaps::rush),
     TWINS(ByzantineMishaps::twins),
     LIE(ByzantineMishaps::lie),

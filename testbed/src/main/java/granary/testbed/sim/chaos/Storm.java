@@ -109,12 +109,16 @@ final class Storm {
 
     /** Ends a mishap after a while, or with the storm. */
     void repairLater(String mishap, Runnable repair) {
+        repairAfter(durationMillis(), mishap, repair);
+    }
+
+    void repairAfter(long delayMillis, String mishap, Runnable repair) {
         Runnable once = () -> {
             world().note("end of " + mishap);
             repair.run();
         };
         repairs.add(once);
-        later(durationMillis(), () -> {
+        later(delayMillis, () -> {
             repairs.remove(once);
             once.run();
         });
