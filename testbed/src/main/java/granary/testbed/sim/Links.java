@@ -74,20 +74,24 @@ public final class Links {
     }
 
     /**
-     * Keeps the matching messages back, and sends them on when the rule is lifted. They may reach a later life of a node,
-     * but not of a client: what is sent to a client is addressed to one connection.
+     * Keeps the matching messages back, and sends them on when the rule is lifted. They may outlive a node's process,
+     * but not a client's: what a client sends or is sent belongs to one connection, which a new process never shares.
      */
     public Rule hold(Predicate<Envelope> matches) {
-        record Held(Envelope envelope, @Nullable Life addressee) {}
+        record Held(
+                Envelope envelope,
+                @Nullable Life sender,
+                @Nullable Life addressee) {}
         var held = new ArrayList<Held>();
         Rule holding = drop(envelope -> matches.test(envelope)
-                && held.add(new Held(envelope, envelope.to().life())));
+                && held.add(
+                        new Held(envelope, envelope.from().life(), envelope.to().life())));
         return () -> {
             holding.lift();
             for (Held one : held) {
-                SimProcess to = one.envelope().to();
-                if (to instanceof SimNode || Objects.equals(to.life(), one.addressee())) {
-                    inject(one.envelope());
+                Envelope envelope = one.envelope();
+                if (isSamePeer(envelope.from(), one.sender()) && isSamePeer(envelope.to(), one.addressee())) {
+                    inject(envelope);
                 }
             }
             held.clear();
@@ -141,6 +145,10 @@ public final class Links {
             observer.delivered(envelope);
         }
         envelope.to().deliver(receiver, sender, envelope.message());
+    }
+
+    private static boolean isSamePeer(SimProcess process, @Nullable Life earlier) {
+        return process instanceof SimNode || Objects.equals(process.life(), earlier);
     }
 
     private void passThroughWire(SimProcess from, Message message) {

@@ -29,6 +29,30 @@ class WorldTest {
     private final World world = new World(1, Size.SMALL);
 
     @Test
+    void heldMessagesOutliveANodeButNotAClient() {
+        Puppet alice = world.puppet(ALICE);
+        Puppet bob = world.puppet(BOB);
+        Puppet client = world.puppetClient(0);
+        client.send(BOB, new ChainMessage.TipRequest(1));
+        world.runFor(100);
+        Peer connection = bob.received().getFirst().sender();
+        bob.forgetReceived();
+        Links.Rule holding = world.links().hold(_ -> true);
+        alice.send(BOB, new ChainMessage.TipRequest(2));
+        client.send(BOB, new ChainMessage.TipRequest(3));
+        bob.send(connection, new ChainMessage.TipRequest(4));
+
+        alice.process().restart();
+        client.process().restart();
+        world.runFor(100);
+        holding.lift();
+        world.runFor(100);
+
+        assertThat(bob.received()).map(Puppet.Received::sender).containsExactly(ALICE);
+        assertThat(client.received()).isEmpty();
+    }
+
+    @Test
     void crashKeepsEverySyncedWriteAndSomeFirstPartOfTheRest() {
         var survivors = new TreeSet<Integer>();
         for (int seed = 0; seed < 50; seed++) {

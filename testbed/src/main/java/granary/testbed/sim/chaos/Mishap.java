@@ -27,6 +27,7 @@ enum Mishap {
     DELAY_ONE_KIND(NetworkMishaps::delayOneKind),
     FLICKER(NetworkMishaps::flicker),
     STARVED_EXECUTOR(SnapshotMishaps::starvedExecutor),
+    HASTY_WIPES(SnapshotMishaps::hastyWipes),
     RUSH(ProcessMishaps::rush),
     TWINS(ByzantineMishaps::twins),
     LIE(ByzantineMishaps::lie),

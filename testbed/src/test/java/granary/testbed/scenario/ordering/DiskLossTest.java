@@ -33,10 +33,7 @@ class DiskLossTest {
     void wipedNodeVotesOnceItHasTheRecentBlocksButIsNotReadyWithoutTheRest() {
         Cluster cluster = withLongHistory();
         SimNode wiped = cluster.orderer(0);
-        Links.Rule withholding = cluster.world
-                .links()
-                .drop(envelope -> envelope.message() instanceof History(var segment)
-                        && segment.blocks().getFirst().height() == 1);
+        Links.Rule withholding = withholdFirstBlocks(cluster);
 
         wiped.wipe();
         cluster.world.runFor(3000);
@@ -46,6 +43,26 @@ class DiskLossTest {
         assertThat(wiped.status().state()).isEqualTo(State.REFILLING);
 
         withholding.lift();
+        cluster.awaitReady(List.of(wiped));
+        cluster.assertHoldsWholeChain(wiped);
+    }
+
+    /** The next node may be wiped on the strength of that word, so no peer is allowed to help a second time. */
+    @Test
+    void wipedNodeThatLosesPowerAsItSaysReadyStillHasItsHistory() {
+        Cluster cluster = withLongHistory();
+        SimNode wiped = cluster.orderer(0);
+        Links.Rule withholding = withholdFirstBlocks(cluster);
+        wiped.wipe();
+        cluster.world.runFor(3000);
+        assertThat(wiped.status().state()).isEqualTo(State.REFILLING);
+
+        withholding.lift();
+        cluster.world.runUntil(wiped::isReady, 60_000);
+        wiped.cutPower();
+        withholdFirstBlocks(cluster);
+        wiped.start();
+
         cluster.awaitReady(List.of(wiped));
         cluster.assertHoldsWholeChain(wiped);
     }
@@ -130,6 +147,13 @@ class DiskLossTest {
         cluster.orderer(1).crash();
 
         cluster.awaitProgress();
+    }
+
+    private static Links.Rule withholdFirstBlocks(Cluster cluster) {
+        return cluster.world
+                .links()
+                .drop(envelope -> envelope.message() instanceof History(var segment)
+                        && segment.blocks().getFirst().height() == 1);
     }
 
     /** Several segments' worth, and much more than a batch's lifetime. */
