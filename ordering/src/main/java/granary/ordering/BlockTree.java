@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 record BlockTree(Chain chain, PendingBlocks pending, Certificates certificates) {
     static BlockTree on(Disk disk, Genesis genesis) {
         var certificates = new Certificates(disk);
-        if (certificates.highest().stream()
+        if (certificates
+                .downFrom(Long.MAX_VALUE)
                 .flatMap(certificate -> certificate.voters().entries().stream())
                 .anyMatch(voter -> !genesis.ordering().has(voter.signer()))) {
             throw new DiskDamagedException("a stored certificate names a voter that does not exist");
