@@ -4,6 +4,7 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.Reader;
 import granary.protocol.codec.Writer;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The siblings on the way from a leaf to the root of a {@link MerkleTree}, lowest first. */
@@ -25,6 +26,11 @@ public record MerklePath(List<Hash> siblings) implements Encodable {
 
     /** Null if no path of this length starts at that index in a tree of that size. */
     public @Nullable Hash rootFrom(Hash leaf, long index, long leaves) {
+        return rootFrom(leaf, index, leaves, MerkleTree::join);
+    }
+
+    /** The same, for a caller that checks many paths with one {@link JoinMemory}. */
+    public @Nullable Hash rootFrom(Hash leaf, long index, long leaves, BinaryOperator<Hash> join) {
         if (index < 0 || index >= leaves) {
             return null;
         }
@@ -36,7 +42,7 @@ public record MerklePath(List<Hash> siblings) implements Encodable {
                     return null;
                 }
                 Hash sibling = siblings.get(used++);
-                node = at % 2 == 0 ? MerkleTree.join(node, sibling) : MerkleTree.join(sibling, node);
+                node = at % 2 == 0 ? join.apply(node, sibling) : join.apply(sibling, node);
             }
         }
         return used == siblings.size() ? node : null;

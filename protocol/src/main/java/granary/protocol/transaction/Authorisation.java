@@ -5,6 +5,7 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Reader;
 import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.JoinMemory;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.crypto.MerkleTree;
 import granary.protocol.crypto.Signature;
@@ -47,8 +48,8 @@ public record Authorisation(Signature signature, int index, int bodies, MerklePa
     }
 
     /** What must have been signed for this to authorise the body, or null if the path has the wrong length. */
-    public @Nullable Statement statementFor(Hash bodyHash) {
-        Hash root = path.rootFrom(bodyHash, index, bodies);
+    public @Nullable Statement statementFor(Hash bodyHash, JoinMemory joins) {
+        Hash root = path.rootFrom(bodyHash, index, bodies, joins);
         return root == null ? null : statement(root);
     }
 

@@ -7,6 +7,9 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Claim;
+import granary.protocol.crypto.JoinMemory;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Statement;
@@ -24,6 +27,13 @@ public final class BatchVerifier {
     private final Genesis genesis;
     private final SignatureScheme scheme;
     private final BatchCode code;
+
+    /** A claim before it is encoded. Transactions that share one mostly lie side by side, so it is encoded once. */
+    private record Authority(Statement statement, PublicKey key, Signature signature) {
+        Claim claimIn(Genesis genesis) {
+            return new Claim(key, Bytes.wrap(genesis.bytesToSign(statement)), signature);
+        }
+    }
 
     BatchVerifier(Genesis genesis, SignatureScheme scheme) {
         this.genesis = genesis;
@@ -98,6 +108,8 @@ public final class BatchVerifier {
     private @Nullable Fault faultIn(List<Transaction> transactions) {
         int networkTag = Body.networkTag(genesis);
         var claims = new TreeSet<>(Claim.BY_BYTES);
+        var joins = new JoinMemory();
+        Authority previous = null;
         for (Transaction transaction : transactions) {
             Body body = transaction.body();
             if (body.networkTag() != networkTag) {
@@ -106,12 +118,15 @@ public final class BatchVerifier {
             for (int i = 0; i < body.signers().size(); i++) {
                 Authorisation authorisation = transaction.authorisations().get(i);
                 Statement statement =
-                        authorisation.statementFor(transaction.key().bodyHash());
+                        authorisation.statementFor(transaction.key().bodyHash(), joins);
                 if (statement == null) {
                     return Fault.BAD_SIGNATURE;
                 }
-                var message = Bytes.wrap(genesis.bytesToSign(statement));
-                claims.add(new Claim(body.signers().get(i), message, authorisation.signature()));
+                var authority = new Authority(statement, body.signers().get(i), authorisation.signature());
+                if (!authority.equals(previous)) {
+                    claims.add(authority.claimIn(genesis));
+                    previous = authority;
+                }
             }
         }
         return scheme.verifyAll(List.copyOf(claims)) ? null : Fault.BAD_SIGNATURE;

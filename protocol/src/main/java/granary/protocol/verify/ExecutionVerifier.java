@@ -1,6 +1,7 @@
 package granary.protocol.verify;
 
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.JoinMemory;
 import granary.protocol.crypto.MerkleTree;
 import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.crypto.Signatures;
@@ -86,9 +87,10 @@ public final class ExecutionVerifier {
         }
         BlockRecord record = block.record();
         var receipts = new ArrayList<Verified<Receipt>>(results.size());
+        var joins = new JoinMemory();
         for (ProvenResult proven : results) {
-            if (!proven.path()
-                    .proves(proven.result().leaf(), proven.position(), record.results(), record.resultsRoot())) {
+            Hash root = proven.path().rootFrom(proven.result().leaf(), proven.position(), record.results(), joins);
+            if (!record.resultsRoot().equals(root)) {
                 return new Rejected<>(Fault.BAD_PROOF);
             }
             receipts.add(new Verified<>(new Receipt(proven, block, seal.value())));

@@ -35,6 +35,17 @@ class MerkleTreeTest {
         assertThat(Domain.LEAF.hash(out -> out.each(leaves))).isNotEqualTo(new MerkleTree(leaves).root());
     }
 
+    @Test
+    void rememberedJoinsAreOfBothChildren() {
+        var joins = new JoinMemory();
+        for (Hash left : leaves(100)) {
+            for (Hash right : leaves(3)) {
+                assertThat(joins.apply(left, right)).isEqualTo(MerkleTree.join(left, right));
+                assertThat(joins.apply(right, left)).isEqualTo(MerkleTree.join(right, left));
+            }
+        }
+    }
+
     private static Hash recursiveRoot(List<Hash> leaves) {
         if (leaves.size() == 1) {
             return leaves.getFirst();
