@@ -14,6 +14,9 @@ final class Pace {
     /** A view costs all three layers far more than a certificate does, so under load they share one. */
     private static final long BUSY_MILLIS = 80;
 
+    /** Dispersers cut on the same beat, so when one certificate has come, the others are about to. */
+    private static final long GATHER_MILLIS = 25;
+
     private static final long IDLE_MILLIS = 1000;
 
     /** Batches in a block that missed its own finalization need a descendant, even an empty one. */
@@ -75,7 +78,7 @@ final class Pace {
         long sinceMillis = waitingSince.getAsLong();
         long pacedMillis = lastBlockWasEmpty
                 ? sinceMillis
-                : Math.clamp(lastBlockMillis + BUSY_MILLIS, sinceMillis, sinceMillis + BUSY_MILLIS);
+                : Math.clamp(lastBlockMillis + BUSY_MILLIS, sinceMillis + GATHER_MILLIS, sinceMillis + BUSY_MILLIS);
         return Math.min(dueMillis, pacedMillis);
     }
 

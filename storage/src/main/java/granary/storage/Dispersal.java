@@ -50,6 +50,7 @@ final class Dispersal {
 
     private final Identity identity;
     private final Host host;
+    private final Beat beat;
     private final SignedHeader signedHeader;
     private final Hash batch;
     /** One for each parcel. */
@@ -64,9 +65,15 @@ final class Dispersal {
     private long reminderMillis;
 
     Dispersal(
-            Identity identity, Host host, SignedHeader signedHeader, List<Piece> pieces, List<Submission> submissions) {
+            Identity identity,
+            Host host,
+            Beat beat,
+            SignedHeader signedHeader,
+            List<Piece> pieces,
+            List<Submission> submissions) {
         this.identity = identity;
         this.host = host;
+        this.beat = beat;
         this.signedHeader = signedHeader;
         this.submissions = submissions;
         batch = signedHeader.header().id();
@@ -178,6 +185,7 @@ final class Dispersal {
         audience.addAll(identity.genesis().execution().nodes());
         host.network().sendToAll(audience, message);
         submissions.forEach(Submission::parcelDispersed);
+        beat.onCertified(certifiedMillis - startedMillis);
         host.monitor().count("batches_certified", 1);
         host.monitor().time("dispersal", certifiedMillis - startedMillis);
     }

@@ -27,9 +27,6 @@ import java.util.Map;
 
 /** Cuts members' transactions into batches, and sees each batch through until it is ordered or has expired. */
 final class Disperser {
-    /** A batch has a large fixed cost, so under load they are few and fat. After a pause this long, one is cut at once. */
-    static final long CUT_MILLIS = 100;
-
     static final int MAX_UNCERTIFIED = 8;
 
     private static final long TICK_MILLIS = 50;
@@ -48,6 +45,7 @@ final class Disperser {
     private final Shelf shelf;
     private final Quotas quotas;
     private final Intake intake;
+    private final Beat beat = new Beat();
     private final Map<Hash, Dispersal> dispersals = new LinkedHashMap<>();
     private final Forgers forgers = new Forgers();
     private boolean coding;
@@ -167,10 +165,10 @@ final class Disperser {
         List<Submission> submissions = parcels.stream().map(Parcel::submission).toList();
         host.monitor().time("batching", nowMillis - submissions.getFirst().arrivedMillis());
         coding = true;
-        nextCutMillis = nowMillis + CUT_MILLIS;
+        nextCutMillis = nowMillis + beat.millisToNext(host.clock().wallMillis());
         host.workers().run(() -> code(parcels, cutMillis), cut -> {
             coding = false;
-            var dispersal = new Dispersal(identity, host, cut.signedHeader(), cut.pieces(), submissions);
+            var dispersal = new Dispersal(identity, host, beat, cut.signedHeader(), cut.pieces(), submissions);
             dispersals.put(cut.signedHeader().header().id(), dispersal);
             dispersal.start();
             cutIfDue();
