@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * the deadlines. A backlog waits here, not in the network.
  */
 final class Outbox {
-    private static final long LINGER_MILLIS = 10;
+    private static final long LINGER_MILLIS = 20;
     private static final long TICK_MILLIS = 50;
     private static final long OVERSLEPT_MILLIS = 200;
     private static final int WINDOW_BYTES = 8 << 20;

@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
  * <p>Keep the signed transaction, and retry with that: padding is random, so signing again makes another body.
  */
 public final class SigningQueue {
-    private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final int MAX_PATH_HASHES = Integer.numberOfTrailingZeros(Authorisation.MAX_BODIES);
 
     /** @param spareBytes what is left of the padded size for paths and padding */

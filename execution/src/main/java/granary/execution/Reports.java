@@ -12,6 +12,9 @@ final class Reports {
     /** Back-pressure can stop the chain, so a report that was lost must be repeated although the height stands still. */
     private static final long REPEAT_MILLIS = 2000;
 
+    /** Each report wakes 91 nodes, and lag matters only once it has grown to seconds. */
+    private static final long NEWS_MILLIS = 1000;
+
     private final Host host;
     private final List<NodeId> storage;
     private final List<NodeId> otherLayers;
@@ -28,7 +31,7 @@ final class Reports {
 
     void tick(long height) {
         long nowMillis = host.clock().steadyMillis();
-        if (height != reportedHeight || nowMillis - reportedMillis >= REPEAT_MILLIS) {
+        if (nowMillis - reportedMillis >= (height == reportedHeight ? REPEAT_MILLIS : NEWS_MILLIS)) {
             reportedHeight = height;
             reportedMillis = nowMillis;
             host.network().sendToAll(otherLayers, new ExecutionMessage.Progress(height));
