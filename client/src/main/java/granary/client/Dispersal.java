@@ -269,9 +269,10 @@ final class Dispersal {
      */
     private void chase(Parcel parcel) {
         Progress progress = parcel.dispersal;
+        // When everything is slow, so is ordering. Blaming the disperser for that would send the whole backlog twice.
+        long orderingMillis = Math.max(BENEFIT_OF_DOUBT_MILLIS, saving.usualMillis() / 2);
         long shouldBeOrderedMillis = Math.max(
-                progress.timedFromMillis + progress.patienceMillis / 2,
-                progress.dispersedMillis + BENEFIT_OF_DOUBT_MILLIS);
+                progress.timedFromMillis + progress.patienceMillis / 2, progress.dispersedMillis + orderingMillis);
         if (ledger.seenThroughMillis() >= shouldBeOrderedMillis) {
             boolean convicted = false;
             for (Offer offer : progress.offers) {
