@@ -21,7 +21,7 @@ final class RocksSettings implements AutoCloseable {
 
     RocksSettings(Layer layer) {
         boolean large = layer == Layer.EXECUTION;
-        cache = new LRUCache((large ? 128 : 16) * MIB, 2);
+        cache = new LRUCache((large ? 128 : 8) * MIB, 2);
         options.setCreateIfMissing(true)
                 .setParanoidChecks(true)
                 // Only a log that ends in mid-record is taken for a crash. Any bad checksum is damage.
@@ -30,7 +30,7 @@ final class RocksSettings implements AutoCloseable {
                 .setAvoidFlushDuringRecovery(false)
                 .setAllowFAllocate(false)
                 .setMaxBgErrorResumeCount(0)
-                .setWriteBufferSize((large ? 64 : 16) * MIB)
+                .setWriteBufferSize((large ? 32 : 8) * MIB)
                 .setMaxWriteBufferNumber(3)
                 .setBytesPerSync(MIB)
                 .setCompressionType(CompressionType.NO_COMPRESSION)

@@ -107,7 +107,7 @@ final class JavaCommand {
                         "-XX:ParallelGCThreads="
                                 + Math.min(4, Runtime.getRuntime().availableProcessors()),
                         "-XX:ConcGCThreads=1",
-                        "-XX:MaxGCPauseMillis=30",
+                        "-Xmn" + (32 + accounts / 10_000) + "m",
                         "-Xms" + (64 + accounts / 2500) + "m",
                         "-Xmx" + (1600 + accounts / 3000) + "m");
         };
