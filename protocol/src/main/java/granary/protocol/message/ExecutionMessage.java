@@ -33,7 +33,7 @@ public sealed interface ExecutionMessage extends Message {
     }
 
     /**
-     * To storage and ordering, a few times a second, for back-pressure: the height that the sender has attested, or zero
+     * To storage and ordering, about once a second, for back-pressure: the height that the sender has attested, or zero
      * while it has no room for more transactions.
      */
     record Progress(long height) implements ExecutionMessage {}
