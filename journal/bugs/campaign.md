@@ -1,0 +1,24 @@
+# Bugs found by the fault campaign
+
+**None, in its first run at full size:** 31/60/13, 2 million accounts, 5,000 transfers and 200 reads a second. Each part was
+run once and passed. No node's log has an error or a stack trace. The 32 cores were shared with other work and often
+saturated, so the times say little about speed. Each part ran on the newest commit, so no one commit has passed all five.
+
+| Part | Commit | Took | Scenarios | Transfers | Longest time until whole again |
+|---|---|---:|---:|---:|---|
+| `storms` | fcd2058 | 663 s | 8 | 2,344,544 | 164 s, `kill-everything` |
+| `disks` | a9e63ca | 392 s | 6 | 1,371,671 | 64 s, `rollback-storage` |
+| `wipe-all` | b84a5f1 | 588 s | 4 | 2,279,345 | 176 s, `wipe-quarter-4` |
+| `lies` | 31794e7 | 318 s | 14 | 1,015,163 | 8.7 s, `storage-sign-without-storing` |
+| `crashes` | 13fa752 | 276 s | 10 | 872,558 | 20 s, `kill-storage` |
+
+In `disks` every lost disk was noticed, the rolled-back ones too: the nodes counted 40 losses in storage and 20 in ordering,
+and the executors adopted 8 snapshots.
+
+## Not failures, but worth knowing
+
+- While the backlog of `kill-everything` drained, answers fell from about 10,000 a second to about 500 for 15 s, with every
+  node up, and then returned. The cause was not found.
+- In `storms`, `no-quorum-ordering` began with about 90,000 transfers waiting. A new transfer would hardly have been saved
+  within its 10 s even with a quorum, so *no-quorum-no-save* showed little there. The same goes for the two outages after it.
+- The four waves of `wipe-all` took 55, 67, 106 and 176 s to be whole, as history grew to under 8 minutes of this load.
