@@ -41,3 +41,15 @@
   that path sent the parcel again without a strike against the disperser. The standard 30 s hides it.
 - **Fix:** that path now strikes too.
 - **Found by:** the simulator's demand for progress after a storm, seed 95 at 9/11/5.
+
+## A client stayed with a busy disperser after the orderers' clocks were set back
+
+- **Symptom:** for over two minutes on a healthy ledger, every transfer of one client expired. It had sent all 421 of its offers
+  to one faulty disperser, which only said `Busy`. No answer was wrong.
+- **Cause:** the client sets ledger time against its steady clock by the seal that came quickest, and lets that drift by only
+  1%. The orderers' clocks had been 3 s ahead. Once they were right, each fresh seal looked 3 s old, so the ledger seemed to
+  stand still, and then `Busy` is nobody's fault. Logging the estimate showed 2,948 ms for a seal that was 57 ms old.
+- **Fix:** a seal whose time is within a second of the client's wall clock corrects the estimate at once. Drifting faster was
+  rejected unmeasured: executors that lag would then look fresh, and their lag would be blamed on dispersers. A client whose own
+  clock is wrong as well still recovers at 1%. Guarded by `ClocksSetBackTest`.
+- **Found by:** the simulator's demand for progress, mixed seed 5085976, once in 500,000 runs.

@@ -6,13 +6,15 @@ import granary.protocol.verify.Verified;
 
 /**
  * How far the ledger has come, by the seals that this client has verified. It tells a transfer that was passed over
- * from one that waits with all others. It sets ledger time against the steady clock, so a wrong wall clock is harmless.
+ * from one that waits with all others. It sets ledger time against the steady clock, so it works with a wrong wall clock.
  */
 final class LedgerClock {
     static final long NEVER = Long.MIN_VALUE / 2;
 
     /** Even an idle ledger makes a block every second. */
     private static final long STALL_MILLIS = 1500;
+
+    private static final long AGREEMENT_MILLIS = 1000;
 
     private final Clock clock;
     private long height = -1;
@@ -37,6 +39,7 @@ final class LedgerClock {
         boolean first = height < 0;
         // The allowance lets the offset follow clocks that drift apart.
         offsetMillis = first ? offset : Math.min(offset, offsetMillis + Math.ceilDiv(now - heardMillis, 100));
+        followClocksSetBack(seal, offset);
         if (!first && (seal.timeMillis() - sealedMillis) / (seal.height() - height) > STALL_MILLIS) {
             resumedMillis = seal.timeMillis() + offsetMillis;
         }
@@ -72,5 +75,16 @@ final class LedgerClock {
     /** An estimate of the ledger's time at that steady time. */
     long ledgerMillisAt(long steadyMillis) {
         return height < 0 ? clock.wallMillis() - clock.steadyMillis() + steadyMillis : steadyMillis - offsetMillis;
+    }
+
+    /**
+     * When orderers whose clocks ran ahead are set right, every later seal looks late, just as if executors lagged. Only
+     * our wall clock can tell the two apart. It may be wrong too, so it is heeded only when a seal agrees with it.
+     */
+    private void followClocksSetBack(Seal seal, long offset) {
+        long ageMillis = clock.wallMillis() - seal.timeMillis();
+        if (Math.abs(ageMillis) <= AGREEMENT_MILLIS) {
+            offsetMillis = Math.max(offsetMillis, offset - Math.max(0, ageMillis));
+        }
     }
 }
