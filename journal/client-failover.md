@@ -80,7 +80,22 @@ sudden slowness costs 5,096 offers for 4,400.
 
 ## A conflict after the window
 
-An executor answers a late second body with the receipt of the body that used the id. That proves the second can never settle,
-but not that it has no refusal of its own, elsewhere. One liar could thus make a retry report another place than the first try
-did. So the client waits until a quorum of executors, one of which is honest and has looked, say `Displaced`: this body has no
-result. At first it counted the other body's receipt as saying that, which was wrong ([bugs](bugs/client.md)).
+A second body under a used id gets its own refusal if it is ordered while the id's window is open. If it is not, it never has a
+result, and the only receipt that can be shown is that of the body that used the id. That receipt proves that the second body
+can never settle. It does not prove that the second has no refusal of its own, elsewhere, and a retry must not report another
+place than the first try did.
+
+| Rule for reporting a conflict at the other body's place | What goes wrong |
+|---|---|
+| One executor shows the other body's receipt | A liar hides the body's own refusal |
+| A quorum of executors each show it | They may all be answering a watch of that other body, and nobody need lie ([bugs](bugs/client.md)) |
+| **The receipt, and a quorum that each say `Displaced` of this very body** | |
+
+An executor says `Displaced(key)` only when the window has closed, it holds every result of that window, none is this body's,
+and another body used the id. It sends that other result too. The client needs both, in either order: the verified receipt,
+under a seal later than the window's end, and `Displaced` from a quorum, of which one is honest and has looked. The first of
+either makes it ask all executors. The body's own receipt, if anybody shows one, ends the matter at once.
+
+`Displaced` is not signed, unlike the absences that prove an expiry. So a third party can check from the receipt that the body
+never settled, but must take the client's word that it had no refusal of its own. `RivalBodiesTest` guards the second row, and
+`AnswersTest.liarsCannotMoveAConflictByShowingTheOtherBodysResult` the first.

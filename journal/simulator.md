@@ -19,7 +19,7 @@ alternative, to wait until the checkers know that it is safe, would never test t
 **Only faulty nodes' messages are mutated.** Links are authenticated, so nobody else can alter one. That in turn allows a
 strong check: any provable blame of an honest node is a violation.
 
-**Each run draws a few kinds of fault,** two to ten of 28. With all of them at once the ledger would mostly stand still.
+**Each run draws a few kinds of fault,** two to ten of 30. With all of them at once the ledger would mostly stand still.
 This was taken on trust from the idea of swarm testing, and not measured here.
 
 **Messages travel as objects, and signatures are checksums.** A small run has about 35,000 events and costs about 0.2
@@ -31,7 +31,10 @@ has 9% and the simulated disk's maps 8%, so it was left alone.
 The first storms passed 3,000 mixed seeds, which on code written that day said more about the storms. They gained rolling
 wipes, wipes right after a vote, flickering links, rushes, long storms, and a power cut with no node to spare. The machines'
 counters then showed only 74 snapshots in 2,000 runs: a chain this short is replayed before a node thinks of one. Slow nodes
-and a keener tuning made that 76 in 1,000, which is still rare.
+and a keener tuning made that 76 in 1,000, which was still rare. Keeping pieces from one executor for some seconds
+(`SnapshotMishaps`) costs no fault, so even among four a teacher can lie meanwhile. That made it 821 in 1,000, with 318
+spoilt chunks. Then the counters showed that in 100,000 runs no executor had ever had to replay from genesis for results
+that nobody held. Wiping executors in haste brought that to 145 in 300,000, which is rare, and snapshots to 1,115 in 1,000.
 
 Then twelve bugs were planted, one at a time, in copies outside the repository. Small seeds were run from 1 up.
 
@@ -74,3 +77,56 @@ Seeds 663 and 1916 at least show that one liar too many is noticed.
 
 After these changes, mixed seeds 1 to 5,000 were clean: 4,376 small, 601 between and 23 at full size. One of them took about
 seven minutes. A thread dump showed it searching a disk once for every piece of a wrongly coded batch, which is now one search.
+
+## Those five changes, checked by somebody who did not make them
+
+The old seeds no longer retrace anything, so the two inferred causes were tested by undoing each change, in a copy, over
+small seeds 2,000,000 to 2,009,999.
+
+| Change | Verdict | Why |
+|---|---|---|
+| Write back before the last check | As strict as the promise; cause confirmed | Without it, 133 runs had a node that still lacked a synced piece after 10 s. All 70 such nodes of the even seeds had written it. The 70 of the odd seeds had their power cut instead, and all healed again. Pieces that were signed for are judged on synced data, when signed and at `ready` after a wipe |
+| Held messages do not outlive a client | Right, but half done | The runtime numbers each client connection anew and sends only to that number. But a held *request* still went out on the next process's connection; see below |
+| One delay is at most 20 s | Hides nothing that was seen; cause confirmed | Without the bound 3 runs missed the two minutes. With no bound and 4,000 s to recover, all 10,000 passed, those three too, with every checker watching |
+| An overdrawn layer affords no new fault | As strict | More than f liars is outside every promise. It also forgoes a first liar that begins while all executors recover, which is allowed; one that began earlier is still met |
+| A synced vote may be gone if its view is final | As strict | The vote must still have been durable on this very disk before it left, and is still compared with all others of its view. `Guard` deletes it in one write with the watermark that forbids signing there again |
+
+The calm has one more allowance, which that list omits: a new transfer may expire, so long as a later one is saved within two
+minutes. With a window of 8 s that happened 85 times in 300,000 runs, and after the fix below 35 times in 250,000. Those were not
+traced, so a client that is stuck for less than two minutes would go unnoticed.
+
+## The long sweeps
+
+Each is `./granary sim --seed FIRST --runs N --json`, here cut into 20 ranges for 20 machines of 8 cores, where 100,000 runs take
+about four minutes. Sizes are small / between / full.
+
+| | Commit | Mixed seeds | Sizes | Failed |
+|---|---|---|---|---|
+| 1 | 84c9f82, before a rebase | 100,000 from 1,000,000, and 160 with `--size full` from 1,200,000 | 87,180 / 12,313 / 667 | 1051923, 1073818 |
+| 2 | 31794e7, before a rebase | 300,000 from 4,000,000 | 260,924 / 37,593 / 1,483 | none |
+| 3 | 13fa752, with batches cut on a beat | 100,000 from 5,000,000 | 87,117 / 12,433 / 450 | 5085976 |
+| 4 | 02d3605 | 250,000 from 6,000,000 | 217,514 / 31,249 / 1,237 | none |
+
+The first sweep's two failures were one more mistake of the simulator's. A `Read` held since before a client's restart was sent on
+the new process's connection. The trace shows two reads of different accounts arriving under one request number, and the client
+blamed the executor that answered the old one. No real connection outlives its process, so `Links.hold` now drops those too.
+With only that change both seeds passed, and `WorldTest.heldMessagesOutliveANodeButNotAClient` pins it.
+
+The third found a real bug: a client that [stayed with a busy disperser](bugs/client.md) after the orderers' clocks were set back.
+
+No run hung. Those that the watchdog named were looked at in the first two sweeps: all were at full size, and ended within
+three minutes. The stacks that were read were mostly in `KeptPieces`, searching disks.
+
+**What a clean sweep is worth.** Some [planted bugs](planted-bugs.md) were given 5,000 small storms each.
+
+| Planted | Storms that failed |
+|---|---|
+| `ready-before-history-synced` | 189 |
+| `view-skipped` | 139 |
+| `no-fence` | 63 |
+| `absence-without-the-window` | 4 |
+| `late-piece-deleted`, `executor-reads-below-floor`, `expired-batch-is-no-strike` | none |
+| `fence-one-short` | none of about 4,600, when its time ran out |
+
+So scenarios remain the only guard against the last two rows. `ready-without-history` failed none either, because the later sync
+before `ready` had made the planted line redundant. It now removes both guards, and its named test fails again.

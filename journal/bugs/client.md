@@ -39,7 +39,7 @@
 - **Symptom:** with 3 of 11 storage nodes silent and all else healthy, 15 transfers in a row expired.
 - **Cause:** a storm had stretched the client's patience to 5 s. The batch lifetime, which genesis set to 4 s, ran out first, and
   that path sent the parcel again without a strike against the disperser. The standard 30 s hides it.
-- **Fix:** that path now strikes too.
+- **Fix:** that path now strikes too. Guarded by `ShortLifetimeTest`.
 - **Found by:** the simulator's demand for progress after a storm, seed 95 at 9/11/5.
 
 ## A client stayed with a busy disperser after the orderers' clocks were set back

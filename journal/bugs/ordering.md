@@ -29,4 +29,5 @@
 - **Cause:** final blocks are written without a sync, since they can be had again. But `ready` tells an operator that the next
   node may be wiped, and a power cut just then would have left this one looking whole, without its history.
 - **Fix:** one sync when the history becomes complete, and `ready` only after it. The checker now looks at synced data alone.
+  Guarded by `DiskLossTest.wipedNodeThatLosesPowerAsItSaysReadyStillHasItsHistory`.
 - **Found by:** the simulator's `TruthfulReadiness`, mixed seed 1798, during rolling wipes with a power loss.
