@@ -14,8 +14,7 @@ final class Pace {
     /** A view costs all three layers far more than a certificate does, so under load they share one. */
     private static final long BUSY_MILLIS = 80;
 
-    /** Dispersers cut on the same beat, so when one certificate has come, the others are about to. */
-    private static final long GATHER_MILLIS = 25;
+    private static final long MIN_GATHER_MILLIS = 25;
 
     private static final long IDLE_MILLIS = 1000;
 
@@ -29,11 +28,13 @@ final class Pace {
     private final Chain chain;
     private final Pool pool;
     private final ExecutionLag lag;
+    private final Timeouts timeouts;
     private long lastBlockView;
     private long lastBlockMillis;
     private boolean lastBlockWasEmpty = true;
 
-    Pace(Clock clock, Chain chain, Pool pool, ExecutionLag lag) {
+    Pace(Clock clock, Chain chain, Pool pool, ExecutionLag lag, Timeouts timeouts) {
+        this.timeouts = timeouts;
         this.clock = clock;
         this.chain = chain;
         this.pool = pool;
@@ -78,8 +79,13 @@ final class Pace {
         long sinceMillis = waitingSince.getAsLong();
         long pacedMillis = lastBlockWasEmpty
                 ? sinceMillis
-                : Math.clamp(lastBlockMillis + BUSY_MILLIS, sinceMillis + GATHER_MILLIS, sinceMillis + BUSY_MILLIS);
+                : Math.clamp(lastBlockMillis + BUSY_MILLIS, sinceMillis + gatherMillis(), sinceMillis + BUSY_MILLIS);
         return Math.min(dueMillis, pacedMillis);
+    }
+
+    /** Dispersers cut on one beat, so when a certificate has come the others are about to: on slow machines, less soon. */
+    private long gatherMillis() {
+        return Math.clamp(2 * timeouts.typicalMillis(), MIN_GATHER_MILLIS, BUSY_MILLIS);
     }
 
     private OptionalLong waitingSince(Ancestry.Known tip, long maxLagBlocks) {

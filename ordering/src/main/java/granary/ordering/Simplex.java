@@ -83,7 +83,7 @@ final class Simplex {
             step();
         });
         attendance = new Attendance(identity.genesis().ordering());
-        var pace = new Pace(host.clock(), tree.chain(), pool, lag);
+        var pace = new Pace(host.clock(), tree.chain(), pool, lag, timeouts);
         watch = new LeaderWatch(identity, host, alarm, pace, timeouts, attendance, tally);
         backfill = new Backfill(identity, host, alarm, timeouts);
         refill = new Refill(verifier, host, tree, backfill, this::adopt, this::step);

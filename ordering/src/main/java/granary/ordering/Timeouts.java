@@ -62,6 +62,10 @@ final class Timeouts {
         return failuresInARow > 0 && failuresInARow <= orderers.faults();
     }
 
+    long typicalMillis() {
+        return typicalMillis;
+    }
+
     /** For a leader in good standing. */
     long fullMillis() {
         long millis = Math.max(MIN_FULL_MILLIS, 8 * typicalMillis);
