@@ -1,6 +1,7 @@
 package granary.runtime.disk;
 
 import granary.protocol.genesis.Layer;
+import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
@@ -30,7 +31,7 @@ final class RocksSettings implements AutoCloseable {
                 .setAvoidFlushDuringRecovery(false)
                 .setAllowFAllocate(false)
                 .setMaxBgErrorResumeCount(0)
-                .setWriteBufferSize((large ? 32 : 8) * MIB)
+                .setWriteBufferSize(staggered((large ? 24 : 8) * MIB))
                 .setMaxWriteBufferNumber(3)
                 .setBytesPerSync(MIB)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
@@ -46,6 +47,11 @@ final class RocksSettings implements AutoCloseable {
                 .setStatsPersistPeriodSec(0)
                 .setTableFormatConfig(
                         new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter));
+    }
+
+    /** The nodes of a layer all write the same amount. With equal buffers they would all flush, and stall, together. */
+    private static long staggered(long mostBytes) {
+        return ThreadLocalRandom.current().nextLong(mostBytes / 2, mostBytes);
     }
 
     Options options() {
