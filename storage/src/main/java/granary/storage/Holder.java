@@ -4,11 +4,13 @@ import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.StorageMessage.Deferred;
+import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.message.StorageMessage.Stored;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
 import granary.protocol.verify.Fault;
+import java.util.List;
 
 /** Keeps the pieces that dispersers send. */
 final class Holder {
@@ -48,11 +50,25 @@ final class Holder {
     private void keep(Holding holding, Runnable durable) {
         long startedMillis = host.clock().steadyMillis();
         cache.put(holding);
+        forwardIfPlain(holding);
         shelf.put(holding, () -> {
             host.monitor().count("pieces_kept", 1);
             host.monitor().time("piece_sync", host.clock().steadyMillis() - startedMillis);
             durable.run();
         });
+    }
+
+    /**
+     * Every executor would ask for a plain piece as soon as its batch is certified. Sending it now saves this node waking
+     * for each of them, and them a round trip. It promises nothing, so it need not wait for the disk.
+     */
+    private void forwardIfPlain(Holding holding) {
+        if (holding.pieces().getFirst().index() < identity.genesis().piecesNeeded()) {
+            List<NodeId> executors = identity.genesis().execution().nodes().stream()
+                    .filter(host.network()::hasRoom)
+                    .toList();
+            host.network().sendToAll(executors, new Pieces(holding.key().batch(), holding.pieces()));
+        }
     }
 
     private void acknowledge(NodeId disperser, BatchKey key) {

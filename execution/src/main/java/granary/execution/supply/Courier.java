@@ -35,6 +35,7 @@ final class Courier {
     private final Consumer<Delivery> delivered;
     private final Consumer<NodeId> voided;
     private final PieceFetcher fetcher;
+    private final EarlyPieces early = new EarlyPieces();
 
     /** One batch can have several certificates, and they share one fetch. */
     private final Map<Hash, List<Delivery>> awaitingBatch = new HashMap<>();
@@ -76,7 +77,11 @@ final class Courier {
     }
 
     void receive(NodeId sender, StorageMessage.Pieces pieces) {
-        fetcher.receive(sender, pieces);
+        if (fetcher.awaits(sender, pieces)) {
+            fetcher.receive(sender, pieces);
+        } else {
+            early.keep(sender, pieces);
+        }
     }
 
     private void fetch(Delivery delivery) {
@@ -87,6 +92,7 @@ final class Courier {
             long startedMillis = host.clock().steadyMillis();
             fetcher.fetch(
                     delivery.certificate,
+                    early.take(delivery.batch),
                     pieces -> host.workers().run(() -> check(header, pieces), checked -> {
                         host.monitor().time("fetch_and_check", host.clock().steadyMillis() - startedMillis);
                         onChecked(delivery.batch, checked);

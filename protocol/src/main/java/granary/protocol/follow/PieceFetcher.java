@@ -19,10 +19,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -61,10 +63,24 @@ public final class PieceFetcher {
 
     /** The caller has checked the certificate, and bounds how many fetches it has open. A second fetch replaces the first. */
     public void fetch(AvailabilityCertificate certificate, Consumer<List<Verified<Piece>>> done) {
+        fetch(certificate, Collections.emptySortedMap(), done);
+    }
+
+    /** The same, starting with unchecked pieces that holders have already sent. If those are enough, it calls back at once. */
+    public void fetch(
+            AvailabilityCertificate certificate,
+            SortedMap<NodeId, Piece> atHand,
+            Consumer<List<Verified<Piece>>> done) {
         var fetch = new Fetch(certificate, done);
         cancel(fetch.batch);
+        atHand.forEach((holder, piece) -> fetch.weigh(holder, List.of(piece)));
+        if (fetch.lacking() == 0) {
+            fetch.finish();
+            return;
+        }
         fetches.put(fetch.batch, fetch);
-        fetch.askMore(code.piecesNeeded());
+        fetch.lineUp();
+        fetch.askMore(fetch.lacking());
         fetch.waitFor(Math.clamp(3 * answerSixteenths / 16, MIN_PATIENCE_MILLIS, MAX_PATIENCE_MILLIS));
     }
 
@@ -75,10 +91,15 @@ public final class PieceFetcher {
         }
     }
 
-    public void receive(NodeId sender, Pieces answer) {
+    /** Whether an open fetch is waiting for these. */
+    public boolean awaits(NodeId sender, Pieces answer) {
         Fetch fetch = fetches.get(answer.batch());
-        if (fetch != null && sender.layer() == Layer.STORAGE && fetch.awaited.get(sender.index())) {
-            fetch.onAnswer(sender, answer.pieces());
+        return fetch != null && sender.layer() == Layer.STORAGE && fetch.awaited.get(sender.index());
+    }
+
+    public void receive(NodeId sender, Pieces answer) {
+        if (awaits(sender, answer)) {
+            Objects.requireNonNull(fetches.get(answer.batch())).onAnswer(sender, answer.pieces());
         }
     }
 
@@ -107,11 +128,14 @@ public final class PieceFetcher {
             this.batch = certificate.batch();
             this.done = done;
             certificate.holders().entries().forEach(entry -> signers.set(entry.signer()));
-            lineUp();
+        }
+
+        int lacking() {
+            return code.piecesNeeded() - pieces.size();
         }
 
         /** Low piece numbers come first among equals, because the plain pieces need no decoding. */
-        private void lineUp() {
+        void lineUp() {
             long nowMillis = host.clock().steadyMillis();
             var byRank = new TreeMap<Integer, NodeId>();
             for (NodeId node : storage.nodes()) {
@@ -143,7 +167,7 @@ public final class PieceFetcher {
                 if (unasked.isEmpty()) {
                     lineUp();
                 }
-                askMore(firstRound ? 2 * (code.piecesNeeded() - pieces.size()) + 2 : storage.size());
+                askMore(firstRound ? 2 * lacking() + 2 : storage.size());
                 firstRound = false;
                 waitFor(Math.min(2 * patienceMillis, MAX_PATIENCE_MILLIS));
             });
@@ -155,15 +179,19 @@ public final class PieceFetcher {
                 answerSixteenths += (16 * (host.clock().steadyMillis() - startedMillis) - answerSixteenths) / 64;
             }
             int before = pieces.size();
+            weigh(sender, offered);
+            if (lacking() == 0) {
+                finish();
+            } else if (pieces.size() == before) {
+                askMore(1);
+            }
+        }
+
+        void weigh(NodeId sender, List<Piece> offered) {
             if (take(sender, offered)) {
                 served.set(sender.index());
             } else if (signers.get(sender.index()) || !offered.isEmpty()) {
                 shun(sender.index());
-            }
-            if (pieces.size() == code.piecesNeeded()) {
-                finish();
-            } else if (pieces.size() == before) {
-                askMore(1);
             }
         }
 
@@ -189,7 +217,7 @@ public final class PieceFetcher {
                     || offered.stream().anyMatch(piece -> piece.index() == code.pieceOf(sender.index(), batch));
         }
 
-        private void finish() {
+        void finish() {
             cancel(batch);
             overdue.and(awaited);
             if (!overdue.isEmpty()) {

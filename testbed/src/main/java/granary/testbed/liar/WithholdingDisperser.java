@@ -10,6 +10,7 @@ import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage.Available;
 import granary.protocol.message.StorageMessage.PieceRequest;
+import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.Store;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -71,6 +72,7 @@ final class WithholdingDisperser extends Liar {
                                 .toList(),
                         store);
             }
+            case Pieces _ -> scene.told();
             case Available available -> announce(available);
             default ->
                 scene.send(to.stream().filter(peer -> !peer.equals(NOBODY)).toList(), message);

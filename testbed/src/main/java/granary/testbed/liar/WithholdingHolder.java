@@ -28,4 +28,14 @@ final class WithholdingHolder extends Liar {
             scene.deliver(sender, message);
         }
     }
+
+    /** The node inside hears no request, so these are pieces that it sends unasked. */
+    @Override
+    void onOutgoing(List<Peer> to, Message message) {
+        if (message instanceof Pieces) {
+            scene.told();
+        } else {
+            scene.send(to, message);
+        }
+    }
 }
