@@ -106,6 +106,16 @@ about four minutes. Sizes are small / between / full.
 | 2 | 31794e7, before a rebase | 300,000 from 4,000,000 | 260,924 / 37,593 / 1,483 | none |
 | 3 | 13fa752, with batches cut on a beat | 100,000 from 5,000,000 | 87,117 / 12,433 / 450 | 5085976 |
 | 4 | 02d3605 | 250,000 from 6,000,000 | 217,514 / 31,249 / 1,237 | none |
+| 5 | ff1178d, with plain pieces sent unasked | 120,000 from 7,000,000 | 104,550 / 14,864 / 586 | none |
+
+In the fifth, every mishap and all fourteen lies fired. Its 5.2 billion events and 29 simulated days held 17.6 million answers of
+`settled`, 6.9 million reads, 217,461 crashes with a torn tail, 366,282 wipes besides 60,066 of all executors at once, 29,963
+rollbacks, 42,247 cases of rot, 28,518 twins, 3.5 million mutated messages and 127,297 snapshots. The rarest lie was
+`bad-snapshot`, told 35,168 times. The second and fourth sweeps had much the same mix, and the first lacked the hasty wipes.
+
+Sending pieces unasked blunted no fault. Both withholding liars drop those too, the corrupting one spoils them, and a starved
+executor gets neither kind: snapshots were 1,060 in 1,000 runs before and 1,061 after. No liar yet floods executors with pieces
+of batches that do not exist; only `EarlyPiecesTest` tries that.
 
 The first sweep's two failures were one more mistake of the simulator's. A `Read` held since before a client's restart was sent on
 the new process's connection. The trace shows two reads of different accounts arriving under one request number, and the client
