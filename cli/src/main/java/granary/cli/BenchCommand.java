@@ -75,7 +75,7 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--warmup",
             paramLabel = "SECONDS",
-            description = "Before time 0 (default: 10, or 45 at full size).")
+            description = "Before time 0 (default: 10, or 55 at full size).")
     private @Nullable Double warmUp;
 
     @Option(names = "--reads-per-second", paramLabel = "N", description = "Verified reads (default: 200).")

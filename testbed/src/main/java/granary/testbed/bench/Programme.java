@@ -30,7 +30,7 @@ record Programme(Load load, long loadMicros, double warmUpSeconds, List<PlannedF
             throw new SetupException("the nodes running in " + options.dir()
                     + " are production nodes, which cannot lie or isolate themselves. Give another --dir");
         }
-        double warmUp = options.warmUpSeconds().orElse(plan.size() == NetworkPlan.Size.FULL ? 45.0 : 10.0);
+        double warmUp = options.warmUpSeconds().orElse(plan.size() == NetworkPlan.Size.FULL ? 55.0 : 10.0);
         return switch (options.source()) {
             case BenchOptions.Recorded(var trace) -> {
                 Load load = TraceFile.read(trace);
