@@ -1,7 +1,8 @@
 # Replaced fault tests, checked by somebody who did not replace them
 
-A fault test that is itself wrong may be replaced only by one as strict. Neither first version below was ever committed, so
-each was reconstructed from the journal, and the replacement was tried against planted bugs.
+A fault test that is itself wrong may be replaced only by one as strict. The first two originals below were never
+committed, so each was reconstructed from the journal, and the replacement was tried against planted bugs. The last four were
+judged by reading alone.
 
 ## Catch-up, with expired batches served 1.5 s late
 
@@ -24,3 +25,41 @@ demands that nothing more is told.
 
 It does not show that every kind of chunk is checked, because the liars spoil only what they happen to be asked for. With
 the check of account pages removed it still passed. `CatchUpTest.peerThatLiesIsBlamedWhicheverChunkItSpoils` caught that.
+
+## `Links.hold`, which now drops a dead client's requests
+
+**As strict for everything that can happen.** The old rule delivered such a request under the *new* process's connection
+number. A real node numbers each connection afresh (`runtime.link.Links`), so that cannot occur, and a client that lies about
+its own requests is another test's business. What nodes send to each other is held as before, across restarts too. No checker
+changed, both seeds stay in `failed-seeds.csv`, and `WorldTest` pins all three directions.
+
+It drops a little more than it must. A real request can arrive late on the *old* connection, after its sender has died. The
+simulator still does that for about two link delays (`LinkEnd`), but no longer for the length of a hold.
+
+## The withholding disperser at full size, with the client restarted before each transfer
+
+**As strict.** The seed, the twenty liars, the ban on healing, the deadline and all three assertions are unchanged: exactly 20
+honest signers, no piece from a liar, and every executor runs the batch. The restart changes only the search for a batch that
+the liar cut, and finding none still fails. The old search depended on the client *not* leaving a disperser that had let it
+down, which is the opposite of what a client should do ([the record](bugs/attack-review.md)).
+
+The transfers before that batch no longer come from a client that remembers the liar. `EveryLieTest` keeps that, at a smaller size.
+
+## The genesis fuzz target, now a round trip
+
+**The old property was wrong, but the new one is weaker.** The old one, known only from [its record](bugs/decoders.md), held that a
+changed file is never accepted. Anybody can write a valid genesis for another network, so that is false. But it would have failed
+at once without the comparison of the `network` field with the hash of the contents, and the round trip would not: it writes
+the computed hash, and reads that back. Only fixed edits, in `GenesisTest` and `LocalNetworkIT`, guard the comparison now.
+
+**Open:** `TextFiles.checkGenesis` should also assert that an accepted file's own `network` field equals `genesis.network()`. That
+is the true part of the old property.
+
+## The withholding liars, once pieces are sent unasked
+
+**As strict in what they do.** Without the change they would have served plain pieces by the new path. Now neither lets a piece
+out, asked or unasked, and `ThreeDangersTest` still demands that on the wire. The holder's late, empty refusals remain.
+
+One count proves less. `told` now rises for each dropped unasked piece, so it no longer shows that anybody *asked* the liar.
+`isToldAndCaughtWhileTransfersSettle` also demands `caught`, which for `withhold` needs a request that was overdue or refused.
+`isToldByANodeThatNoClientPrefers` and the campaign's check that every lie was told rest on `told` alone.
