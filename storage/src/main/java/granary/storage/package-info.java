@@ -10,7 +10,8 @@
  *       {@code Shelf}, and signs once it is synced.
  *   <li>With 40 signatures the {@code Dispersal} has a certificate. It sends that to the orderers and executors, and
  *       reminds the orderers until the batch is ordered or has expired.
- *   <li>The {@code PieceServer} hands pieces to executors, healers and members. Never to an orderer.
+ *   <li>The {@code PieceServer} hands pieces to executors, healers and members. Never to an orderer. A plain piece
+ *       goes to the executors unasked, as soon as it arrives.
  *   <li>The {@code Bookkeeper} follows the finalized chain. A piece that the chain names stays for good, and one whose
  *       expiry it passes is deleted. The {@code Healer} rebuilds those that are {@code Missing}, and the
  *       {@code Scrubber} reads them all again.

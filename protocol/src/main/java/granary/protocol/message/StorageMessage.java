@@ -24,7 +24,10 @@ public sealed interface StorageMessage extends Message {
     /** Anybody but an orderer, to a storage node. The expiry is the header's: nodes file pieces by time. */
     record PieceRequest(Hash batch, long expiryMillis) implements StorageMessage {}
 
-    /** The node's own piece; or none, if it lacks it or is too busy; or those that prove the batch wrongly coded. */
+    /**
+     * The node's own piece; or none, if it lacks it or is too busy; or those that prove the batch wrongly coded. Executors
+     * also get plain pieces that they have not asked for.
+     */
     record Pieces(Hash batch, List<Piece> pieces) implements StorageMessage {}
 
     /** To the other storage nodes, each second while rebuilding many pieces, so that all who do can share one rate. */

@@ -1,0 +1,15 @@
+# The journal
+
+One file for each key decision: the problem, what was tried, the numbers, and the wrong guesses.
+
+| | |
+|---|---|
+| The whole | [three layers](three-layers.md), [machines and ports](ports.md), [the runtime](runtime.md), [receipts](receipts.md) |
+| Arithmetic | [the signature rule](signature-rule.md), [batch verification](batch-verification.md), [the erasure code](erasure-code.md) |
+| Storage | [the batch budget](batch-budget.md), [healing](healing.md) |
+| Ordering | [Simplex](simplex.md), [leader timers](leader-timers.md), [the fence](fence.md) |
+| Execution | [the id window](id-window.md), [checkpoints and snapshots](checkpoints-and-snapshots.md) |
+| Clients | [fail-over](client-failover.md) |
+| Testing | [the simulator](simulator.md), [liars](liars.md), [the history checker](history-checker.md), [planted bugs](planted-bugs.md), [replaced tests](replaced-tests.md) |
+| Speed | [the benchmark](bench.md), [the baseline](baseline.md), [104 nodes on one machine](one-machine.md) |
+| Bugs | [each one, and what found it](bugs) |

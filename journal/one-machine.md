@@ -1,0 +1,77 @@
+# 104 nodes on one machine
+
+All figures are ours: single runs of 20 to 30 s at 31/60/13 with 2 million accounts, so they show directions and not
+margins. Two kinds of 32-thread EPYC were used, with and without AVX-512, and rows from different kinds do not compare.
+
+## Problem
+
+The starting design estimated 21 cores for 40,000 transfers a second. The [baseline](baseline.md) took all 32 for 5,000,
+with a p99 of 13 s. Ordering and storage alone took 19 cores, and took much the same at 2,000 a second.
+
+## What the estimate left out
+
+**Compiling.** It allowed 5 s a JVM. A profile of the whole machine had the optimising compiler at 41% of all samples. An
+orderer runs thousands of methods a few hundred times a second each, so they keep coming due for minutes. Ordering and
+storage nodes now give that compiler only the kernels: hashing, AES, the erasure code and the curve. Turning it off
+altogether was not tried, since the JDK's SHA and AES intrinsics exist only there. Its share in those nodes fell to 0.2 cores.
+
+**Waking up.** A message was budgeted at 27 to 49 µs, measured in a warm loop. Here 60 storage nodes spent 5.9 cores on
+about 9,000 requests a second, most of them for a piece of 35 KB. Their profile is flat: kernel 24%, then Netty, TLS and
+Protobuf at a few percent each. We read that as cold caches and the quick compiler's code. There was nothing to tune, so
+the work became having fewer wake-ups.
+
+**Saturation feeds itself.** Once the machine is full, clients suspect their dispersers and spread out, which makes more
+batches, which cost more. In one run 594,000 of 799,000 transfers were sent again.
+
+## Steps, at 40,000 a second with shared signatures
+
+| Step | AVX-512 | Saved a second | p50 | p99 | Batches, views a second | Cores: ordering, storage, execution, clients |
+|---|---|---|---|---|---|---|
+| Baseline, less four commits | not noted | 13,052 | 53 s | 79 s | 38, 8.2 | 6.9, 8.4, 11.5, 3.5 |
+| Frugal compiler; two dispersers, not four | not noted | 30,044 | 5.6 s | 14 s | 27, 8.0 | 6.2, 6.8, 11.5, 2.8 |
+| Four again, on a fixed beat of 200 ms | no | 31,294 | 6.2 s | 8.9 s | 31, 7.4 | 6.2, 6.7, 11.3, 2.8 |
+| Batch verification, first version | no | 22,069 | 11 s | 26 s | 24, 6.5 | 7.0, 9.5, 9.9, 2.1 |
+| Adaptive beat, fewer reports, calmer clients | no | 31,016 | 6.9 s | 10 s | 28, 7.1 | 5.9, 6.9, 11.7, 3.1 |
+| The same code | yes | 37,818 | 881 ms | 3.0 s | 28, 9.0 | 5.7, 7.7, 11.2, 2.8 |
+| Plain pieces sent unasked; adaptive gathering | yes | 39,375 | 363 ms | 1.0 s | 22, 6.8 | 4.7, 6.0, 10.1, 3.2 |
+| Staggered flushes; 10 s more warm-up | yes | 39,616 | 311 ms | 591 ms | 20, 7.7 | 4.5, 5.5, 9.3, 3.0 |
+
+Several steps changed two things at once, and neither has been measured alone.
+
+## The decisions
+
+**A shared beat.** With dispersers cutting at their own times, a transfer waited up to 100 ms for a batch and then up to 80
+for a block. When all cut at the same moments by the wall clock, the leader proposes as soon as the beat's certificates are
+in, and the second wait is gone. That pays for a beat of 200 ms, which halves the batches.
+
+- *Two dispersers* also halve them, but put 30 MB/s of pieces on each one's single thread, and left the views as they were.
+- *A fixed 200 ms* taxes every network that has time to spare, and five storage tests rightly said so. So the beat follows the time
+  that certificates take: 100 ms, 200 beyond 25 ms, and 400 beyond 160 ms. The slowest beat is the brake that saturation lacked.
+- We expected 5 views a second from a 200 ms beat and got 9: under strain a beat's certificates arrive further apart than the
+  leader's 25 ms, and each straggler had a view to itself. The leader now waits two rounds of votes, up to 80 ms. It is
+  still 7 or 8.
+
+**Plain pieces go to executors unasked.** Thirteen executors asked 20 holders each for every batch: 260 wake-ups. A holder
+now sends its plain piece to all of them as it arrives. This was the largest step: storage's event loops went from 5.9
+cores to 3.5, and fetching a batch from 172 ms to 36. Executors keep at most 1 MiB unchecked from each holder, and ask for
+whatever did not come. The price is that a batch which is never certified is forwarded too, within its disperser's quota.
+The disperser could send whole batches instead, but that is 65 MB/s from each of four machines. Argued, not built.
+
+The withholding liars ignored requests only, so this would have silently disarmed them. They now drop unasked pieces too.
+
+**Staggered flushes.** Every few seconds latency doubled for a second or two. Nodes of a layer write the same bytes into
+equal buffers, so we suspected that they flush together. With buffers of random sizes the worst second's p99 went from 1.2 s to
+0.8. The cause was inferred, not traced.
+
+## What failed, or is unexplained
+
+- Batch verification made things *worse* without AVX-512: its rehearsal never won, and kept trying, at 12 to 14% of the
+  machine. It no longer tries there.
+- Direct I/O for flushes was meant to spare the page cache, since clearing fresh pages took up to 9% of samples. Its one run
+  fell on a host that was stealing the processors, so it says nothing, and it is off.
+- Even with a backlog of seconds, 7 to 14% of the machine stayed idle. We do not know why.
+
+## What is left
+
+Executors spend 0.7 cores each, of which 28% is SHA-256, and half is on the one thread that applies and rehashes. Votes
+still go from all to all. Storage nodes that disperse reach 416 MB.
