@@ -146,19 +146,33 @@ class HoldingTest {
         layer.await(holder::isReady);
         var request = new PieceRequest(large.header().id(), large.header().expiryMillis());
         Puppet executor = layer.chain.executors().getFirst();
+        int unasked = executor.received(Pieces.class).size();
 
         IntStream.range(0, 2000).forEach(_ -> layer.client(1).send(holder.id(), request));
         layer.world.runFor(3);
         executor.send(holder.id(), request);
         layer.world.runFor(10);
 
-        assertThat(executor.received(Pieces.class))
+        assertThat(executor.received(Pieces.class).stream().skip(unasked))
                 .containsExactly(new Pieces(request.batch(), List.of(large.pieceOf(holder))));
         layer.world.runFor(1000);
         assertThat(layer.client(1).received(Pieces.class))
                 .hasSize(2000)
                 .filteredOn(answer -> !answer.pieces().isEmpty())
                 .hasSizeBetween(100, 300);
+    }
+
+    @Test
+    void executorsAreSentThePlainPiecesUnaskedAndNoOthers() {
+        HandCut.of(layer, 0).order(layer.honest());
+
+        for (Puppet executor : layer.chain.executors()) {
+            assertThat(executor.received(Pieces.class))
+                    .extracting(sent -> sent.pieces().getFirst().index())
+                    .isNotEmpty()
+                    .doesNotHaveDuplicates()
+                    .isSubsetOf(0, 1);
+        }
     }
 
     private void assertRejected(Store store, Fault fault) {
