@@ -1,7 +1,7 @@
 # Replaced fault tests, checked by somebody who did not replace them
 
 A fault test that is itself wrong may be replaced only by one as strict. The first two originals below were never
-committed, so each was reconstructed from the journal, and the replacement was tried against planted bugs. The last four were
+committed, so each was reconstructed from the journal, and the replacement was tried against planted bugs. The others were
 judged by reading alone.
 
 ## Catch-up, with expired batches served 1.5 s late
@@ -63,3 +63,9 @@ out, asked or unasked, and `ThreeDangersTest` still demands that on the wire. Th
 One count proves less. `told` now rises for each dropped unasked piece, so it no longer shows that anybody *asked* the liar.
 `isToldAndCaughtWhileTransfersSettle` also demands `caught`, which for `withhold` needs a request that was overdue or refused.
 `isToldByANodeThatNoClientPrefers` and the campaign's check that every lie was told rest on `told` alone.
+
+## An executor served beside a greedy reader
+
+**As strict.** `HoldingTest` began to fail when plain pieces were first sent unasked, because it counted those as answers. It now
+skips what had arrived before the request. The flood, the 10 ms and the demand for exactly one answer are unchanged. An unasked
+piece cannot pass for the answer: the holder forwards its piece on first keeping it, which is before its restart in this test.
