@@ -52,8 +52,8 @@ changed file is never accepted. Anybody can write a valid genesis for another ne
 at once without the comparison of the `network` field with the hash of the contents, and the round trip would not: it writes
 the computed hash, and reads that back. Only fixed edits, in `GenesisTest` and `LocalNetworkIT`, guard the comparison now.
 
-**Open:** `TextFiles.checkGenesis` should also assert that an accepted file's own `network` field equals `genesis.network()`. That
-is the true part of the old property.
+`TextFiles.checkGenesis` now also asserts that an accepted file's own `network` field equals `genesis.network()`. That is the
+true part of the old property.
 
 ## The withholding liars, once pieces are sent unasked
 

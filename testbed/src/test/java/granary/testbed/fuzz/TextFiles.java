@@ -21,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The files that people edit, or are handed by others. */
 final class TextFiles {
@@ -75,6 +76,8 @@ final class TextFiles {
 
     private static void checkGenesis(byte[] json) {
         Genesis genesis = GenesisFile.parse(json);
+        assertThat(JsonMapper.shared().readTree(json).path("network").asString())
+                .isEqualTo(genesis.network().toString());
         assertThatCode(() -> assertThat(GenesisFile.parse(written(genesis)).network())
                         .isEqualTo(genesis.network()))
                 .doesNotThrowAnyException();
