@@ -22,3 +22,17 @@ and the executors adopted 8 snapshots.
 - In `storms`, `no-quorum-ordering` began with about 90,000 transfers waiting. A new transfer would hardly have been saved
   within its 10 s even with a quorum, so *no-quorum-no-save* showed little there. The same goes for the two outages after it.
 - The four waves of `wipe-all` took 55, 67, 106 and 176 s to be whole, as history grew to under 8 minutes of this load.
+
+## Again, after the speed changes
+
+Four parts were repeated once on 009d788, beside two runs of the test suite, and passed. `wipe-all` was not repeated.
+
+| Part | Transfers |
+|---|---:|
+| `storms` | 1,319,170 |
+| `lies` | 946,603 |
+| `crashes` | 861,539 |
+| `disks` | 1,123,837 |
+
+With a third of every layer failing together, the p99 was 1.6 s killed, 2.2 s paused, 1.8 s forging and 6.0 s withholding.
+After `kill-everything` the network took 88 s to be whole.
