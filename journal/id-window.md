@@ -56,7 +56,7 @@ an absence is never signed about an id that is in neither.
 
 ## Limits
 
-Beyond 8 million ids, results are paced so that the window fits the heap ([the attack review](bugs/attack-review.md)).
+Once the window has taken a third of the heap that is spare for it, results are paced so that it fits ([the attack review](bugs/attack-review.md)).
 
 A member who puts a whole window's ids into one second makes one large table, whose doubling pauses the executor, and bins
 of about 2 MB. Both are bounded, and neither was measured. Stored results and their index are never pruned: 69 bytes a

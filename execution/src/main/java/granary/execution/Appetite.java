@@ -1,5 +1,7 @@
 package granary.execution;
 
+import granary.protocol.genesis.Timing;
+
 /**
  * Whether this node wants more transactions. Each result stays in memory for a whole id window, and storage counts only
  * bytes, so small transactions could fill the heap of every executor alike, and again after each restart. Once the window
@@ -18,6 +20,24 @@ public final class Appetite {
     public record Limits(long crowdedIds, long resultsPerSecond) {
         /** A tenth above the peak of 40,000 a second. The window stays under 22 million ids, or 1.4 GB. */
         public static final Limits STANDARD = new Limits(8_000_000, 44_000);
+
+        private static final long BYTES_PER_ID = 64;
+        private static final long BYTES_PER_ACCOUNT = 200;
+
+        /** The undo log, recent results, watches, and the batches that are on their way in. */
+        private static final long WORKING_BYTES = 384L << 20;
+
+        /** A heap that is too small for the sum below still has to run something. */
+        private static final long LEAST_IDS = 1_000_000;
+
+        /** Gives the window what the rest leaves of the heap: a third to fill at any rate, and two thirds at the pace. */
+        public static Limits forHeap(long heapBytes, int accounts, Timing timing) {
+            long collectorsBytes = heapBytes / 8;
+            long spareBytes = heapBytes - collectorsBytes - WORKING_BYTES - accounts * BYTES_PER_ACCOUNT;
+            long ids = Math.max(LEAST_IDS, spareBytes / BYTES_PER_ID);
+            long keptMillis = timing.idWindowMillis() + timing.idSkewMillis();
+            return new Limits(ids / 3, Math.max(1, (ids - ids / 3) * 1000 / keptMillis));
+        }
     }
 
     private final Limits limits;

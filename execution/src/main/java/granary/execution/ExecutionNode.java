@@ -59,8 +59,14 @@ public final class ExecutionNode implements NodeMachine {
     private @Nullable String haltedBecause;
     private long lastHeight;
 
+    /** For a node that has its JVM to itself. */
     public ExecutionNode(Identity identity, Host host, Disk disk, OpeningAccounts opening) {
-        this(identity, host, disk, opening, ExecutionTuning.STANDARD);
+        this(
+                identity,
+                host,
+                disk,
+                opening,
+                ExecutionTuning.forHeap(Runtime.getRuntime().maxMemory(), identity.genesis()));
     }
 
     public ExecutionNode(Identity identity, Host host, Disk disk, OpeningAccounts opening, ExecutionTuning tuning) {
@@ -79,6 +85,7 @@ public final class ExecutionNode implements NodeMachine {
         operators = new OperatorDesk(genesis, host, archive, locker);
         surroundings = new Replica.Surroundings(identity, host, tuning, archive, follower, supply, attestor);
         reports = new Reports(genesis, host);
+        host.monitor().gauge("sustainable_results_per_second", tuning.appetite().resultsPerSecond());
     }
 
     @Override

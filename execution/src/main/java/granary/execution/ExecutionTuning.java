@@ -2,6 +2,7 @@ package granary.execution;
 
 import granary.execution.archive.Checkpointer;
 import granary.execution.catchup.Learner;
+import granary.protocol.genesis.Genesis;
 
 /**
  * Sizes and periods that each executor may choose for itself. None of them affects an outcome.
@@ -28,4 +29,15 @@ public record ExecutionTuning(
     /** So small that a simulated minute meets slices, checkpoints, the disk and snapshots. */
     public static final ExecutionTuning BRISK = new ExecutionTuning(
             3, 4, 16, new Checkpointer.Period(5, 50), new Learner.Limits(20, 4000), Appetite.Limits.STANDARD);
+
+    /** The standard tuning, with as much appetite as a heap of this size can bear. */
+    public static ExecutionTuning forHeap(long heapBytes, Genesis genesis) {
+        return new ExecutionTuning(
+                STANDARD.sliceTransactions,
+                STANDARD.recentBlocks,
+                STANDARD.tipLagBlocks,
+                STANDARD.checkpoints,
+                STANDARD.snapshots,
+                Appetite.Limits.forHeap(heapBytes, genesis.accounts().count(), genesis.timing()));
+    }
 }

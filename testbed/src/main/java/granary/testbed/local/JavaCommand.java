@@ -109,7 +109,7 @@ final class JavaCommand {
                         "-XX:ConcGCThreads=1",
                         "-Xmn" + (32 + accounts / 10_000) + "m",
                         "-Xms" + (64 + accounts / 2500) + "m",
-                        "-Xmx" + (1600 + accounts / 3000) + "m");
+                        "-Xmx" + (2000 + accounts / 5000) + "m");
         };
     }
 
