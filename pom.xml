@@ -24,6 +24,7 @@
     <module>execution</module>
     <module>runtime</module>
     <module>client</module>
+    <module>member</module>
     <module>testbed</module>
     <module>cli</module>
   </modules>
@@ -72,6 +73,11 @@
       <dependency>
         <groupId>org.granary</groupId>
         <artifactId>client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.granary</groupId>
+        <artifactId>member</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

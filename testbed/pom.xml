@@ -35,6 +35,10 @@
     </dependency>
     <dependency>
       <groupId>org.granary</groupId>
+      <artifactId>member</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.granary</groupId>
       <artifactId>client</artifactId>
     </dependency>
     <dependency>

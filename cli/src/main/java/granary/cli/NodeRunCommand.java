@@ -1,61 +1,57 @@
 package granary.cli;
 
-import granary.execution.ExecutionNode;
-import granary.ordering.OrderingNode;
-import granary.protocol.genesis.GenesisFile;
-import granary.protocol.genesis.OpeningAccounts;
-import granary.protocol.port.Disk;
-import granary.protocol.port.Host;
-import granary.protocol.port.Identity;
-import granary.protocol.port.NodeMachine;
+import granary.member.node.NodeConfig;
+import granary.member.node.ProductionNode;
 import granary.runtime.NodeFiles;
-import granary.runtime.NodeProcess;
-import granary.storage.StorageNode;
+import granary.runtime.SetupException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "run", description = "Be one node, in the foreground, until stopped. Its key says which node it is.")
+@Command(name = "run", description = "Be one node, in the foreground, until SIGTERM. Its key says which node it is.")
 final class NodeRunCommand implements Callable<Integer> {
     @Mixin
     CommonOptions common;
 
+    @Option(names = "--config", paramLabel = "FILE", description = "The node's TOML file, such as deploy/node.toml.")
+    @Nullable
+    Path config;
+
     @Option(
             names = "--genesis",
-            required = true,
             paramLabel = "FILE",
-            description = "The genesis file. An executor also needs accounts.bin beside it.")
+            description = "Without --config: the genesis file. An executor also needs accounts.bin beside it.")
+    @Nullable
     Path genesis;
 
-    @Option(names = "--key", required = true, paramLabel = "FILE", description = "The node's private key.")
+    @Option(names = "--key", paramLabel = "FILE", description = "Without --config: the node's private key.")
+    @Nullable
     Path key;
 
     @Option(
             names = "--data",
-            required = true,
             paramLabel = "DIR",
-            description =
-                    "The node's data. If it is missing or empty, the node recovers as one that has lost its disk.")
+            description = "Without --config: the node's data. If there is none, it recovers as from a lost disk.")
+    @Nullable
     Path data;
 
     @Override
     public Integer call() throws InterruptedException {
-        Identity identity = new NodeFiles(genesis, key, data).identity();
-        NodeProcess.run(identity, data, machine(identity));
+        ProductionNode.run(configuration());
         return ExitCode.DONE;
     }
 
-    private BiFunction<Host, Disk, NodeMachine> machine(Identity identity) {
-        return switch (identity.self().layer()) {
-            case ORDERING -> (host, disk) -> new OrderingNode(identity, host, disk);
-            case STORAGE -> (host, disk) -> new StorageNode(identity, host, disk);
-            case EXECUTION -> {
-                OpeningAccounts accounts = GenesisFile.readAccounts(identity.genesis(), genesis);
-                yield (host, disk) -> new ExecutionNode(identity, host, disk, accounts);
-            }
-        };
+    private NodeConfig configuration() {
+        if (config != null && genesis == null && key == null && data == null) {
+            return NodeConfig.read(config);
+        }
+        if (config == null && genesis != null && key != null && data != null) {
+            return new NodeConfig(new NodeFiles(genesis, key, data), Optional.empty(), true);
+        }
+        throw new SetupException("give either --config FILE, or all of --genesis, --key and --data");
     }
 }

@@ -4,6 +4,7 @@ import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
@@ -21,10 +22,14 @@ public final class KeyFile {
         Folders.sync(file);
     }
 
+    /** Refuses a file that is open to anybody but its owner. */
     public static byte[] read(Path file) {
         String text;
         try {
             text = Files.readString(file, StandardCharsets.ISO_8859_1).strip();
+            requirePrivate(file);
+        } catch (NoSuchFileException e) {
+            throw new SetupException("there is no key file " + file + ". Correct the path, or restore the key", e);
         } catch (IOException e) {
             throw new SetupException("cannot read the key file " + file + ": " + e, e);
         }
@@ -32,5 +37,13 @@ public final class KeyFile {
             throw new SetupException("the key file " + file + " must hold " + 2 * BYTES + " hexadecimal digits");
         }
         return HexFormat.of().parseHex(text);
+    }
+
+    private static void requirePrivate(Path file) throws IOException {
+        String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
+        if (!mode.endsWith("------")) {
+            throw new SetupException("the key file %s is open to others than its owner (%s). Run: chmod 600 %s"
+                    .formatted(file, mode, file));
+        }
     }
 }

@@ -11,14 +11,23 @@ import java.nio.file.Path;
 
 /** Everything that a node is started from. The key lives outside the data folder, so that it outlasts a wipe. */
 public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir) {
-    /** The key says which of the network's nodes this is. */
+    /** The key says which of the network's nodes this is. Refuses a genesis that lacks any member's signature. */
     public Identity identity() {
-        Genesis genesis = GenesisFile.read(genesisFile);
-        Signer signer = Ed25519.SCHEME.signer(KeyFile.read(keyFile));
-        NodeId self = genesis.nodes().stream()
-                .filter(node -> genesis.seat(node).key().equals(signer.publicKey()))
+        Genesis genesis = GenesisFile.readAgreed(genesisFile);
+        Signer signer = signer(keyFile);
+        return new Identity(holderOf(signer, genesis), signer, new Verifier(genesis, Ed25519.SCHEME));
+    }
+
+    public static Signer signer(Path keyFile) {
+        return Ed25519.SCHEME.signer(KeyFile.read(keyFile));
+    }
+
+    public static NodeId holderOf(Signer key, Genesis genesis) {
+        return genesis.nodes().stream()
+                .filter(node -> genesis.seat(node).key().equals(key.publicKey()))
                 .findFirst()
-                .orElseThrow(() -> new SetupException("the key in " + keyFile + " is no node's in " + genesisFile));
-        return new Identity(self, signer, new Verifier(genesis, Ed25519.SCHEME));
+                .orElseThrow(() -> new SetupException(
+                        "the key is no node's in the network '%s'. Use a node's key, and the genesis that names it"
+                                .formatted(genesis.name())));
     }
 }

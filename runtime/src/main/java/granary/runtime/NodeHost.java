@@ -2,6 +2,7 @@ package granary.runtime;
 
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Seat;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.FirstRecord;
@@ -18,6 +19,7 @@ import granary.runtime.monitor.ThrottledLog;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -101,19 +103,25 @@ public final class NodeHost implements AutoCloseable {
             Path dataDir,
             BiFunction<Host, Disk, NodeMachine> factory,
             Consumer<Throwable> onFailure) {
-        return start(identity, dataDir, DataFolder::open, factory, onFailure);
+        return start(identity, dataDir, addressInGenesis(identity), DataFolder::open, factory, onFailure);
+    }
+
+    static InetSocketAddress addressInGenesis(Identity identity) {
+        Seat seat = identity.genesis().seat(identity.self());
+        return new InetSocketAddress(seat.host(), seat.port());
     }
 
     static NodeHost start(
             Identity identity,
             Path dataDir,
+            InetSocketAddress address,
             Function<DataFolder, Store> opener,
             BiFunction<Host, Disk, NodeMachine> factory,
             Consumer<Throwable> onFailure) {
         DataFolder folder = hold(dataDir, identity.self());
         var host = new NodeHost(identity, folder, opener, factory, onFailure);
         try {
-            host.slot.links().listen(identity.self());
+            host.slot.links().listen(identity.self(), address);
             host.beginLife();
             return host;
         } catch (IOException e) {

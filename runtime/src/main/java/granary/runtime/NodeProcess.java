@@ -1,12 +1,13 @@
 package granary.runtime;
 
 import granary.protocol.genesis.NodeId;
-import granary.protocol.genesis.Seat;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
 import granary.protocol.port.NodeMachine;
+import granary.runtime.disk.DataFolder;
 import granary.runtime.monitor.DefaultLogging;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
@@ -21,24 +22,33 @@ public final class NodeProcess {
 
     private NodeProcess() {}
 
-    /** Runs until the process is told to stop. Throws a {@link SetupException} if the node cannot start. */
+    /** At the node's address in genesis. */
     public static void run(Identity identity, Path dataDir, BiFunction<Host, Disk, NodeMachine> factory)
+            throws InterruptedException {
+        run(identity, dataDir, NodeHost.addressInGenesis(identity), factory);
+    }
+
+    /** Runs until the process is told to stop. Throws a {@link SetupException} if the node cannot start. */
+    public static void run(
+            Identity identity, Path dataDir, InetSocketAddress address, BiFunction<Host, Disk, NodeMachine> factory)
             throws InterruptedException {
         DefaultLogging.includeNews();
         NodeId self = identity.self();
-        NodeHost host = NodeHost.start(identity, dataDir, factory, cause -> stopAtOnce(self, cause));
+        NodeHost host =
+                NodeHost.start(identity, dataDir, address, DataFolder::open, factory, cause -> stopAtOnce(self, cause));
         Thread.setDefaultUncaughtExceptionHandler((_, cause) -> stopAtOnce(self, cause));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             host.close();
             LOG.info("{} has stopped", self);
+            // Left alone, the JVM would report the signal, and a supervisor would take that for a failure.
+            Runtime.getRuntime().halt(0);
         }));
         SignatureWarmUp.start();
-        Seat seat = identity.genesis().seat(self);
         LOG.info(
                 "{} is listening on {}:{}, as process {}",
                 self,
-                seat.host(),
-                seat.port(),
+                address.getHostString(),
+                address.getPort(),
                 ProcessHandle.current().pid());
         Thread.currentThread().join();
     }

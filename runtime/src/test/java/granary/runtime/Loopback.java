@@ -96,7 +96,8 @@ public final class Loopback implements AutoCloseable {
         var lives = new LinkedBlockingQueue<Probe>();
         var failure = new CompletableFuture<Throwable>();
         BiFunction<Host, Disk, NodeMachine> factory = (host, disk) -> new Probe(host, disk, lives::add);
-        NodeHost host = NodeHost.start(identity(node), dataDir, opener, factory, failure::complete);
+        NodeHost host = NodeHost.start(
+                identity(node), dataDir, NodeHost.addressInGenesis(identity(node)), opener, factory, failure::complete);
         hosts.add(host);
         return new Node(host, lives, failure);
     }

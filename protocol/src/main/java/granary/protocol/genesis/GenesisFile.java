@@ -6,25 +6,31 @@ import granary.protocol.codec.Reader;
 import granary.protocol.crypto.Domain;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signature;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Genesis as JSON, with the opening accounts in a binary file beside it that only executors and auditors need. A file
  * that cannot be used gives a {@link MalformedException} that names it and says why.
  */
 public final class GenesisFile {
+    private static final String SIGNATURES = "signatures";
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(SerializationFeature.INDENT_OUTPUT)
@@ -52,20 +58,50 @@ public final class GenesisFile {
 
     record SeatEntry(int member, String key, String host, int port) {}
 
+    record SignatureEntry(int member, String signature) {}
+
     private GenesisFile() {}
 
+    /** Whoever has signed it. That is enough for checking proofs against a file that one already trusts. */
     public static Genesis read(Path file) {
+        return readSigned(file).genesis();
+    }
+
+    /** Refuses a genesis that any of its members has not signed. */
+    public static Genesis readAgreed(Path file) {
+        SignedGenesis signed = readSigned(file);
+        List<String> missing = signed.missing();
+        if (!missing.isEmpty()) {
+            throw new MalformedException(
+                    "the genesis file %s lacks a valid signature from %s. Use the file that 'granary ceremony gather' completed"
+                            .formatted(file, String.join(", ", missing)));
+        }
+        return signed.genesis();
+    }
+
+    public static SignedGenesis readSigned(Path file) {
         byte[] json = contents(file);
         try {
-            return parse(json);
+            return parseSigned(json);
         } catch (MalformedException e) {
             throw new MalformedException("the genesis file " + file + " is broken: " + e.getMessage());
         }
     }
 
     public static Genesis parse(byte[] json) {
+        return parseSigned(json).genesis();
+    }
+
+    private static SignedGenesis parseSigned(byte[] json) {
         try {
-            return toGenesis(present(JSON.readValue(json, Document.class)));
+            if (!(JSON.readTree(json) instanceof ObjectNode fields)) {
+                throw new MalformedException("it is not a JSON object");
+            }
+            JsonNode signatures = fields.remove(SIGNATURES);
+            Genesis genesis = toGenesis(JSON.treeToValue(fields, Document.class));
+            return signatures == null
+                    ? SignedGenesis.byNobody(genesis)
+                    : new SignedGenesis(genesis, signatures(JSON.treeToValue(signatures, SignatureEntry[].class)));
         } catch (JacksonException e) {
             throw new MalformedException(
                     e.getCause() instanceof MalformedException cause
@@ -75,6 +111,15 @@ public final class GenesisFile {
     }
 
     public static void write(Genesis genesis, Path file) throws IOException {
+        write(SignedGenesis.byNobody(genesis), file);
+    }
+
+    public static void write(SignedGenesis signed, Path file) throws IOException {
+        Files.writeString(file, toJson(signed));
+    }
+
+    public static String toJson(SignedGenesis signed) {
+        Genesis genesis = signed.genesis();
         var document = new Document(
                 Genesis.PROTOCOL_VERSION,
                 genesis.network().toString(),
@@ -90,7 +135,11 @@ public final class GenesisFile {
                 entries(genesis.ordering()),
                 entries(genesis.storage()),
                 entries(genesis.execution()));
-        Files.writeString(file, JSON.writeValueAsString(document) + "\n");
+        ObjectNode fields = JSON.valueToTree(document);
+        signed.signatures()
+                .forEach((member, signature) ->
+                        fields.withArray(SIGNATURES).addPOJO(new SignatureEntry(member, signature.toString())));
+        return JSON.writeValueAsString(fields) + "\n";
     }
 
     public static OpeningAccounts readAccounts(Genesis genesis, Path genesisFile) {
@@ -107,7 +156,7 @@ public final class GenesisFile {
         Files.write(accountsBeside(genesisFile), accounts.packed().array());
     }
 
-    private static Path accountsBeside(Path genesisFile) {
+    public static Path accountsBeside(Path genesisFile) {
         return genesisFile.resolveSibling("accounts.bin");
     }
 
@@ -141,6 +190,16 @@ public final class GenesisFile {
                 genesis.network().toString().equals(document.network()),
                 "its contents do not hash to the network that it names, so it has been changed");
         return genesis;
+    }
+
+    private static SortedMap<Integer, Signature> signatures(SignatureEntry @Nullable [] entries) {
+        var signatures = new TreeMap<Integer, Signature>();
+        for (SignatureEntry entry : present(entries)) {
+            String hex = present(entry).signature();
+            MalformedException.require(hex.matches("\\p{XDigit}{128}"), "a signature is not 128 hex digits");
+            signatures.put(entry.member(), Signature.of(HexFormat.of().parseHex(hex)));
+        }
+        return signatures;
     }
 
     private static Committee committee(Layer layer, List<SeatEntry> entries) {

@@ -13,7 +13,8 @@ public interface Statement extends Encodable {
         PIECE_HELD(3),
         VOTE(4),
         ATTESTATION(5),
-        ABSENCE(6);
+        ABSENCE(6),
+        GENESIS(7);
 
         final int tag;
 

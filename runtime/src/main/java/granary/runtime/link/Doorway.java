@@ -2,7 +2,6 @@ package granary.runtime.link;
 
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
-import granary.protocol.genesis.Seat;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.io.IOException;
@@ -26,18 +25,17 @@ final class Doorway {
     private final Channel socket;
 
     /** Blocks until the port is ours. */
-    Doorway(Links links, NodeId self, Seat seat) throws IOException {
+    Doorway(Links links, NodeId self, InetSocketAddress address) throws IOException {
         this.links = links;
-        ChannelFuture binding = Transport.listening(links.loop(), this::accept)
-                .bind(new InetSocketAddress(seat.host(), seat.port()))
-                .awaitUninterruptibly();
+        ChannelFuture binding =
+                Transport.listening(links.loop(), this::accept).bind(address).awaitUninterruptibly();
         if (!binding.isSuccess()) {
             throw new IOException(
-                    "%s cannot listen on %s:%d. Is the port in use, perhaps by this very node? (%s)"
+                    "%s cannot listen on %s:%d. Is the port in use, perhaps by this very node? If the address is not this machine's, set 'listen'. (%s)"
                             .formatted(
                                     self,
-                                    seat.host(),
-                                    seat.port(),
+                                    address.getHostString(),
+                                    address.getPort(),
                                     binding.cause().getMessage()),
                     binding.cause());
         }

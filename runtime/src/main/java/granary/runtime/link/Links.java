@@ -15,6 +15,7 @@ import granary.runtime.monitor.ThrottledLog;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -69,10 +70,18 @@ public final class Links implements Network {
         crowding = new Crowding(() -> loop.execute(this::makeRoom));
     }
 
-    /** Takes the node's port, or says why not. Callers wait at the door until {@link #open}. Not for the event loop. */
+    /** At the node's address in genesis. */
     public void listen(NodeId self) throws IOException {
+        listen(
+                self,
+                new InetSocketAddress(
+                        genesis.seat(self).host(), genesis.seat(self).port()));
+    }
+
+    /** Takes the node's port, or says why not. Callers wait at the door until {@link #open}. Not for the event loop. */
+    public void listen(NodeId self, InetSocketAddress address) throws IOException {
         admission = Admission.of(self);
-        doorway = new Doorway(this, self, genesis.seat(self));
+        doorway = new Doorway(this, self, address);
     }
 
     public void open(Predicate<NodeId> dialed) {

@@ -3,6 +3,7 @@ package granary.testbed.local;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
@@ -11,6 +12,7 @@ import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.OpeningAccounts;
 import granary.protocol.genesis.Seat;
+import granary.protocol.genesis.SignedGenesis;
 import granary.protocol.genesis.Timing;
 import granary.runtime.KeyFile;
 import granary.runtime.NodeFiles;
@@ -58,7 +60,7 @@ final class Founding {
         var genesis = new Genesis(
                 "local", System.currentTimeMillis(), Timing.STANDARD, members(), committees(ports), accounts.pin());
         GenesisFile.writeAccounts(accounts, layout.genesis());
-        GenesisFile.write(genesis, layout.genesis());
+        GenesisFile.write(SignedGenesis.byAll(genesis, memberKeys()), layout.genesis());
         genesis.nodes().parallelStream().forEach(node -> createNode(genesis, node));
 
         try (Stream<Path> made = Files.list(layout.dir())) {
@@ -81,6 +83,12 @@ final class Founding {
             throw new SetupException("cannot create " + node + ": " + e, e);
         }
         NodeHost.createData(genesis, node, files.dataDir());
+    }
+
+    private List<Signer> memberKeys() {
+        return IntStream.range(0, NetworkPlan.MEMBERS)
+                .mapToObj(keys::memberClient)
+                .toList();
     }
 
     private List<Member> members() {

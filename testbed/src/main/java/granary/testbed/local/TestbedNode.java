@@ -1,10 +1,7 @@
 package granary.testbed.local;
 
-import granary.execution.ExecutionNode;
-import granary.ordering.OrderingNode;
+import granary.member.node.ProductionNode;
 import granary.protocol.codec.MalformedException;
-import granary.protocol.genesis.GenesisFile;
-import granary.protocol.genesis.OpeningAccounts;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
@@ -12,7 +9,6 @@ import granary.protocol.port.NodeMachine;
 import granary.runtime.NodeFiles;
 import granary.runtime.NodeProcess;
 import granary.runtime.SetupException;
-import granary.storage.StorageNode;
 import granary.testbed.liar.PlotFile;
 import granary.testbed.liar.Turncoat;
 import granary.testbed.liar.Vigour;
@@ -38,19 +34,8 @@ public final class TestbedNode {
     }
 
     private static BiFunction<Host, Disk, NodeMachine> machine(Identity identity, NodeFiles files) {
-        BiFunction<Host, Disk, NodeMachine> honest = honestMachine(identity, files);
+        BiFunction<Host, Disk, NodeMachine> honest = ProductionNode.machine(identity, files);
         var plots = new PlotFile(files.dataDir());
         return (host, disk) -> new Turncoat(identity, host, plots, Vigour.REAL, tapped -> honest.apply(tapped, disk));
-    }
-
-    private static BiFunction<Host, Disk, NodeMachine> honestMachine(Identity identity, NodeFiles files) {
-        return switch (identity.self().layer()) {
-            case ORDERING -> (host, disk) -> new OrderingNode(identity, host, disk);
-            case STORAGE -> (host, disk) -> new StorageNode(identity, host, disk);
-            case EXECUTION -> {
-                OpeningAccounts accounts = GenesisFile.readAccounts(identity.genesis(), files.genesisFile());
-                yield (host, disk) -> new ExecutionNode(identity, host, disk, accounts);
-            }
-        };
     }
 }

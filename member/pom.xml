@@ -1,0 +1,38 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>org.granary</groupId>
+    <artifactId>granary</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+
+  <artifactId>member</artifactId>
+  <description>What a member runs on its own machines: the genesis ceremony, and a production node.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.granary</groupId>
+      <artifactId>storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.granary</groupId>
+      <artifactId>ordering</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.granary</groupId>
+      <artifactId>execution</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.granary</groupId>
+      <artifactId>runtime</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tomlj</groupId>
+      <artifactId>tomlj</artifactId>
+      <version>2.2.0</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,82 @@
+package granary.member.node;
+
+import granary.protocol.genesis.GenesisFile;
+import granary.runtime.NodeFiles;
+import granary.runtime.SetupException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.tomlj.Toml;
+
+/**
+ * What a node's TOML file says.
+ *
+ * @param listen empty for the node's address in genesis
+ * @param sharedMachine whether other nodes run beside it, so that it should be frugal
+ */
+public record NodeConfig(NodeFiles files, Optional<Address> listen, boolean sharedMachine) {
+    private static final Settings.Key GENESIS = new Settings.Key("genesis", "\"genesis.json\"");
+    private static final Settings.Key KEY = new Settings.Key("key", "\"node.key\"");
+    private static final Settings.Key DATA = new Settings.Key("data", "\"data\"");
+    private static final Settings.Key LISTEN = new Settings.Key("listen", "\"0.0.0.0:7100\"");
+    private static final Settings.Key SHARED_MACHINE = new Settings.Key("shared_machine", "true");
+
+    /** Throws a {@link SetupException} that names every mistake, in the file or in what it points to, by its line. */
+    public static NodeConfig read(Path file) {
+        var settings = Settings.read(file, List.of(GENESIS, KEY, DATA, LISTEN, SHARED_MACHINE));
+        Optional<Path> genesisFile = settings.path(GENESIS);
+        Optional<Path> keyFile = settings.path(KEY);
+        Optional<Path> dataDir = settings.path(DATA);
+        Optional<Address> listen = settings.text(LISTEN).flatMap(settings.checking(LISTEN, Address::parse));
+        boolean sharedMachine = settings.flag(SHARED_MACHINE).orElse(false);
+
+        var genesis = genesisFile.flatMap(settings.checking(GENESIS, GenesisFile::readAgreed));
+        var signer = keyFile.flatMap(settings.checking(KEY, NodeFiles::signer));
+        var _ = genesis.flatMap(
+                network -> signer.flatMap(settings.checking(KEY, key -> NodeFiles.holderOf(key, network))));
+        var _ = dataDir.flatMap(settings.checking(DATA, NodeConfig::requireFolder));
+        settings.requireNoMistakes();
+        return new NodeConfig(
+                new NodeFiles(genesisFile.orElseThrow(), keyFile.orElseThrow(), dataDir.orElseThrow()),
+                listen,
+                sharedMachine);
+    }
+
+    /** The paths are written as they are, so relative ones will be taken from the file's folder. */
+    public String toToml() {
+        return """
+                # One node of Granary Ledger. Run it with: granary node run --config THIS_FILE
+                # Relative paths start from the folder that holds this file.
+
+                # The genesis file, signed by every member. An executor also needs accounts.bin beside it.
+                genesis = "%s"
+
+                # The node's private key, readable by its owner alone. The key says which node this is.
+                key = "%s"
+
+                # The node's data. The folder must exist. If it is empty, the node recovers as one that has lost its disk.
+                data = "%s"
+
+                # Where to listen, if not at this node's address in genesis: behind NAT, say, or on every interface.
+                %s
+
+                # Set to true if other nodes run on this machine: the node then takes less memory and compiles less.
+                shared_machine = %s
+                """.formatted(
+                        Toml.tomlEscape(files.genesisFile().toString()),
+                        Toml.tomlEscape(files.keyFile().toString()),
+                        Toml.tomlEscape(files.dataDir().toString()),
+                        listen.map(address -> "listen = \"" + address + "\"").orElse("# " + LISTEN.exampleLine()),
+                        sharedMachine);
+    }
+
+    /** A mistyped path or a disk that is not mounted must not pass for a lost disk, which costs a recovery. */
+    private static Path requireFolder(Path dataDir) {
+        if (!Files.isDirectory(dataDir)) {
+            throw new SetupException("there is no folder " + dataDir
+                    + ". Correct the path or mount the disk; or, if the data is really lost, make an empty folder");
+        }
+        return dataDir;
+    }
+}

@@ -1,0 +1,53 @@
+package granary.member.node;
+
+import granary.execution.ExecutionNode;
+import granary.ordering.OrderingNode;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.GenesisFile;
+import granary.protocol.genesis.OpeningAccounts;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Host;
+import granary.protocol.port.Identity;
+import granary.protocol.port.NodeMachine;
+import granary.runtime.NodeFiles;
+import granary.runtime.NodeProcess;
+import granary.runtime.SetupException;
+import granary.storage.StorageNode;
+import java.nio.file.Path;
+import java.util.function.BiFunction;
+
+/** The program that a member runs: one layer's machine, with nothing wrapped around it. */
+public final class ProductionNode {
+    private static final int CANNOT_START = 2;
+
+    private ProductionNode() {}
+
+    /** Takes the configuration file. */
+    public static void main(String[] args) throws InterruptedException {
+        try {
+            run(NodeConfig.read(Path.of(args[0])));
+        } catch (SetupException | MalformedException e) {
+            System.err.println("granary: " + e.getMessage());
+            System.exit(CANNOT_START);
+        }
+    }
+
+    /** Until the process is told to stop. */
+    public static void run(NodeConfig config) throws InterruptedException {
+        NodeFiles files = config.files();
+        Identity identity = files.identity();
+        Address listen = config.listen().orElse(Address.of(identity.genesis().seat(identity.self())));
+        NodeProcess.run(identity, files.dataDir(), listen.resolve(), machine(identity, files));
+    }
+
+    public static BiFunction<Host, Disk, NodeMachine> machine(Identity identity, NodeFiles files) {
+        return switch (identity.self().layer()) {
+            case ORDERING -> (host, disk) -> new OrderingNode(identity, host, disk);
+            case STORAGE -> (host, disk) -> new StorageNode(identity, host, disk);
+            case EXECUTION -> {
+                OpeningAccounts accounts = GenesisFile.readAccounts(identity.genesis(), files.genesisFile());
+                yield (host, disk) -> new ExecutionNode(identity, host, disk, accounts);
+            }
+        };
+    }
+}

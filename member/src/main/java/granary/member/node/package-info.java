@@ -1,0 +1,8 @@
+/**
+ * A production node: its configuration file, its JVM's options and its process. Nothing here knows the testbed, where
+ * the liars live.
+ */
+@NullMarked
+package granary.member.node;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,159 @@
+package granary.member.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.GenesisFile;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.Member;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.OpeningAccounts;
+import granary.protocol.genesis.Seat;
+import granary.protocol.genesis.SignedGenesis;
+import granary.protocol.genesis.Timing;
+import granary.runtime.KeyFile;
+import granary.runtime.NodeFiles;
+import granary.runtime.SetupException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeConfigTest {
+    private static final String GOOD = "genesis = 'genesis.json'\nkey = 'node.key'\ndata = 'data'\n";
+    private static final List<Signer> MEMBERS = List.of(signer(100), signer(101));
+    private static final Genesis GENESIS = genesis("harvest");
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void layOutANode() throws IOException {
+        GenesisFile.write(SignedGenesis.byAll(GENESIS, MEMBERS), folder.resolve("genesis.json"));
+        KeyFile.create(folder.resolve("node.key"), seed(6));
+        KeyFile.create(folder.resolve("stranger.key"), seed(77));
+        Files.createDirectory(folder.resolve("data"));
+    }
+
+    @Test
+    void whatIsWrittenIsReadWithPathsFromTheFilesFolder() throws IOException {
+        var relative = new NodeFiles(Path.of("genesis.json"), Path.of("node.key"), Path.of("data"));
+        Optional<Address> listen = Optional.of(new Address("::", 7100));
+
+        NodeConfig config = read(new NodeConfig(relative, listen, true).toToml());
+
+        assertThat(config.files().dataDir()).isEqualTo(folder.resolve("data"));
+        assertThat(config.files().identity().self()).isEqualTo(NodeId.storage(2));
+        assertThat(config.listen()).isEqualTo(listen);
+        assertThat(config.sharedMachine()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            lisen = "a:1"           | there is no setting 'lisen'. Remove it, or write one of: genesis, key, data, listen
+            [node]                  | this file has no sections. Remove 'node'
+            listen = 7100           | 'listen' must be text in quotes, such as: listen = "0.0.0.0:7100"
+            listen = 0.0.0.0:7100   | on a line such as: listen = "0.0.0.0:7100"
+            listen = "7100"         | write HOST:PORT
+            listen = "a:70000"      | choose one from 1 to 65535
+            shared_machine = "yes"  | must be true or false, without quotes
+            key = "node.key"        | Give each setting once
+            """)
+    void aMistakeIsNamedWithItsLineAndItsFix(String line, String complaint) {
+        assertRefused(GOOD + line + "\n", "node.toml, line 4: ", complaint);
+    }
+
+    @Test
+    void everyMistakeIsToldAtOnce() {
+        assertRefused(
+                "genesis = 'gone.json'\ndata = 'unmounted'\ncolour = 1\n",
+                "line 1: genesis: there is no file",
+                "line 2: data: there is no folder",
+                "line 3: there is no setting 'colour'",
+                "'key' is missing. Add a line such as: key = \"node.key\"");
+    }
+
+    @Test
+    void aKeyThatOthersCanReadIsRefused() throws IOException {
+        Files.setPosixFilePermissions(folder.resolve("node.key"), PosixFilePermissions.fromString("rw-r-----"));
+
+        assertRefused(GOOD, "line 2", "chmod 600");
+    }
+
+    @Test
+    void aStrangersKeyIsRefused() {
+        assertRefused(GOOD.replace("node.key", "stranger.key"), "line 2", "no node's in the network 'harvest'");
+    }
+
+    @Test
+    void aGenesisIsRefusedUnlessEveryMemberHasSignedThatVeryOne() throws IOException {
+        Path file = folder.resolve("genesis.json");
+        var files = new NodeFiles(file, folder.resolve("node.key"), folder.resolve("data"));
+        SignedGenesis byTheBank = SignedGenesis.byAll(GENESIS, MEMBERS.subList(0, 1));
+        for (SignedGenesis lacking : List.of(
+                byTheBank,
+                byTheBank.with(1, SignedGenesis.sign(GENESIS, MEMBERS.get(0))),
+                byTheBank.with(1, SignedGenesis.sign(genesis("another"), MEMBERS.get(1))))) {
+            GenesisFile.write(lacking, file);
+
+            assertRefused(GOOD, "line 1", "lacks a valid signature from Mill.");
+            assertThatThrownBy(files::identity).isInstanceOf(MalformedException.class);
+            assertThat(GenesisFile.read(file).network()).isEqualTo(GENESIS.network());
+        }
+    }
+
+    private void assertRefused(String toml, String... complaints) {
+        assertThatThrownBy(() -> read(toml)).isInstanceOf(SetupException.class).hasMessageContainingAll(complaints);
+    }
+
+    private NodeConfig read(String toml) throws IOException {
+        return NodeConfig.read(Files.writeString(folder.resolve("node.toml"), toml));
+    }
+
+    private static Genesis genesis(String name) {
+        return new Genesis(
+                name,
+                0,
+                Timing.STANDARD,
+                List.of(
+                        new Member("Bank", MEMBERS.get(0).publicKey()),
+                        new Member("Mill", MEMBERS.get(1).publicKey())),
+                Stream.of(Layer.values()).map(NodeConfigTest::committee).toList(),
+                OpeningAccounts.of(List.of(
+                                new OpeningAccounts.Opening(0, signer(102).publicKey(), 5)))
+                        .pin());
+    }
+
+    private static Committee committee(Layer layer) {
+        return new Committee(
+                layer,
+                IntStream.range(4 * layer.ordinal(), 4 * layer.ordinal() + 4)
+                        .mapToObj(seat -> new Seat(seat % 2, signer(seat).publicKey(), "127.0.0.1", 7100 + seat))
+                        .toList());
+    }
+
+    private static Signer signer(int number) {
+        return Ed25519.SCHEME.signer(seed(number));
+    }
+
+    private static byte[] seed(int number) {
+        byte[] seed = new byte[KeyFile.BYTES];
+        Arrays.fill(seed, (byte) number);
+        return seed;
+    }
+}
