@@ -10,11 +10,13 @@ final class Addends {
     final long[] halfSum = Curve.HALF.clone();
     final long[] halfDifference = Curve.HALF.clone();
     final long[] dxy = Field.zero();
+    private final long[] minusDxy = Field.zero();
 
     /** The points must have z = 1. Until this is called, every lane is the identity. */
     void set(Points points) {
         Field.addAndSubtract(halfSum, halfDifference, points.y, points.x);
         Field.multiply(dxy, points.t, Curve.D);
+        Field.addAndSubtract(dxy, minusDxy, Curve.ZERO, dxy);
         Field.multiply(halfSum, halfSum, Curve.HALF);
         Field.multiply(halfDifference, halfDifference, Curve.HALF);
     }
@@ -24,9 +26,7 @@ final class Addends {
         Lane.save(halfSum, lane, table, start);
         Lane.save(halfDifference, lane, table, start + LIMBS);
         Lane.save(dxy, lane, table, start + 2 * LIMBS);
-        for (int at = start + 2 * LIMBS; at < start + 3 * LIMBS; at++) {
-            table[at + LIMBS] = -table[at];
-        }
+        Lane.save(minusDxy, lane, table, start + 3 * LIMBS);
     }
 
     /** Loads entry {@code choice / 2}, negated if the choice is odd. Signs are random, so nothing branches on one. */

@@ -29,9 +29,10 @@ final class Decoder {
         if (!rootOfRatio(target.x)) {
             return false;
         }
+        addAndSubtract(u, spare, Curve.ZERO, target.x);
         for (int lane = 0; lane < LANES; lane++) {
             if (Lane.isOdd(target.x, lane) != encodings[lane][31] < 0) {
-                Lane.negate(target.x, lane);
+                Lane.copy(target.x, lane, spare, lane);
             }
         }
         multiply(target.t, target.x, target.y);

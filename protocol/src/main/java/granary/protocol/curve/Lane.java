@@ -1,6 +1,5 @@
 package granary.protocol.curve;
 
-import static granary.protocol.curve.Field.HALF_LIMB;
 import static granary.protocol.curve.Field.LANES;
 import static granary.protocol.curve.Field.LIMBS;
 import static granary.protocol.curve.Field.LIMB_BITS;
@@ -31,12 +30,9 @@ final class Lane {
 
     /** Takes the first 255 bits of a little-endian number. */
     static void write(long[] target, int lane, byte[] number) {
-        long carry = 0;
         for (int limb = 0; limb < LIMBS; limb++) {
-            long bits = LittleEndian.bitsFrom(number, limb * LIMB_BITS) & (limb < LIMBS - 1 ? LIMB_MASK : TOP_MASK);
-            long raised = bits + carry + HALF_LIMB;
-            target[limb * LANES + lane] = (raised & LIMB_MASK) - HALF_LIMB;
-            carry = raised >> LIMB_BITS;
+            long mask = limb < LIMBS - 1 ? LIMB_MASK : TOP_MASK;
+            target[limb * LANES + lane] = LittleEndian.bitsFrom(number, limb * LIMB_BITS) & mask;
         }
     }
 
@@ -71,12 +67,6 @@ final class Lane {
         element[lane + 8 * LANES] = source[start + 8];
     }
 
-    static void negate(long[] element, int lane) {
-        for (int at = 0; at < LIMBS * LANES; at += LANES) {
-            element[at + lane] = -element[at + lane];
-        }
-    }
-
     static boolean isZero(long[] element, int lane) {
         long bits = 0;
         for (long limb : canonical(element, lane)) {
@@ -89,7 +79,7 @@ final class Lane {
         return (canonical(element, lane)[0] & 1) == 1;
     }
 
-    /** The unsigned limbs of the one equal number from 0 to the prime less one. */
+    /** The limbs of the one equal number from 0 to the prime less one. */
     static long[] canonical(long[] element, int lane) {
         var limbs = new long[LIMBS];
         for (int limb = 0; limb < LIMBS; limb++) {

@@ -41,7 +41,7 @@ final class Points {
         finish();
     }
 
-    /** The other must be a different object. */
+    /** The other must be a different object. Has the largest product in the package: g of magnitude 3 times h of 2. */
     void add(Points other) {
         addAndSubtract(h, e, y, x);
         addAndSubtract(g, f, other.y, other.x);
@@ -62,7 +62,6 @@ final class Points {
         }
     }
 
-    /** Has the largest product in the package: e of magnitude 3 times f of magnitude 4. */
     private void twice() {
         addAndSubtract(t, e, x, y);
         square(x, x);

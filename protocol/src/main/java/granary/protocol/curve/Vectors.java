@@ -2,8 +2,8 @@ package granary.protocol.curve;
 
 /** Whether this package can pay its way. Safe to ask in a JVM that lacks the Vector API. */
 public final class Vectors {
-    /** With four lanes and no 64-bit multiplication, as in AVX2, a product costs about five times as much. */
-    private static final int MIN_LANES = 8;
+    /** As many as AVX2 has. With two, a product costs about what it does without vectors. */
+    private static final int MIN_LANES = 4;
 
     private Vectors() {}
 

@@ -1,6 +1,5 @@
 package granary.protocol.curve;
 
-import static granary.protocol.curve.Field.HALF_LIMB;
 import static granary.protocol.curve.Field.LANES;
 import static granary.protocol.curve.Field.LIMBS;
 import static granary.protocol.curve.Field.LIMB_BITS;
@@ -15,12 +14,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class FieldTest {
-    private static final long MAGNITUDE_ONE = HALF_LIMB + (1 << 17);
+    private static final long MAGNITUDE_ONE = (1 << LIMB_BITS) + (1 << 17);
 
     private final Random random = new Random(1);
 
     @ParameterizedTest
-    @CsvSource({"1,1", "2,2", "3,4", "4,3", "1,14", "14,1", "2,7"})
+    @CsvSource({"1,1", "2,2", "3,2", "2,3", "1,7", "7,1"})
     void productsAreRightAndOfMagnitudeOneUpToTheLimitOfTheMagnitudes(int leftMagnitude, int rightMagnitude) {
         for (int round = 0; round < 2_000; round++) {
             long[] a = element(leftMagnitude);
@@ -29,8 +28,7 @@ class FieldTest {
 
             Field.multiply(product, product, b);
 
-            assertThat(Arrays.stream(product).map(Math::abs).max().orElseThrow())
-                    .isLessThanOrEqualTo(MAGNITUDE_ONE);
+            assertMagnitudeOne(product);
             for (int lane = 0; lane < LANES; lane++) {
                 assertThat(value(product, lane))
                         .isEqualTo(value(a, lane).multiply(value(b, lane)).mod(PRIME));
@@ -39,7 +37,7 @@ class FieldTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1", "2", "3"})
+    @CsvSource({"1", "2"})
     void squaresAreRightAndOfMagnitudeOneUpToTheLimitOfTheMagnitude(int magnitude) {
         for (int round = 0; round < 2_000; round++) {
             long[] a = element(magnitude);
@@ -47,34 +45,38 @@ class FieldTest {
 
             Field.square(square, square);
 
-            assertThat(Arrays.stream(square).map(Math::abs).max().orElseThrow()).isLessThanOrEqualTo(MAGNITUDE_ONE);
+            assertMagnitudeOne(square);
             for (int lane = 0; lane < LANES; lane++) {
                 assertThat(value(square, lane)).isEqualTo(value(a, lane).pow(2).mod(PRIME));
             }
         }
     }
 
-    @Test
-    void sumsAndDifferencesMayOverwriteTheirOperands() {
-        long[] a = element(2);
-        long[] b = element(2);
-        long[] sum = b.clone();
-        long[] difference = a.clone();
+    @ParameterizedTest
+    @CsvSource({"1,1", "2,2", "1,7", "7,1", "7,7"})
+    void differencesAreRightAndOfMagnitudeOneAndMayOverwriteTheirOperands(int leftMagnitude, int rightMagnitude) {
+        for (int round = 0; round < 2_000; round++) {
+            long[] a = element(leftMagnitude);
+            long[] b = element(rightMagnitude);
+            long[] sum = b.clone();
+            long[] difference = a.clone();
 
-        Field.addAndSubtract(sum, difference, difference, sum);
+            Field.addAndSubtract(sum, difference, difference, sum);
 
-        for (int lane = 0; lane < LANES; lane++) {
-            assertThat(value(sum, lane))
-                    .isEqualTo(value(a, lane).add(value(b, lane)).mod(PRIME));
-            assertThat(value(difference, lane))
-                    .isEqualTo(value(a, lane).subtract(value(b, lane)).mod(PRIME));
+            assertMagnitudeOne(difference);
+            for (int lane = 0; lane < LANES; lane++) {
+                assertThat(value(sum, lane))
+                        .isEqualTo(value(a, lane).add(value(b, lane)).mod(PRIME));
+                assertThat(value(difference, lane))
+                        .isEqualTo(value(a, lane).subtract(value(b, lane)).mod(PRIME));
+            }
         }
     }
 
     @Test
     void theCanonicalFormIsRightAtTheLimbsBounds() {
         for (int round = 0; round < 2_000; round++) {
-            long[] element = element(4);
+            long[] element = element(7);
             for (int lane = 0; lane < LANES; lane++) {
                 assertThat(join(Lane.canonical(element, lane))).isEqualTo(value(element, lane));
             }
@@ -107,7 +109,7 @@ class FieldTest {
 
                 assertThat(value(element, LANES - 1))
                         .isEqualTo(number.clearBit(255).mod(PRIME));
-                assertThat(Arrays.stream(element)).allMatch(limb -> Math.abs(limb) <= HALF_LIMB);
+                assertMagnitudeOne(element);
             }
         }
     }
@@ -123,8 +125,12 @@ class FieldTest {
 
         for (int lane = 0; lane < LANES; lane++) {
             assertThat(value(root, lane)).isEqualTo(value(base, lane).modPow(PRIME.shiftRight(3), PRIME));
-            assertThat(value(inverse, lane)).isEqualTo(value(base, lane).modInverse(PRIME));
+            assertThat(value(inverse, lane)).isEqualTo(value(base, lane).modPow(PRIME.subtract(BigInteger.TWO), PRIME));
         }
+    }
+
+    private static void assertMagnitudeOne(long[] element) {
+        assertThat(Arrays.stream(element)).allMatch(limb -> limb >= 0 && limb <= MAGNITUDE_ONE);
     }
 
     /** A lane has every limb at the top, or at the bottom, or at either, or anywhere between. */
@@ -136,9 +142,9 @@ class FieldTest {
             for (int limb = 0; limb < LIMBS; limb++) {
                 element[limb * LANES + lane] = switch (kind) {
                     case 0 -> bound;
-                    case 1 -> -bound;
-                    case 2 -> random.nextBoolean() ? bound : -bound;
-                    default -> random.nextLong(-bound, bound + 1);
+                    case 1 -> 0;
+                    case 2 -> random.nextBoolean() ? bound : 0;
+                    default -> random.nextLong(bound + 1);
                 };
             }
         }
