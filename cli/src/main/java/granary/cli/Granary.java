@@ -27,7 +27,7 @@ import picocli.CommandLine.TypeConversionException;
             VerifyCommand.class,
             AuditCommand.class,
             EvidenceCommand.class,
-            BenchCommand.class,
+            BenchCommand.class, MergeCommand.class, TrialCommand.class,
             CheckCommand.class,
             CampaignCommand.class,
             CommandLine.HelpCommand.class,

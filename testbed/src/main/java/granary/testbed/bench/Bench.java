@@ -1,5 +1,8 @@
 package granary.testbed.bench;
 
+import java.util.Objects;
+import granary.testbed.bench.load.Share;
+import granary.testbed.bench.measure.TransferLog;
 import granary.runtime.SetupException;
 import granary.testbed.bench.drive.Members;
 import granary.testbed.bench.fault.Switchboard;
@@ -45,8 +48,7 @@ public final class Bench {
         RunRecord record;
         try (Venue venue = Venue.choose(options)) {
             progress.accept("preparing the load");
-            Programme programme = Programme.of(options, venue);
-            clearOut();
+            Programme programme = Programme.of(options, venue, Share.ALL); RecordFiles.clear(options.out());
             var onInterrupt = new Thread(() -> leave(venue), "bench-cleanup");
             Runtime.getRuntime().addShutdownHook(onInterrupt);
             try {
@@ -60,10 +62,28 @@ public final class Bench {
         return judge(record);
     }
 
-    private RunRecord perform(Programme programme, Venue venue) throws TimeoutException {
+    /** Plays one share of the load on a running network, and writes what {@link Merge} needs. Returns its own log. */
+public TransferLog run(Rendezvous rendezvous) throws TimeoutException, IOException {
+try (Venue venue = Venue.choose(options)) {
+if (venue.isFresh() || options.faults().isPresent() || !(options.source() instanceof BenchOptions.Generated)) {
+throw new SetupException("--share needs a network that is running in --dir, a generated load, and no --faults");
+}
+progress.accept("preparing the load");
+Programme programme = Programme.of(options, venue, rendezvous.share());
+ShareRecord.clear(options.out());
+try (var members = new Members(venue.network(), rendezvous.share(), options.transactionBytes())) {
+var switchboard = new Switchboard(venue.network()::dataDir);
+var share = new Run(options, programme, director, venue, members, switchboard, progress);
+share.perform(rendezvous).write(share.log(), options.out());
+return share.log();
+}
+}
+}
+
+private RunRecord perform(Programme programme, Venue venue) throws TimeoutException {
         progress.accept(venue.isFresh() ? "starting a fresh network" : "using the network running in " + options.dir());
         venue.open();
-        try (var members = new Members(venue.network(), options.transactionBytes())) {
+        try (var members = new Members(venue.network(), Share.ALL,  options.transactionBytes())) {
             var switchboard = new Switchboard(venue.network()::dataDir);
             var started = new Run(options, programme, director, venue, members, switchboard, progress);
             run = started;
@@ -82,33 +102,16 @@ public final class Bench {
     }
 
     private Summary judge(RunRecord record) throws IOException {
-        progress.accept("writing and checking the record");
-        RecordFiles.write(record, options.out());
-        List<String> violations = new ArrayList<>(record.end().violations());
-        HistoryChecker.check(options.out()).forEach(violation -> violations.add(violation.toString()));
-        var summary = new Summary(record, violations);
-        Files.writeString(options.out().resolve(RecordFiles.SUMMARY), summary.prettyJson());
-        Files.writeString(options.out().resolve(RecordFiles.REPORT), new HtmlReport(summary).render());
-        return summary;
-    }
+progress.accept("writing and checking the record");
+RecordFiles.write(record, options.out());
+List<String> violations = new ArrayList<>(Objects.requireNonNull(run).violations());
+HistoryChecker.check(options.out()).forEach(violation -> violations.add(violation.toString()));
+var summary = new Summary(record, violations);
+RecordFiles.write(summary, options.out());
+return summary;
+}
 
-    /** An earlier run's files must not pass for this one's if it fails. */
-    private void clearOut() {
-        Path out = options.out();
-        try {
-            Files.createDirectories(out);
-            for (String name : RecordFiles.ALL) {
-                Files.deleteIfExists(out.resolve(name));
-            }
-        } catch (IOException e) {
-            throw new SetupException("cannot write to the folder " + out, e);
-        }
-        if (!Files.isWritable(out)) {
-            throw new SetupException("cannot write to the folder " + out);
-        }
-    }
-
-    private static void forget(Thread shutdownHook) {
+private static void forget(Thread shutdownHook) {
         try {
             Runtime.getRuntime().removeShutdownHook(shutdownHook);
         } catch (IllegalStateException _) {

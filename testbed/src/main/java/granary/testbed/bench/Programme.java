@@ -1,5 +1,6 @@
 package granary.testbed.bench;
 
+import granary.testbed.bench.load.Share;
 import granary.runtime.SetupException;
 import granary.testbed.bench.fault.FaultFile;
 import granary.testbed.bench.fault.PlannedFault;
@@ -21,12 +22,14 @@ record Programme(Load load, long loadMicros, double warmUpSeconds, List<PlannedF
 
     private static final double MAX_WARM_UP_RATE = 40_000;
 
-    static Programme of(BenchOptions options, Venue venue) {
-        NetworkPlan plan = venue.plan();
+    static Programme of(BenchOptions options, Venue venue, Share share) { NetworkPlan plan = venue.plan();
         List<PlannedFault> faults = options.faults()
                 .map(file -> FaultFile.read(file, plan.size()::of))
                 .orElse(List.of());
-        if (!venue.isFresh() && faults.stream().anyMatch(PlannedFault::needsSwitchboard)) {
+        if (!venue.isFresh() && venue.network().isTrial() && !faults.isEmpty()) {
+throw new SetupException("the nodes of a trial are on other hosts, so --faults cannot reach them");
+}
+if (!venue.isFresh() && faults.stream().anyMatch(PlannedFault::needsSwitchboard)) {
             throw new SetupException("the nodes running in " + options.dir()
                     + " are production nodes, which cannot lie or isolate themselves. Give another --dir");
         }
@@ -37,7 +40,7 @@ record Programme(Load load, long loadMicros, double warmUpSeconds, List<PlannedF
                 yield new Programme(load, load.lastMicros(), warmUp, faults);
             }
             case BenchOptions.Generated(var shape, long seed) -> {
-                Load load = new LoadGenerator(plan.accounts(), seed).generate(shape, plan.openingBalance());
+                Load load = new LoadGenerator(plan.accounts(), seed, share).generate(shape, plan.openingBalance());
                 yield new Programme(load, (long) (shape.seconds() * 1e6), warmUp, faults);
             }
             case BenchOptions.Tangled(double rate, double seconds, long seed) -> {
@@ -52,9 +55,9 @@ record Programme(Load load, long loadMicros, double warmUpSeconds, List<PlannedF
     }
 
     /** It climbs to the load's mean rate. */
-    Load warmUp(int accounts) {
+    Load warmUp(int accounts, Share share) {
         double meanRate = load.rows() / Math.max(1, loadMicros / 1e6);
-        return new LoadGenerator(accounts, -1)
+        return new LoadGenerator(accounts, -1, share)
                 .warmUp(Math.clamp(meanRate, MIN_WARM_UP_RATE, MAX_WARM_UP_RATE), warmUpSeconds);
     }
 

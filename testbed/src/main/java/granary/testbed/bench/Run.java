@@ -1,5 +1,8 @@
 package granary.testbed.bench;
 
+import granary.client.GranaryClient;
+import granary.testbed.bench.load.Load;
+import granary.testbed.bench.load.Share;
 import granary.client.NodeQueries;
 import granary.client.Reading;
 import granary.protocol.crypto.Ed25519;
@@ -52,7 +55,8 @@ final class Run {
     private final Members members;
     private final Consumer<String> progress;
     private final Witness witness = new Witness();
-    private final Meter meter;
+    private final TransferLog log;
+private final Meter meter;
     private final Saboteur saboteur;
     private volatile @Nullable FaultSchedule schedule;
 
@@ -71,26 +75,50 @@ final class Run {
         this.network = venue.network();
         this.members = members;
         this.progress = progress;
-        meter = new Meter(network, members::figures);
+        log = new TransferLog(programme.load());
+meter = new Meter(network, members::figures);
         saboteur = new Saboteur(venue, meter, switchboard);
     }
 
     RunRecord perform() throws TimeoutException {
-        RunRecord.Start start = prepare();
-        var queries = new NodeQueries(network.operator(), new Verifier(network.genesis(), Ed25519.SCHEME));
-        var roots = new SignedRoots(queries, venue.isFresh() ? 1 : start.height());
-        RunRecord.Measured measured = measure(roots);
-        List<ExecutedFault> faults = awaitFaults(measured.clock(), roots);
-        List<NodeId> notReady = awaitRecovery(faults);
-        progress.accept("reading every balance");
-        Optional<Reading> balances = allAccounts();
-        collectRoots(roots, balances.map(Reading::height).orElse(0L), faults);
-        var end = new RunRecord.End(
-                faults, notReady, balances, roots.all(), meter.soFar(measured.clock()), witness.violations());
-        return new RunRecord(network.genesis(), venue.plan(), options.transactionBytes(), start, measured, end);
-    }
+RunRecord.Start start = prepare();
+meter.begin();
+RunRecord record = perform(start, RunClock.startingNow());
+witness.seeSignedRoots(record.end().roots(), ExecutedFault.liarsAmong(record.end().faults()));
+return record;
+}
 
-    /** Undoes whatever faults are open. For a run that is cut short, from any thread. */
+/** Plays one share of the members, in step with the machines that play the others. */
+ShareRecord perform(Rendezvous rendezvous) throws TimeoutException {
+RunClock clock = RunClock.startingAt(rendezvous.zero());
+RunRecord record = perform(prepare(clock), clock);
+return ShareRecord.of(options, rendezvous, record, witness, meter.offsets());
+}
+
+private RunRecord perform(RunRecord.Start start, RunClock clock) {
+var queries = new NodeQueries(network.operator(), new Verifier(network.genesis(), Ed25519.SCHEME));
+var roots = new SignedRoots(queries, venue.isFresh() ? 1 : start.height());
+RunRecord.Measured measured = measure(roots, clock);
+List<ExecutedFault> faults = awaitFaults(clock, roots);
+List<NodeId> notReady = awaitRecovery(faults);
+
+progress.accept("reading every balance");
+Optional<RunRecord.Balances> balances = allAccounts();
+collectRoots(roots, balances.map(RunRecord.Balances::height).orElse(0L));
+var end = new RunRecord.End(faults, notReady, balances, roots.all(), meter.soFar(clock));
+return new RunRecord(network.genesis(), venue.plan(), options.transactionBytes(), RunRecord.Machines.ONE, start, measured, end);
+}
+
+TransferLog log() {
+return log;
+}
+
+/** What the files of the record cannot show. */
+List<String> violations() {
+return witness.violations();
+}
+
+/** Undoes whatever faults are open. For a run that is cut short, from any thread. */
     void endFaults() {
         FaultSchedule running = schedule;
         if (running != null) {
@@ -98,12 +126,35 @@ final class Run {
         }
     }
 
-    private RunRecord.Start prepare() throws TimeoutException {
-        int accounts = venue.plan().accounts();
-        if (programme.warmUpSeconds() > 0 && accounts > 1) {
-            new WarmUp(members, witness, options.patience(), progress)
-                    .run(programme.warmUp(accounts), accounts, options.readsPerSecond());
-        }
+    private RunRecord.Start prepare(RunClock clock) throws TimeoutException {
+long warmUpMicros = Rendezvous.WARM_UP_ENDS_MICROS - (long) (programme.warmUpSeconds() * 1e6);
+Load warmUp = programme.warmUp(venue.plan().accounts(), members.share());
+RunRecord.Balances balances = startingBalances();
+Rendezvous.require("reading the starting balances", clock, warmUpMicros - Rendezvous.MAX_SKEW_MICROS);
+progress.accept("the warm-up begins in " + (warmUpMicros - clock.micros()) / 1_000_000 + " s");
+clock.sleepUntil(warmUpMicros);
+warmUp(warmUp);
+Rendezvous.require("undoing the warm-up", clock, Rendezvous.QUIET_FROM_MICROS);
+// A node that is down keeps this waiting for seconds.
+var metering = CompletableFuture.runAsync(meter::begin, Thread::startVirtualThread);
+clock.sleepUntil(Rendezvous.MARK_MICROS);
+new WarmUp(members, witness, options.patience(), progress).mark();
+Rendezvous.require("learning the starting height", clock, 0);
+metering.join();
+members.shareFloor();
+clock.sleepUntil(0);
+return new RunRecord.Start(members.highestFloor(), Optional.of(balances.byAccount()));
+}
+
+private void warmUp(Load thereAndBack) throws TimeoutException {
+new WarmUp(members, witness, options.patience(), progress).run(thereAndBack, venue.plan().accounts(), readsPerSecond());
+}
+
+private double readsPerSecond() {
+return options.readsPerSecond() / members.share().count();
+}
+
+private RunRecord.Start prepare() throws TimeoutException { int accounts = venue.plan().accounts(); if (programme.warmUpSeconds() > 0 && accounts > 1) { warmUp(programme.warmUp(accounts, Share.ALL)); }
         if (saboteur.copyOlderDisks(director.map(Director::repertoire).orElse(programme.faults()))) {
             // The paused nodes catch up, and their disks move on from the copies.
             RunClock.startingNow().sleepUntil(SETTLE_MICROS);
@@ -111,28 +162,25 @@ final class Run {
         if (venue.isFresh()) {
             return new RunRecord.Start(members.highestFloor(), Optional.empty());
         }
-        progress.accept("reading the starting balances");
-        Reading balances =
-                allAccounts().orElseThrow(() -> new TimeoutException("the running network does not answer reads"));
-        long[] starting = balances.accounts().stream()
-                .mapToLong(account -> account.balance())
-                .toArray();
-        return new RunRecord.Start(balances.height(), Optional.of(starting));
-    }
+        RunRecord.Balances balances = startingBalances();
+return new RunRecord.Start(balances.height(), Optional.of(balances.byAccount()));
+}
 
-    private RunRecord.Measured measure(SignedRoots roots) {
-        var log = new TransferLog(programme.load());
+private RunRecord.Balances startingBalances() throws TimeoutException {
+progress.accept("reading the starting balances");
+return allAccounts().orElseThrow(() -> new TimeoutException("the running network does not answer reads"));
+}
+
+    private RunRecord.Measured measure(SignedRoots roots, RunClock clock) {
         // No member may read from before the start, where a warm-up transfer might not yet be undone.
         members.shareFloor();
         long signaturesBefore = members.signaturesMade();
-        meter.begin();
-        RunClock clock = RunClock.startingNow();
         var driver = new Driver(log, members, witness, clock, WINDOW);
         var readers = new Readers(driver, members, witness, clock, venue.plan().accounts());
         var faults = new FaultSchedule(clock, saboteur::aim, saboteur::controls, progress);
         schedule = faults;
         driver.start();
-        readers.start(options.readsPerSecond());
+        readers.start(readsPerSecond());
         faults.start(programme.faults());
         var period = new MeasuredPeriod(clock, driver, meter, () -> askForNewRoots(roots), progress);
         Programme played = programme;
@@ -151,7 +199,7 @@ final class Run {
         long signatures = members.signaturesMade() - signaturesBefore;
         List<ReadRecord> reads = readers.finish();
         return new RunRecord.Measured(
-                clock, played.loadMicros(), log, reads, usage, signatures, driver.meanSigningMillis());
+                played.loadMicros(), log, reads, usage, signatures, driver.meanSigningMillis());
     }
 
     /** Faults that outlast the load run their course, unless that would take long. */
@@ -177,19 +225,18 @@ final class Run {
         if (!struck.isEmpty()) {
             progress.accept("waiting for the " + struck.size() + " nodes that were struck to be ready");
         }
-        List<NodeId> late = network.awaitReady(struck, RECOVERY_PATIENCE);
+        List<NodeId> late = network.isTrial() ? network.notReady(network.genesis().nodes()) : network.awaitReady(struck, RECOVERY_PATIENCE);
         return network.genesis().nodes().stream()
-                .filter(node -> late.contains(node) || network.process(node).isEmpty())
+                .filter(node -> late.contains(node) || !network.mayBeRunning(node))
                 .toList();
     }
 
-    private Optional<Reading> allAccounts() {
-        members.shareFloor();
+    private Optional<RunRecord.Balances> allAccounts() { members.shareFloor(); GranaryClient reader = members.client(members.share().index());
         try {
-            Reading reading = members.client(0).allAccounts(options.patience()).join();
+            Reading reading = reader.allAccounts(options.patience()).join();
             witness.seeSeal(reading.seal());
-            members.client(0).raiseFloor(reading.height());
-            return Optional.of(reading);
+            reader.raiseFloor(reading.height());
+            return Optional.of(RunRecord.Balances.of(reading));
         } catch (CompletionException e) {
             if (e.getCause() instanceof TimeoutException) {
                 return Optional.empty();
@@ -205,7 +252,7 @@ final class Run {
     }
 
     /** Gives the slower executors a moment to reach the height of the balances, so that all are compared there. */
-    private void collectRoots(SignedRoots roots, long height, List<ExecutedFault> faults) {
+    private void collectRoots(SignedRoots roots, long height) {
         RunClock clock = RunClock.startingNow();
         runningExecutors().stream().map(roots::askForAll).toList().forEach(CompletableFuture::join);
         while (clock.micros() < ROOTS_PATIENCE_MICROS
@@ -213,18 +260,12 @@ final class Run {
             askForNewRoots(roots);
             clock.sleepUntil(clock.micros() + POLL_MICROS);
         }
-        Set<NodeId> liars = faults.stream()
-                .filter(fault -> fault.planned().action() instanceof Lying)
-                .flatMap(fault -> fault.nodes().stream())
-                .collect(Collectors.toSet());
-        roots.all().stream()
-                .filter(root -> !liars.contains(root.node()))
-                .forEach(root -> witness.seeHonestRoot(root.node().toString(), root.height(), root.stateRoot()));
+        
     }
 
     private List<NodeId> runningExecutors() {
         return network.genesis().execution().nodes().stream()
-                .filter(node -> network.process(node).isPresent())
+                .filter(network::mayBeRunning)
                 .toList();
     }
 }

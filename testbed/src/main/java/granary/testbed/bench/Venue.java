@@ -56,7 +56,7 @@ final class Venue implements AutoCloseable {
         if (LocalNetwork.exists(dir)) {
             LocalNetwork found = LocalNetwork.open(dir);
             if (found.genesis().nodes().stream()
-                    .anyMatch(node -> found.process(node).isPresent())) {
+                    .anyMatch(found::mayBeRunning)) {
                 options.network().requireMetBy(found.plan());
                 return new Venue(dir, options.out(), found.plan(), found);
             }

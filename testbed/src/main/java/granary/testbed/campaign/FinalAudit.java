@@ -1,5 +1,6 @@
 package granary.testbed.campaign;
 
+import granary.protocol.state.Attestation;
 import granary.client.NodeQueries;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.GenesisFile;
@@ -30,10 +31,10 @@ record FinalAudit(long blocks, long transactions, List<String> problems) {
         if (record.end().balances().isEmpty()) {
             return failed("there was no seal to audit: the final balances could not be read");
         }
-        Seal seal = record.end().balances().get().seal();
+        Attestation sealed = record.end().balances().get().sealed();
         try {
-            Audit.Report report = replay(network, seal.height());
-            return new FinalAudit(report.last().height(), report.results(), differences(report, seal, record));
+            Audit.Report report = replay(network, sealed.height());
+            return new FinalAudit(report.last().height(), report.results(), differences(report, sealed, record));
         } catch (TimeoutException e) {
             return failed("the audit " + e.getMessage());
         } catch (InterruptedException _) {
@@ -56,14 +57,14 @@ record FinalAudit(long blocks, long transactions, List<String> problems) {
         }
     }
 
-    private static List<String> differences(Audit.Report report, Seal seal, RunRecord record) {
+    private static List<String> differences(Audit.Report report, Attestation sealed, RunRecord record) {
         Set<NodeId> forgers = record.end().faults().stream()
                 .filter(fault -> fault.planned().action().equals(new Lying(Lie.FALSE_ROOT)))
                 .flatMap(fault -> fault.nodes().stream())
                 .collect(Collectors.toSet());
         var problems = new ArrayList<String>();
-        if (!report.last().equals(seal.attestation())) {
-            problems.add("the audit ends in " + report.last() + ", but the executors sealed " + seal.attestation());
+        if (!report.last().equals(sealed)) {
+            problems.add("the audit ends in " + report.last() + ", but the executors sealed " + sealed);
         }
         for (Tally tally : report.executors()) {
             if (!tally.answered()) {

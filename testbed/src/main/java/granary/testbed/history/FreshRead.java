@@ -9,7 +9,7 @@ final class FreshRead {
     static void check(History history, Findings findings) {
         for (Read read : history.reads) {
             long longAgo = read.sentMicros() - MAX_AGE_MICROS - Transfers.CLOCK_SLACK_MICROS;
-            long seen = history.sightings.highestBefore(longAgo);
+            long seen = history.sightings.highestBefore(longAgo, read.member());
             if (read.height() < seen) {
                 findings.add(
                         Promise.FRESH_READ, () -> read + ", but height " + seen + " was seen by " + longAgo + " us");

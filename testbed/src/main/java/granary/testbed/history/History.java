@@ -19,6 +19,6 @@ final class History {
         reads = Read.allIn(folder);
         transfers = new Transfers(sends, setting);
         order = Order.of(sends, transfers);
-        sightings = new Sightings(sends, reads, setting.opening().height());
+        sightings = new Sightings(sends, reads, setting);
     }
 }

@@ -20,7 +20,7 @@ final class NoQuorumNoSave {
         Sends sends = history.sends;
         for (Outage outage : outages(history.setting)) {
             for (int row = 0; row < sends.rows(); row++) {
-                if (sends.savedMicros[row] < outage.untilMicros()
+                if (sends.savedMicros[row] < outage.untilMicros() - history.setting.skewMicros()
                         && history.transfers.firstSentMicros(row) >= outage.fromMicros()
                         && !history.transfers.borrowsPlace(row)) {
                     int saved = row;

@@ -10,7 +10,7 @@ final class RealTimeOrder {
     static void check(History history, Findings findings) {
         for (int row : history.order) {
             long sentMicros = history.transfers.firstSentMicros(row);
-            long seen = history.sightings.highestBefore(sentMicros);
+            long seen = history.sightings.highestBefore(sentMicros, history.sends.from[row]);
             if (history.sends.height[row] <= seen) {
                 findings.add(
                         Promise.REAL_TIME_ORDER,

@@ -27,7 +27,7 @@ final class Replay {
         history.reads.stream().sorted(Comparator.comparingLong(Read::height)).forEach(reads::add);
         Arrays.stream(inDoubt)
                 .mapToObj(row ->
-                        new Doubt(row, history.sightings.highestBefore(history.transfers.firstSentMicros(row)) + 1))
+                        new Doubt(row, history.sightings.highestBefore(history.transfers.firstSentMicros(row), sends.from[row]) + 1))
                 .sorted(Comparator.comparingLong(Doubt::fromHeight))
                 .forEach(doubts::add);
     }

@@ -15,11 +15,12 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * {@code run.json}, and the balances at both ends of the run.
  *
+ * @param machines how many played the members, which were dealt to them in turn
+ * @param skewMicros the most by which the clocks of two of them differed
  * @param closing empty if the final balances could not be read
  */
 record Setting(
-        int members,
-        Snapshot opening,
+        int members, int machines, long skewMicros, Snapshot opening,
         Optional<Snapshot> closing,
         String closingRoot,
         long idWindowMicros,
@@ -63,7 +64,7 @@ record Setting(
             closing = Optional.of(new Snapshot(height, balances(folder.resolve("balances.csv"), accounts)));
         }
         return new Setting(
-                run.required("members").asInt(),
+                run.required("members").asInt(), run.path("load_machines").asInt(1), run.path("clock_skew_us").asLong(0),
                 new Snapshot(run.required("start_height").asLong(), startingBalances(run, folder, accounts)),
                 closing,
                 run.path("balances_state_root").asString(""),

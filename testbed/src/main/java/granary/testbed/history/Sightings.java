@@ -1,41 +1,62 @@
 package granary.testbed.history;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-
-/** When each height was first proven to any client. A block that was final then cannot hold anything sent later. */
+import java.util.stream.Stream;
+/**
+ * When each height was first proven to any client. A block that was final then cannot hold anything sent later. Times
+ * from one machine are compared exactly. One from another machine counts as earlier only by more than the clocks' skew.
+ */
 final class Sightings {
-    private final long startHeight;
-    private final long[] heights;
+    private final Setting setting;
+    private final List<OnMachine> machines;
 
-    /** When this height or a greater one was first seen, so it never falls. */
-    private final long[] seenMicros;
+    private static final class OnMachine {
+        private final long[] heights;
+        /** When this height or a greater one was first seen, so it never falls. */
+        private final long[] seenMicros;
 
-    Sightings(Sends sends, List<Read> reads, long startHeight) {
-        this.startHeight = startHeight;
-        Map<Long, Long> first = new TreeMap<>();
-        for (int row = 0; row < sends.rows(); row++) {
-            if (sends.isSaved(row)) {
-                first.merge(sends.height[row], sends.savedMicros[row], Math::min);
+        OnMachine(Map<Long, Long> firstSeen) {
+            heights = firstSeen.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
+            seenMicros = Arrays.stream(heights).map(firstSeen::get).toArray();
+            for (int index = seenMicros.length - 2; index >= 0; index--) {
+                seenMicros[index] = Math.min(seenMicros[index], seenMicros[index + 1]);
             }
         }
-        reads.forEach(read -> first.merge(read.height(), read.doneMicros(), Math::min));
-        heights = first.keySet().stream().mapToLong(Long::longValue).toArray();
-        seenMicros = first.values().stream().mapToLong(Long::longValue).toArray();
-        for (int index = seenMicros.length - 2; index >= 0; index--) {
-            seenMicros[index] = Math.min(seenMicros[index], seenMicros[index + 1]);
+
+        long highestBefore(long micros) {
+            int count = countBelow(seenMicros, micros);
+            return count == 0 ? 0 : heights[count - 1];
         }
     }
 
-    long highestBefore(long micros) {
-        int count = countBelow(seenMicros, micros);
-        return count == 0 ? startHeight : Math.max(startHeight, heights[count - 1]);
+    Sightings(Sends sends, List<Read> reads, Setting setting) {
+        this.setting = setting;
+        List<Map<Long, Long>> first = Stream.<Map<Long, Long>>generate(HashMap::new).limit(setting.machines()).toList();
+        for (int row = 0; row < sends.rows(); row++) {
+            if (sends.isSaved(row)) {
+                first.get(machineOf(sends.from[row])).merge(sends.height[row], sends.savedMicros[row], Math::min);
+            }
+        }
+        reads.forEach(read -> first.get(machineOf(read.member())).merge(read.height(), read.doneMicros(), Math::min));
+        machines = first.stream().map(OnMachine::new).toList();
+    }
+
+    /** The time is by the clock of this account's member. A member's own number is one of its accounts. */
+    long highestBefore(long micros, long account) {
+        int own = machineOf(account);
+        long highest = setting.opening().height();
+        for (int machine = 0; machine < machines.size(); machine++) {
+            long surelyBefore = machine == own ? micros : micros - setting.skewMicros();
+            highest = Math.max(highest, machines.get(machine).highestBefore(surelyBefore));
+        }
+        return highest;
     }
 
     long highest() {
-        return highestBefore(Table.NONE);
+        return highestBefore(Table.NONE, 0);
     }
 
     /** {@link Arrays#binarySearch} would stop at any one of several equal values. */
@@ -51,5 +72,9 @@ final class Sightings {
             }
         }
         return low;
+    }
+
+    private int machineOf(long account) {
+        return Math.floorMod(account, setting.members()) % setting.machines();
     }
 }

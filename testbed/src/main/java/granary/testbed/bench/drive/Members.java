@@ -1,5 +1,6 @@
 package granary.testbed.bench.drive;
 
+import granary.testbed.bench.load.Share;
 import granary.client.GranaryClient;
 import granary.client.Signing;
 import granary.client.SigningQueue;
@@ -22,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 
-/** The 45 members, each with a client and a signing queue of its own. They share nothing but threads. */
+/** The 45 members, or a share of them, each with a client and a signing queue of its own. They share nothing but threads. */
 public final class Members implements AutoCloseable {
     private static final Bytes NO_MEMO = Bytes.wrap(new byte[0]);
 
@@ -30,17 +31,20 @@ public final class Members implements AutoCloseable {
     private final ClientRuntime runtime;
     private final ForkJoinPool signingThreads;
     private final KeyRing keys;
-    private final List<GranaryClient> clients = new ArrayList<>();
+    private final Share share;
+private final List<GranaryClient> clients = new ArrayList<>();
     private final List<SigningQueue> queues = new ArrayList<>();
 
-    public Members(LocalNetwork network, int transactionBytes) {
-        this.network = network;
-        int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
+    public Members(LocalNetwork network, Share share, int transactionBytes) {
+this.network = network;
+this.share = share;
+int cores = Runtime.getRuntime().availableProcessors();
+int threads = network.hosted().isEmpty() ? Math.max(2, cores * 3 / 4) : Math.clamp(cores / 4, 2, 8);
         runtime = new ClientRuntime(threads);
         signingThreads = new ForkJoinPool(threads, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
         keys = new KeyRing(network);
         Signing signing = network.plan().signing() == NetworkPlan.Signing.EACH ? Signing.EACH : Signing.SHARED;
-        for (int member = 0; member < NetworkPlan.MEMBERS; member++) {
+        for (int member : share.members()) {
             var verifier = new Verifier(network.genesis(), Ed25519.SCHEME);
             clients.add(GranaryClient.connect(
                     runtime, verifier, member, network.keys().memberClient(member)));
@@ -49,8 +53,12 @@ public final class Members implements AutoCloseable {
     }
 
     public GranaryClient client(int member) {
-        return clients.get(member);
-    }
+return clients.get(member / share.count());
+}
+
+public Share share() {
+return share;
+}
 
     public long signaturesMade() {
         return queues.stream().mapToLong(SigningQueue::signaturesMade).sum();
@@ -80,7 +88,7 @@ public final class Members implements AutoCloseable {
 
     CompletableFuture<Transaction> sign(int member, TransactionId id, Operation.Transfer transfer) {
         Signer payer = keys.of(transfer.from());
-        return queues.get(member)
+        return queues.get(member / share.count())
                 .sign(Body.transfer(network.genesis(), id, payer.publicKey(), transfer, NO_MEMO), payer);
     }
 

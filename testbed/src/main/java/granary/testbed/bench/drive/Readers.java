@@ -25,7 +25,8 @@ public final class Readers {
     private final int accounts;
     private final SplittableRandom random = new SplittableRandom(0);
     private final List<CompletableFuture<ReadRecord>> reads = new ArrayList<>();
-    private int turn;
+    private final List<Integer> readers;
+private int turn;
     private boolean stopped;
 
     public Readers(Driver driver, Members members, Witness witness, RunClock clock, int accounts) {
@@ -34,6 +35,7 @@ public final class Readers {
         this.witness = witness;
         this.clock = clock;
         this.accounts = accounts;
+readers = members.share().members();
     }
 
     public void start(double perSecond) {
@@ -73,13 +75,7 @@ public final class Readers {
 
     /** Skips members that have saved nothing yet, unless none has. */
     private int nextMember() {
-        for (int tried = 0; tried <= NetworkPlan.MEMBERS; tried++) {
-            turn = (turn + 1) % NetworkPlan.MEMBERS;
-            if (driver.lastSavedRow(turn) != Driver.NO_ROW) {
-                break;
-            }
-        }
-        return turn;
+        for (int tried = 0; tried <= readers.size(); tried++) { turn = (turn + 1) % readers.size(); if (driver.lastSavedRow(readers.get(turn)) != Driver.NO_ROW) { break; } } return readers.get(turn);
     }
 
     private long accountFor(int member) {

@@ -1,5 +1,10 @@
 package granary.testbed.bench.drive;
 
+import granary.protocol.genesis.NodeId;
+import java.util.Set;
+import granary.testbed.bench.measure.SignedRoots;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import granary.client.Answer;
 import granary.protocol.crypto.Hash;
 import granary.protocol.state.Outcome;
@@ -31,23 +36,30 @@ public final class Witness {
     }
 
     public void seeSeal(Seal seal) {
-        Hash root = seal.attestation().stateRoot();
-        Hash earlier = sealedRoots.get(seal.height());
-        if (earlier == null) {
-            earlier = sealedRoots.putIfAbsent(seal.height(), root);
-        }
+seeSealedRoot(seal.height(), seal.attestation().stateRoot());
+}
+
+/** The roots that clients accepted, by height. */
+public SortedMap<Long, Hash> sealedRoots() {
+return new TreeMap<>(sealedRoots);
+}
+
+public void seeSealedRoot(long height, Hash root) {
+Hash earlier = sealedRoots.get(height); if (earlier == null) { earlier = sealedRoots.putIfAbsent(height, root); }
         if (earlier != null && !earlier.equals(root)) {
-            report("clients accepted two state roots at height " + seal.height() + ": " + earlier + " and " + root);
+            report("clients accepted two state roots at height " + height + ": " + earlier + " and " + root);
         }
     }
 
     /** Receipts, reads and the final balances must hang from the roots that honest executors say they signed. */
-    public void seeHonestRoot(String node, long height, Hash root) {
-        Hash accepted = sealedRoots.get(height);
-        if (accepted != null && !accepted.equals(root)) {
-            report(node + " signed " + root + " at height " + height + ", where a client accepted " + accepted);
-        }
-    }
+    public void seeSignedRoots(List<SignedRoots.Root> roots, Set<NodeId> liars) {
+for (SignedRoots.Root signed : roots) {
+Hash accepted = sealedRoots.get(signed.height());
+if (accepted != null && !accepted.equals(signed.stateRoot()) && !liars.contains(signed.node())) {
+report("%s signed %s at height %d, where a client accepted %s".formatted(signed.node(), signed.stateRoot(), signed.height(), accepted));
+}
+}
+}
 
     public synchronized void report(String violation) {
         if (violations.size() < MAX_VIOLATIONS) {

@@ -1,5 +1,7 @@
 package granary.testbed.bench.fault;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import granary.protocol.genesis.NodeId;
 import java.util.List;
 
@@ -13,4 +15,8 @@ public record ExecutedFault(
         long startMicros,
         long struckMicros,
         long releasedMicros,
-        long endMicros) {}
+        long endMicros) {
+public static Set<NodeId> liarsAmong(List<ExecutedFault> faults) {
+return faults.stream().filter(fault -> fault.planned().action() instanceof Lying).flatMap(fault -> fault.nodes().stream()).collect(Collectors.toSet());
+}
+}

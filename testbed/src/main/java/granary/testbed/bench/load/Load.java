@@ -20,7 +20,7 @@ public final class Load {
         add(at, rows() + 1L, transfer);
     }
 
-    void add(long at, long id, Operation.Transfer transfer) {
+    public void add(long at, long id, Operation.Transfer transfer) {
         atMicros.add(at);
         ids.add(id);
         from.add(transfer.from());

@@ -15,8 +15,19 @@ public final class LoadGenerator {
     private final int accounts;
     private final SplittableRandom random;
     private final Popularity popularity;
+private final Share share;
+private long drawn;
 
-    public LoadGenerator(int accounts, long seed) {
+public LoadGenerator(int accounts, long seed) {
+this(accounts, seed, Share.ALL);
+}
+
+/** Every share draws the whole load and keeps its own members' rows, so together they are the load of one machine. */
+public LoadGenerator(int accounts, long seed, Share share) {
+if (share.count() > 1 && accounts < 2 * NetworkPlan.MEMBERS) {
+throw new SetupException("a shared load needs at least 2 accounts for each member");
+}
+this.share = share;
         if (accounts < 2) {
             throw new SetupException("a transfer needs at least 2 accounts");
         }
@@ -40,7 +51,7 @@ public final class LoadGenerator {
             double end = shape.nextChangeAfter(start);
             double rate = shape.rateAt(start);
             for (double at = start + gapSeconds(rate); at < end; at += gapSeconds(rate)) {
-                load.add(micros(at), transferFrom(popularity.draw(random), maxAmount));
+                keepIfOurs(load, at, transferFrom(popularity.draw(random), maxAmount));
             }
             start = end;
         }
@@ -66,7 +77,7 @@ public final class LoadGenerator {
                     after.add(nextToUndo + 1L);
                 }
             }
-            load.add(micros(at), transferFrom(popularity.draw(random), 1));
+            load.add(micros(at), unitAmongOurs());
             after.add(0);
             at += gapSeconds(peakRate / 2 * Math.clamp(1.5 * at / seconds, 0.05, 1));
         }
@@ -81,11 +92,28 @@ public final class LoadGenerator {
         }
         for (int i = 0; i < dump.count(); i++) {
             int payer = dump.member() + NetworkPlan.MEMBERS * random.nextInt(owned);
-            load.add(micros(dump.atSeconds()), transferFrom(payer, maxAmount));
+            keepIfOurs(load, dump.atSeconds(), transferFrom(payer, maxAmount));
         }
     }
 
-    private Operation.Transfer transferFrom(int payer, long maxAmount) {
+    private void keepIfOurs(Load load, double atSeconds, Operation.Transfer transfer) {
+drawn++;
+if (share.owns(transfer.from())) {
+load.add(micros(atSeconds), drawn, transfer);
+}
+}
+
+/** The payee sends it back, and so must be ours too. */
+private Operation.Transfer unitAmongOurs() {
+while (true) {
+Operation.Transfer transfer = transferFrom(popularity.draw(random), 1);
+if (share.owns(transfer.from()) && share.owns(transfer.to())) {
+return transfer;
+}
+}
+}
+
+private Operation.Transfer transferFrom(int payer, long maxAmount) {
         return new Operation.Transfer(payer, popularity.drawOtherThan(payer, random), 1 + random.nextLong(maxAmount));
     }
 

@@ -1,5 +1,6 @@
 package granary.testbed.bench.measure;
 
+import java.util.Optional;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OperatorMessage;
 import granary.testbed.local.LocalNetwork;
@@ -19,7 +20,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/** Follows what each process uses: its CPU time as the operating system counts it, and the rest by asking it. */
+/** Follows what each process uses, by asking it. The CPU time of one on this machine comes from the operating system. */
 public final class Meter {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     private static final String CPU = "cpu_millis";
@@ -31,7 +32,8 @@ public final class Meter {
     private final List<Usage.Moment> timeline = new ArrayList<>();
     private final LongAccumulator height = new LongAccumulator(Math::max, 0);
     private final LongAccumulator view = new LongAccumulator(Math::max, 0);
-    private long firstHeight;
+    private final ClockOffsets offsets = new ClockOffsets();
+private long firstHeight;
     private long firstView;
 
     private record Gauges(String name, String layer, Tally cpu, Tally figures, LongAccumulator maxRssBytes) {
@@ -56,7 +58,7 @@ public final class Meter {
 
     /** Takes the readings from which all else is counted. CPU comes last, because a dead node delays the others. */
     public void begin() {
-        askAll().join();
+askAll(Optional.empty()).join();
         readAllCpu();
         all().forEach(gauges -> {
             gauges.cpu().begin();
@@ -71,7 +73,7 @@ public final class Meter {
     public void sample(RunClock clock) {
         readAllCpu();
         long micros = clock.micros();
-        askAll().completeOnTimeout(null, 500, TimeUnit.MILLISECONDS).join();
+        askAll(Optional.of(clock)).completeOnTimeout(null, 500, TimeUnit.MILLISECONDS).join();
         timeline.add(moment(micros));
     }
 
@@ -90,11 +92,14 @@ public final class Meter {
         return height.get();
     }
 
-    public Usage soFar(RunClock clock) {
+    public List<ClockOffsets.Offset> offsets() {
+return offsets.all();
+}
+
+public Usage soFar(RunClock clock) {
         readAllCpu();
         long micros = clock.micros();
-        List<Long> cpuMillis = all().map(gauges -> gauges.cpu().growth(CPU)).toList();
-        askAll().join();
+        List<Long> cpuMillis = all().map(gauges -> gauges.cpu().growth(CPU)).toList(); askAll(Optional.of(clock)).join();
         var parties = new ArrayList<Usage.Party>();
         all().forEach(gauges -> parties.add(new Usage.Party(
                 gauges.name(),
@@ -106,22 +111,34 @@ public final class Meter {
                 micros / 1e6, parties, List.copyOf(timeline), height.get() - firstHeight, view.get() - firstView);
     }
 
-    private CompletableFuture<Void> askAll() {
+    private CompletableFuture<Void> askAll(Optional<RunClock> clock) {
         clients.figures().observe(0, clientFigures.get());
         clients.maxRssBytes().accumulate(ownMaxRssBytes());
         return CompletableFuture.allOf(nodes.keySet().stream()
-                .filter(node -> network.process(node).isPresent())
-                .map(node -> network.operator()
-                        .status(node, PATIENCE)
-                        .thenAccept(status -> observe(node, status))
+                .filter(network::mayBeRunning) .map(node -> ask(node, clock)
                         // A node that is silent now counts on, and says the rest when it answers again.
                         .exceptionally(_ -> null))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    private void observe(NodeId node, OperatorMessage.Status status) {
-        Gauges gauges = gaugesOf(node);
-        gauges.figures().observe(status.figures().getOrDefault("process.pid", 0L), status.figures());
+    private CompletableFuture<Void> ask(NodeId node, Optional<RunClock> clock) {
+long askedMicros = clock.map(RunClock::micros).orElse(0L);
+return network.operator().status(node, PATIENCE).thenAccept(status -> {
+long pid = status.figures().getOrDefault("process.pid", 0L);
+Long nodeMicros = status.figures().get("process.clock_micros");
+if (clock.isPresent() && nodeMicros != null) {
+offsets.observe(node, pid, askedMicros, nodeMicros, clock.get().micros());
+}
+observe(node, pid, status);
+});
+}
+
+private void observe(NodeId node, long pid, OperatorMessage.Status status) {
+Gauges gauges = gaugesOf(node);
+gauges.figures().observe(pid, status.figures());
+if (network.isElsewhere(node)) {
+gauges.cpu().observe(pid, Map.of(CPU, gauges.figures().latest("process.cpu_millis")));
+}
         gauges.maxRssBytes().accumulate(gauges.figures().latest("process.max_rss_bytes"));
         height.accumulate(status.status().height());
         view.accumulate(gauges.figures().latest("view"));

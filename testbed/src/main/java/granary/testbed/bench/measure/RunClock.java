@@ -1,5 +1,7 @@
 package granary.testbed.bench.measure;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.locks.LockSupport;
 
 /** Microseconds from a run's time 0. */
@@ -8,7 +10,12 @@ public record RunClock(long zeroNanos) {
         return new RunClock(System.nanoTime());
     }
 
-    public long micros() {
+    /** By the wall clock as it stands now. Setting that clock later changes nothing. */
+public static RunClock startingAt(Instant zero) {
+return new RunClock(System.nanoTime() + Duration.between(Instant.now(), zero).toNanos());
+}
+
+public long micros() {
         return (System.nanoTime() - zeroNanos) / 1000;
     }
 

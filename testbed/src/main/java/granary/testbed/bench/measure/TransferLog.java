@@ -1,5 +1,8 @@
 package granary.testbed.bench.measure;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import granary.protocol.state.Outcome;
 import granary.testbed.bench.load.Load;
 import java.util.Arrays;
@@ -68,7 +71,23 @@ public final class TransferLog {
         ending[row] = INVALID;
     }
 
-    /** For a load that is ended early. The rest of its rows were never offered. */
+    void writeFate(int row, DataOutput out) throws IOException {
+out.writeLong(sentMicros[row]);
+out.writeLong(savedMicros[row]);
+out.writeLong(height[row]);
+out.writeInt(position[row]);
+out.writeByte(ending[row]);
+}
+
+void readFate(int row, DataInput in) throws IOException {
+sentMicros[row] = in.readLong();
+savedMicros[row] = in.readLong();
+height[row] = in.readLong();
+position[row] = in.readInt();
+ending[row] = in.readByte();
+}
+
+/** For a load that is ended early. The rest of its rows were never offered. */
     public void keepFirst(int count) {
         rows = count;
     }

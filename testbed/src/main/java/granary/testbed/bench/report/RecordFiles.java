@@ -1,5 +1,12 @@
 package granary.testbed.bench.report;
 
+import java.math.BigDecimal;
+import java.util.stream.Collectors;
+import granary.testbed.bench.measure.Latencies;
+import granary.runtime.SetupException;
+import granary.testbed.bench.measure.Statistics;
+import java.util.stream.Stream;
+import granary.testbed.bench.measure.Usage;
 import granary.client.Reading;
 import granary.protocol.genesis.Layer;
 import granary.protocol.state.Account;
@@ -25,15 +32,16 @@ public final class RecordFiles {
     public static final String SUMMARY = "summary.json";
     public static final String REPORT = "report.html";
 
-    private static final String TRANSFERS = "transfers.csv";
+    private static final String TIMELINE = "timeline.csv";
+private static final String TRANSFERS = "transfers.csv";
     private static final String READS = "reads.csv";
     private static final String ROOTS = "roots.csv";
     private static final String BALANCES = "balances.csv";
     private static final String START_BALANCES = "start-balances.csv";
     private static final String RUN = "run.json";
 
-    public static final List<String> ALL =
-            List.of(TRANSFERS, READS, ROOTS, BALANCES, START_BALANCES, RUN, SUMMARY, REPORT);
+    private static final List<String> ALL =
+            List.of(TRANSFERS, READS, ROOTS, BALANCES, START_BALANCES, RUN, SUMMARY, REPORT, TIMELINE);
 
     private RecordFiles() {}
 
@@ -52,16 +60,37 @@ public final class RecordFiles {
                 row -> read(reads.get(row)));
         List<SignedRoots.Root> roots = run.end().roots();
         table(out.resolve(ROOTS), "node,height,state_root", roots.size(), row -> root(roots.get(row)));
-        List<Account> accounts = run.end().balances().map(Reading::accounts).orElse(List.of());
-        table(out.resolve(BALANCES), "account,balance", accounts.size(), row -> balance(accounts.get(row)));
+        balances(out.resolve(BALANCES), run.end().balances().map(RunRecord.Balances::byAccount).orElse(new long[0]));
         if (run.start().balances().isPresent()) {
-            long[] balances = run.start().balances().get();
-            table(out.resolve(START_BALANCES), "account,balance", balances.length, row -> row + "," + balances[row]);
+            balances(out.resolve(START_BALANCES), run.start().balances().get());
         }
         Files.writeString(out.resolve(RUN), setting(run).toPrettyString() + "\n");
     }
 
-    static ArrayNode faults(List<ExecutedFault> faults) {
+    public static void write(Summary summary, Path out) throws IOException {
+Files.writeString(out.resolve(SUMMARY), summary.prettyJson());
+Files.writeString(out.resolve(REPORT), new HtmlReport(summary).render());
+List<Statistics.Step> steps = summary.statistics().timeline();
+Usage usage = summary.run().measured().usage();
+table(out.resolve(TIMELINE), "second,offered_per_second,saved_per_second,p50_ms,p99_ms,max_ms," + Usage.LAYERS.stream().map(layer -> layer + "_max_rss_bytes").collect(Collectors.joining(",")), steps.size(), row -> step(steps.get(row), usage));
+}
+
+/** An earlier run's files must not pass for this one's if it fails. */
+public static void clear(Path out) {
+try {
+Files.createDirectories(out);
+for (String name : ALL) {
+Files.deleteIfExists(out.resolve(name));
+}
+} catch (IOException e) {
+throw new SetupException("cannot write to the folder " + out, e);
+}
+if (!Files.isWritable(out)) {
+throw new SetupException("cannot write to the folder " + out);
+}
+}
+
+static ArrayNode faults(List<ExecutedFault> faults) {
         ArrayNode list = JsonNodeFactory.instance.arrayNode();
         for (ExecutedFault fault : faults) {
             ObjectNode entry = list.addObject()
@@ -79,7 +108,7 @@ public final class RecordFiles {
     }
 
     private static ObjectNode setting(RunRecord run) {
-        Optional<Reading> balances = run.end().balances();
+        Optional<RunRecord.Balances> balances = run.end().balances();
         ObjectNode json = JsonNodeFactory.instance
                 .objectNode()
                 .put("network", run.genesis().network().toString())
@@ -88,15 +117,15 @@ public final class RecordFiles {
                 .put("opening_balance", run.plan().openingBalance())
                 .put("start_balances", run.start().balances().isPresent() ? START_BALANCES : null)
                 .put("start_height", run.start().height())
-                .put("balances_height", balances.map(Reading::height).orElse(null))
+                .put("balances_height", balances.map(RunRecord.Balances::height).orElse(null))
                 .put(
                         "balances_state_root",
-                        balances.map(all -> all.seal().attestation().stateRoot().toString())
+                        balances.map(all -> all.sealed().stateRoot().toString())
                                 .orElse(null))
                 .put("id_window_ms", run.genesis().timing().idWindowMillis())
                 .put("signing", run.plan().signing().toString())
                 .put("transaction_bytes", run.transactionBytes())
-                .put("end_us", run.measured().endMicros());
+                .put("load_machines", run.machines().count()).put("clock_skew_us", run.machines().skewMicros()).put("end_us", run.measured().endMicros());
         ObjectNode committees = json.putObject("committees");
         for (Layer layer : Layer.values()) {
             committees.put(layer.toString(), run.genesis().committee(layer).size());
@@ -121,9 +150,15 @@ public final class RecordFiles {
         return root.node() + "," + root.height() + "," + root.stateRoot();
     }
 
-    private static String balance(Account account) {
-        return account.number() + "," + account.balance();
-    }
+    private static void balances(Path file, long[] byAccount) throws IOException {
+table(file, "account,balance", byAccount.length, row -> row + "," + byAccount[row]);
+}
+
+private static String step(Statistics.Step step, Usage usage) {
+Latencies latencies = step.latencies();
+Stream<BigDecimal> figures = Stream.of(step.seconds(), step.offeredPerSecond(), step.savedPerSecond(), latencies.p50Millis(), latencies.p99Millis(), latencies.maxMillis()).map(Summary::number);
+return Stream.concat(figures, usage.nearest(step.seconds()).maxRssBytes().stream()).map(Object::toString).collect(Collectors.joining(","));
+}
 
     private static String time(long micros) {
         return micros == TransferLog.NEVER ? "" : Long.toString(micros);

@@ -1,5 +1,7 @@
 package granary.testbed.bench.report;
 
+import granary.protocol.state.Account;
+import granary.protocol.state.Attestation;
 import granary.client.Reading;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
@@ -15,14 +17,31 @@ import java.util.Optional;
 
 /** All that one run saw. */
 public record RunRecord(
-        Genesis genesis, NetworkPlan plan, int transactionBytes, Start start, Measured measured, End end) {
+        Genesis genesis, NetworkPlan plan, int transactionBytes, Machines machines, Start start, Measured measured, End end) {
+/** The machines that played the members, and the most by which any two of their clocks differed. */
+public record Machines(int count, long skewMicros) {
+public static final Machines ONE = new Machines(1, 0);
+}
+
+/** Every account's balance, as proven under the seal of this attestation. */
+@SuppressWarnings("ArrayRecordComponent") // Millions of balances, never compared as a whole.
+public record Balances(Attestation sealed, long[] byAccount) {
+public static Balances of(Reading all) {
+return new Balances(all.seal().attestation(), all.accounts().stream().mapToLong(Account::balance).toArray());
+}
+
+public long height() {
+return sealed.height();
+}
+}
+
 
     /** The ledger at time 0. Its balances are by account, and absent if each account has its opening balance. */
     public record Start(long height, Optional<long[]> balances) {}
 
     /** From time 0 to the last outcome. */
     public record Measured(
-            RunClock clock,
+            
             long loadMicros,
             TransferLog transfers,
             List<ReadRecord> reads,
@@ -44,8 +63,7 @@ public record RunRecord(
     public record End(
             List<ExecutedFault> faults,
             List<NodeId> notReady,
-            Optional<Reading> balances,
+            Optional<Balances> balances,
             List<SignedRoots.Root> roots,
-            Usage usage,
-            List<String> violations) {}
+            Usage usage) {}
 }

@@ -1,0 +1,37 @@
+package granary.cli;
+
+import java.util.ArrayList;
+import java.util.concurrent.Callable;
+import java.io.IOException;
+import java.util.List;
+import granary.testbed.local.LocalNetwork;
+import granary.testbed.bench.Merge;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.nio.file.Path;
+import granary.runtime.SetupException;
+import granary.testbed.bench.report.Summary;
+@Command(name = "merge", description = "Join the shares of a benchmark that several machines ran, and check them.")
+final class MergeCommand implements Callable<Integer> {
+    @Mixin
+    CommonOptions common;
+
+    @Parameters(arity = "1..*", paramLabel = "FOLDER", description = "The --out of each share.")
+    private List<Path> shares = new ArrayList<>();
+
+    @Option(names = "--faults", paramLabel = "FILE", description = "What was done to the nodes meanwhile, lies above all: at_ms,action,target,duration_ms.")
+    private @Nullable Path faults;
+
+    @Option(names = "--out", paramLabel = "DIR", description = "Where the files go (default: bench-out).")
+    private Path out = Path.of("bench-out");
+
+    @Override
+    public Integer call() {
+        try (LocalNetwork network = LocalNetwork.open(common.dir())) {
+            Summary summary = new Merge(network, shares, Optional.ofNullable(faults)).writeTo(out, common::progress);
+            return BenchCommand.report(summary, out, common);
+        } catch (IOException e) {
+            throw new SetupException("cannot merge the shares: " + e, e);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package granary.testbed.bench;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import granary.testbed.bench.measure.ClockOffsets;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import granary.testbed.bench.fault.ExecutedFault;
+import granary.testbed.bench.fault.FaultFile;
+import java.util.function.Function;
+import granary.protocol.genesis.Genesis;
+import granary.testbed.history.HistoryChecker;
+import java.io.IOException;
+import java.util.List;
+import granary.testbed.local.LocalNetwork;
+import java.util.Map;
+import granary.testbed.local.NetworkPlan;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.nio.file.Path;
+import granary.testbed.bench.fault.PlannedFault;
+import granary.testbed.bench.measure.ReadRecord;
+import granary.testbed.bench.report.RecordFiles;
+import granary.testbed.bench.report.RunRecord;
+import granary.runtime.SetupException;
+import granary.testbed.bench.measure.ShareLogFile;
+import granary.testbed.bench.measure.SignedRoots;
+import granary.testbed.bench.report.Summary;
+import granary.testbed.bench.fault.Target;
+import java.util.TreeMap;
+import granary.testbed.bench.measure.Usage;
+import granary.testbed.bench.drive.Witness;
+/** Joins what several load machines saw into the record of one run, and judges it. It needs no running node. */
+public final class Merge {
+    private final Genesis genesis;
+    private final NetworkPlan plan;
+    private final List<ExecutedFault> faults;
+    private final List<ShareRecord> shares = new ArrayList<>();
+    private final List<Path> transferFiles = new ArrayList<>();
+
+    /** @param faultsFile what was done to the nodes meanwhile, in times from time 0 */
+    public Merge(LocalNetwork network, List<Path> folders, Optional<Path> faultsFile) throws IOException {
+        genesis = network.genesis();
+        plan = network.plan();
+        faults = faultsFile.map(file -> FaultFile.read(file, plan.size()::of)).orElse(List.of()).stream().map(this::asExecuted).toList();
+        var found = new TreeMap<Integer, Map.Entry<Path, ShareRecord>>();
+        for (Path folder : folders) {
+            ShareRecord share = ShareRecord.read(folder);
+            found.put(share.share().index(), Map.entry(folder, share));
+        }
+        for (Map.Entry<Path, ShareRecord> entry : found.values()) {
+            transferFiles.add(ShareRecord.transfersIn(entry.getKey()));
+            shares.add(entry.getValue());
+        }
+        requireOneWholeRun();
+    }
+
+    /** The transfers are read twice, so that they and the checker's copy need not fit in memory together. */
+    public Summary writeTo(Path out, Consumer<String> progress) throws IOException {
+        RecordFiles.clear(out);
+        progress.accept("writing the record");
+        RecordFiles.write(record(), out);
+        progress.accept("checking the record");
+        List<String> violations = witnessed();
+        HistoryChecker.check(out).forEach(violation -> violations.add(violation.toString()));
+        progress.accept("summing up");
+        var summary = new Summary(record(), violations);
+        RecordFiles.write(summary, out);
+        return summary;
+    }
+
+    private void requireOneWholeRun() {
+        ShareRecord first = shares.getFirst();
+        if (!first.terms().network().equals(genesis.network())) {
+            throw new SetupException("the load was sent to another network than the one in --dir");
+        }
+        for (ShareRecord other : shares) {
+            if (other.share().count() != shares.size()) {
+                throw new SetupException("a run needs every share, but these are " + all(ShareRecord::share));
+            }
+            if (!other.terms().equals(first.terms())) {
+                throw new SetupException("share %s is of another run: %s, not %s".formatted(other.share(), other.terms(), first.terms()));
+            }
+        }
+    }
+
+    private RunRecord record() throws IOException {
+        ShareRecord first = shares.getFirst();
+        var start = new RunRecord.Start(Collections.min(all(share -> share.start().height())), first.start().balances());
+        var measured = new RunRecord.Measured(
+                first.terms().loadMicros(),
+                ShareLogFile.join(transferFiles),
+                shares.stream().flatMap(share -> share.reads().stream()).sorted(Comparator.comparingLong(ReadRecord::sentMicros)).toList(),
+                Usage.joined(all(ShareRecord::usage)),
+                shares.stream().mapToLong(ShareRecord::signatures).sum(),
+                shares.stream().mapToDouble(ShareRecord::meanSigningMillis).average().orElseThrow());
+        var machines = new RunRecord.Machines(shares.size(), skewMicros());
+        return new RunRecord(genesis, plan, first.terms().transactionBytes(), machines, start, measured, end());
+    }
+
+    /** Each machine read the balances after its own last outcome, so the newest reading comes after them all. */
+    private RunRecord.End end() {
+        Optional<RunRecord.Balances> balances = shares.stream().allMatch(share -> share.end().balances().isPresent())
+                ? shares.stream().map(share -> share.end().balances().orElseThrow()).max(Comparator.comparingLong(RunRecord.Balances::height))
+                : Optional.empty();
+        Usage usage = Usage.joined(all(share -> share.end().usage()));
+        return new RunRecord.End(faults, shares.getFirst().end().notReady(), balances, roots(), usage);
+    }
+
+    private List<SignedRoots.Root> roots() {
+        return shares.stream().flatMap(share -> share.end().roots().stream()).distinct().toList();
+    }
+
+    private List<String> witnessed() {
+        var witness = new Witness();
+        long[] starting = shares.getFirst().start().balances().orElseThrow();
+        for (ShareRecord share : shares) {
+            share.violations().forEach(witness::report);
+            share.sealedRoots().forEach(witness::seeSealedRoot);
+            if (!Arrays.equals(starting, share.start().balances().orElseThrow())) {
+                witness.report("share " + share.share() + " read other starting balances than the first");
+            }
+        }
+        witness.seeSignedRoots(roots(), ExecutedFault.liarsAmong(faults));
+        return new ArrayList<>(witness.violations());
+    }
+
+    private long skewMicros() {
+        long worst = 0;
+        for (int later = 1; later < shares.size(); later++) {
+            for (ShareRecord earlier : shares.subList(0, later)) {
+                OptionalLong skew = ClockOffsets.skewMicros(earlier.offsets(), shares.get(later).offsets());
+                worst = Math.max(worst, skew.orElse(Long.MAX_VALUE));
+            }
+        }
+        if (worst > Rendezvous.MAX_SKEW_MICROS) {
+            throw new SetupException("the load machines' clocks were not shown to agree within %d ms, so their records cannot be compared".formatted(Rendezvous.MAX_SKEW_MICROS / 1000));
+        }
+        return worst;
+    }
+
+    private ExecutedFault asExecuted(PlannedFault fault) {
+        if (fault.target() instanceof Target.Leader) {
+            throw new SetupException("say which orderer was struck, in place of " + fault.target());
+        }
+        long fromMicros = 1000 * fault.atMillis();
+        long untilMicros = 1000 * fault.endMillis();
+        return new ExecutedFault(fault, fault.target().candidates(genesis), fromMicros, fromMicros, untilMicros, untilMicros);
+    }
+
+    private <T> List<T> all(Function<ShareRecord, T> part) {
+        return shares.stream().map(part).toList();
+    }
+}
