@@ -1,30 +1,28 @@
 package granary.cli;
 
-import java.time.Instant;
-import java.util.stream.IntStream;
-import granary.testbed.bench.Rendezvous;
-import granary.testbed.bench.load.Share;
-import granary.client.Signing;
-import granary.testbed.sim.Size;
-import granary.testbed.bench.measure.TransferLog;
-import java.util.TreeMap;
 import granary.runtime.SetupException;
 import granary.testbed.bench.Bench;
 import granary.testbed.bench.BenchOptions;
+import granary.testbed.bench.Rendezvous;
 import granary.testbed.bench.load.LoadShape;
+import granary.testbed.bench.load.Share;
+import granary.testbed.bench.measure.TransferLog;
 import granary.testbed.bench.report.RecordFiles;
 import granary.testbed.bench.report.Summary;
 import granary.testbed.local.NetworkPlan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -98,13 +96,16 @@ final class BenchCommand implements Callable<Integer> {
             description = "After the load and the faults, give up when no outcome comes for this long (default: 180).")
     private int patienceSeconds = 180;
 
-    @Option(names = "--share", paramLabel = "I/N", description = "Be the Ith of N load machines. 'merge' joins and checks what they write.")
-private @Nullable String share;
+    @Option(
+            names = "--share",
+            paramLabel = "I/N",
+            description = "Be the Ith of N load machines. 'merge' joins and checks what they write.")
+    private @Nullable String share;
 
-@Option(names = "--start-at", paramLabel = "SECONDS", description = "With --share: time 0, as Unix time.")
-private @Nullable Long startAt;
+    @Option(names = "--start-at", paramLabel = "SECONDS", description = "With --share: time 0, as Unix time.")
+    private @Nullable Long startAt;
 
-@Option(names = "--out", paramLabel = "DIR", description = "Where the files go (default: bench-out).")
+    @Option(names = "--out", paramLabel = "DIR", description = "Where the files go (default: bench-out).")
     private Path out = Path.of("bench-out");
 
     @Mixin
@@ -113,23 +114,29 @@ private @Nullable Long startAt;
     @Override
     public Integer call() throws IOException {
         var bench = new Bench(options(), common::progress);
-try { return share == null && startAt == null ? report(bench.run(), out, common) : playShare(bench); } catch (TimeoutException e) {
+        try {
+            return share == null && startAt == null ? report(bench.run(), out, common) : playShare(bench);
+        } catch (TimeoutException e) {
             common.print(Map.of("error", String.valueOf(e.getMessage())), "The run could not begin: " + e.getMessage());
-            return ExitCode.UNKNOWN; }
-}
+            return ExitCode.UNKNOWN;
+        }
+    }
 
-private int playShare(Bench bench) throws IOException, TimeoutException {
-if (share == null || startAt == null) {
-throw new SetupException("--share and --start-at go together");
-}
-TransferLog log = bench.run(new Rendezvous(Share.parse(share), Instant.ofEpochSecond(startAt)));
-long saved = IntStream.range(0, log.rows()).filter(log::isSaved).count();
-common.print(new TreeMap<>(Map.of("offered", log.rows(), "saved", saved)), "Share %s saved %,d of %,d transfers. Nothing is checked until ./granary merge has every share's --out.".formatted(share, saved, log.rows()));
-return ExitCode.DONE;
-}
+    private int playShare(Bench bench) throws IOException, TimeoutException {
+        if (share == null || startAt == null) {
+            throw new SetupException("--share and --start-at go together");
+        }
+        TransferLog log = bench.run(new Rendezvous(Share.parse(share), Instant.ofEpochSecond(startAt)));
+        long saved = IntStream.range(0, log.rows()).filter(log::isSaved).count();
+        common.print(
+                new TreeMap<>(Map.of("offered", log.rows(), "saved", saved)),
+                "Share %s saved %,d of %,d transfers. Nothing is checked until ./granary merge has every share's --out."
+                        .formatted(share, saved, log.rows()));
+        return ExitCode.DONE;
+    }
 
-static int report(Summary summary, Path out, CommonOptions common) {
-common.print(summary.json(), summary.forPeople() + "\nReport: " + out.resolve(RecordFiles.REPORT));
+    static int report(Summary summary, Path out, CommonOptions common) {
+        common.print(summary.json(), summary.forPeople() + "\nReport: " + out.resolve(RecordFiles.REPORT));
         if (!summary.violations().isEmpty()) {
             return ExitCode.REFUSED;
         }

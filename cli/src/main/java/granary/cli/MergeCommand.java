@@ -1,16 +1,21 @@
 package granary.cli;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import java.io.IOException;
-import java.util.List;
-import granary.testbed.local.LocalNetwork;
-import granary.testbed.bench.Merge;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
 import granary.runtime.SetupException;
+import granary.testbed.bench.Merge;
 import granary.testbed.bench.report.Summary;
+import granary.testbed.local.LocalNetwork;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(name = "merge", description = "Join the shares of a benchmark that several machines ran, and check them.")
 final class MergeCommand implements Callable<Integer> {
     @Mixin
@@ -19,7 +24,10 @@ final class MergeCommand implements Callable<Integer> {
     @Parameters(arity = "1..*", paramLabel = "FOLDER", description = "The --out of each share.")
     private List<Path> shares = new ArrayList<>();
 
-    @Option(names = "--faults", paramLabel = "FILE", description = "What was done to the nodes meanwhile, lies above all: at_ms,action,target,duration_ms.")
+    @Option(
+            names = "--faults",
+            paramLabel = "FILE",
+            description = "What was done to the nodes meanwhile, lies above all: at_ms,action,target,duration_ms.")
     private @Nullable Path faults;
 
     @Option(names = "--out", paramLabel = "DIR", description = "Where the files go (default: bench-out).")

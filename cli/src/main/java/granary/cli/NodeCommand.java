@@ -5,9 +5,15 @@ import picocli.CommandLine.Mixin;
 
 @Command(
         name = "node",
-        description = "Start, run or fence a single node.",
+        description = "Start, stop, run or fence a single node.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {NodeStartCommand.class, NodeRunCommand.class, NodeFenceCommand.class})
+        subcommands = {
+            NodeStartCommand.class,
+            NodeStopCommand.class,
+            NodeLieCommand.class,
+            NodeRunCommand.class,
+            NodeFenceCommand.class
+        })
 final class NodeCommand {
     @Mixin
     CommonOptions common;

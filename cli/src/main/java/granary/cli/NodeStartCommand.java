@@ -1,7 +1,6 @@
 package granary.cli;
 
 import granary.protocol.genesis.NodeId;
-import granary.testbed.local.Launcher;
 import granary.testbed.local.LocalNetwork;
 import granary.testbed.local.NodeReport;
 import java.time.Duration;
@@ -26,11 +25,8 @@ final class NodeStartCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         try (LocalNetwork network = LocalNetwork.open(common.dir())) {
-            boolean started = !network.start(List.of(node), Launcher.PRODUCTION).isEmpty();
-            NodeReport report = firstAnswer(network);
-            if (report.pid().isEmpty()) {
-                throw Startup.failureOf(network, node);
-            }
+            boolean started = !network.start(List.of(node), network.launcher()).isEmpty();
+            NodeReport report = firstAnswer(network, node);
             common.print(
                     StatusCommand.asJson(report, false),
                     "%s %s as process %d, and is %s. %s"
@@ -44,12 +40,16 @@ final class NodeStartCommand implements Callable<Integer> {
         }
     }
 
-    private NodeReport firstAnswer(LocalNetwork network) {
+    /** Throws if the node's process ends instead. */
+    static NodeReport firstAnswer(LocalNetwork network, NodeId node) {
         long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
         NodeReport report;
         do {
             report = network.status(List.of(node), EACH_ANSWER).getFirst();
         } while (report.state().equals(NodeReport.UNREACHABLE) && System.nanoTime() - deadlineNanos < 0);
+        if (report.pid().isEmpty()) {
+            throw Startup.failureOf(network, node);
+        }
         return report;
     }
 }

@@ -30,7 +30,7 @@ final class Startup {
         while (Instant.now().isBefore(deadline)) {
             List<NodeReport> reports = network.status(network.genesis().nodes(), EACH_ANSWER);
             for (NodeReport report : reports) {
-                if (report.pid().isEmpty()) {
+                if (report.isStopped()) {
                     throw failureOf(network, report.node());
                 }
             }

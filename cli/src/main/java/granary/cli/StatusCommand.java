@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Ask every node of the local network how it is.")
+@Command(name = "status", description = "Ask every node of the local network, or of a trial, how it is.")
 final class StatusCommand implements Callable<Integer> {
     /** A larger network lists only the nodes that need attention. */
     private static final int MOST_NODES_LISTED = 20;
@@ -63,7 +63,7 @@ final class StatusCommand implements Callable<Integer> {
     private String forPeople(LocalNetwork network, List<NodeReport> reports) {
         long height = reports.stream().mapToLong(NodeReport::height).max().orElse(0);
         var lines = new ArrayList<String>();
-        if (reports.stream().allMatch(report -> report.pid().isEmpty())) {
+        if (reports.stream().allMatch(NodeReport::isStopped)) {
             return "The ledger in " + network.dir() + " is not running. ./granary up resumes it.";
         }
         lines.add("The ledger in %s is at height %,d.%n".formatted(network.dir(), height));

@@ -3,7 +3,6 @@ package granary.cli;
 import granary.client.Answer;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.SetupException;
-import granary.testbed.local.Launcher;
 import granary.testbed.local.LocalNetwork;
 import granary.testbed.local.NetworkPlan;
 import granary.testbed.local.NetworkPlan.Signing;
@@ -49,11 +48,21 @@ final class UpCommand implements Callable<Integer> {
     @Nullable
     Signing signing;
 
+    @Option(names = "--data", paramLabel = "DIR", description = "Move the nodes' data under this folder first, once.")
+    @Nullable
+    Path data;
+
     @Override
     public Integer call() throws InterruptedException {
         try (LocalNetwork network = LocalNetwork.exists(common.dir()) ? resume() : create()) {
-            List<NodeId> nodes = network.genesis().nodes();
-            int started = network.start(nodes, Launcher.PRODUCTION).size();
+            if (data != null) {
+                network.moveData(data);
+            }
+            List<NodeId> nodes = network.hosted();
+            int started = network.start(nodes, network.launcher()).size();
+            if (network.isTrial() && !nodes.isEmpty()) {
+                return reportHost(network, started);
+            }
             common.progress(
                     started == nodes.size()
                             ? "Starting " + started + " nodes."
@@ -62,6 +71,20 @@ final class UpCommand implements Callable<Integer> {
             common.progress("Sending a first transfer.");
             return report(network, FirstTransfer.send(network));
         }
+    }
+
+    /** Being ready takes the other hosts, so it waits only until each of its own nodes answers. */
+    private int reportHost(LocalNetwork network, int started) {
+        List<NodeReport> reports = network.hosted().stream()
+                .map(node -> NodeStartCommand.firstAnswer(network, node))
+                .toList();
+        common.print(
+                StatusCommand.asJson(network, reports, false),
+                "Started %d of this host's nodes: %s. 'up' on a load host waits for the whole network."
+                        .formatted(started, network.hosted()));
+        return reports.stream().anyMatch(report -> report.state().equals(NodeReport.UNREACHABLE))
+                ? ExitCode.UNKNOWN
+                : ExitCode.DONE;
     }
 
     private LocalNetwork create() {

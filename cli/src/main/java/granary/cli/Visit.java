@@ -52,8 +52,7 @@ final class Visit implements AutoCloseable {
 
     /** Why there may have been no answer. */
     static String advice(LocalNetwork network) {
-        return network.genesis().nodes().stream()
-                        .allMatch(node -> network.process(node).isEmpty())
+        return network.genesis().nodes().stream().noneMatch(network::mayBeRunning)
                 ? "The ledger is not running; ./granary up resumes it."
                 : "./granary status shows whether each layer has its quorum.";
     }

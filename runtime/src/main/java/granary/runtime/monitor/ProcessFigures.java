@@ -16,8 +16,8 @@ public final class ProcessFigures {
     public static void addTo(Map<String, Long> figures) {
         ProcessHandle self = ProcessHandle.current();
         figures.put("process.pid", self.pid());
-// A clock that is never set. Machines that both ask this process can compare their own through it.
-figures.put("process.clock_micros", System.nanoTime() / 1000);
+        // A clock that is never set. Machines that both ask this process can compare their own through it.
+        figures.put("process.clock_micros", System.nanoTime() / 1000);
         self.info().totalCpuDuration().ifPresent(cpu -> figures.put("process.cpu_millis", cpu.toMillis()));
         maxResidentBytes().ifPresent(bytes -> figures.put("process.max_rss_bytes", bytes));
     }

@@ -1,21 +1,18 @@
 package granary.testbed.bench;
 
-import java.util.Objects;
-import granary.testbed.bench.load.Share;
-import granary.testbed.bench.measure.TransferLog;
 import granary.runtime.SetupException;
 import granary.testbed.bench.drive.Members;
 import granary.testbed.bench.fault.Switchboard;
-import granary.testbed.bench.report.HtmlReport;
+import granary.testbed.bench.load.Share;
+import granary.testbed.bench.measure.TransferLog;
 import granary.testbed.bench.report.RecordFiles;
 import granary.testbed.bench.report.RunRecord;
 import granary.testbed.bench.report.Summary;
 import granary.testbed.history.HistoryChecker;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -48,7 +45,8 @@ public final class Bench {
         RunRecord record;
         try (Venue venue = Venue.choose(options)) {
             progress.accept("preparing the load");
-            Programme programme = Programme.of(options, venue, Share.ALL); RecordFiles.clear(options.out());
+            Programme programme = Programme.of(options, venue, Share.ALL);
+            RecordFiles.clear(options.out());
             var onInterrupt = new Thread(() -> leave(venue), "bench-cleanup");
             Runtime.getRuntime().addShutdownHook(onInterrupt);
             try {
@@ -63,27 +61,30 @@ public final class Bench {
     }
 
     /** Plays one share of the load on a running network, and writes what {@link Merge} needs. Returns its own log. */
-public TransferLog run(Rendezvous rendezvous) throws TimeoutException, IOException {
-try (Venue venue = Venue.choose(options)) {
-if (venue.isFresh() || options.faults().isPresent() || !(options.source() instanceof BenchOptions.Generated)) {
-throw new SetupException("--share needs a network that is running in --dir, a generated load, and no --faults");
-}
-progress.accept("preparing the load");
-Programme programme = Programme.of(options, venue, rendezvous.share());
-ShareRecord.clear(options.out());
-try (var members = new Members(venue.network(), rendezvous.share(), options.transactionBytes())) {
-var switchboard = new Switchboard(venue.network()::dataDir);
-var share = new Run(options, programme, director, venue, members, switchboard, progress);
-share.perform(rendezvous).write(share.log(), options.out());
-return share.log();
-}
-}
-}
+    public TransferLog run(Rendezvous rendezvous) throws TimeoutException, IOException {
+        try (Venue venue = Venue.choose(options)) {
+            if (venue.isFresh()
+                    || options.faults().isPresent()
+                    || !(options.source() instanceof BenchOptions.Generated)) {
+                throw new SetupException(
+                        "--share needs a network that is running in --dir, a generated load, and no --faults");
+            }
+            progress.accept("preparing the load");
+            Programme programme = Programme.of(options, venue, rendezvous.share());
+            ShareRecord.clear(options.out());
+            try (var members = new Members(venue.network(), rendezvous.share(), options.transactionBytes())) {
+                var switchboard = new Switchboard(venue.network()::dataDir);
+                var share = new Run(options, programme, director, venue, members, switchboard, progress);
+                share.perform(rendezvous).write(share.log(), options.out());
+                return share.log();
+            }
+        }
+    }
 
-private RunRecord perform(Programme programme, Venue venue) throws TimeoutException {
+    private RunRecord perform(Programme programme, Venue venue) throws TimeoutException {
         progress.accept(venue.isFresh() ? "starting a fresh network" : "using the network running in " + options.dir());
         venue.open();
-        try (var members = new Members(venue.network(), Share.ALL,  options.transactionBytes())) {
+        try (var members = new Members(venue.network(), Share.ALL, options.transactionBytes())) {
             var switchboard = new Switchboard(venue.network()::dataDir);
             var started = new Run(options, programme, director, venue, members, switchboard, progress);
             run = started;
@@ -102,16 +103,16 @@ private RunRecord perform(Programme programme, Venue venue) throws TimeoutExcept
     }
 
     private Summary judge(RunRecord record) throws IOException {
-progress.accept("writing and checking the record");
-RecordFiles.write(record, options.out());
-List<String> violations = new ArrayList<>(Objects.requireNonNull(run).violations());
-HistoryChecker.check(options.out()).forEach(violation -> violations.add(violation.toString()));
-var summary = new Summary(record, violations);
-RecordFiles.write(summary, options.out());
-return summary;
-}
+        progress.accept("writing and checking the record");
+        RecordFiles.write(record, options.out());
+        List<String> violations = new ArrayList<>(Objects.requireNonNull(run).violations());
+        HistoryChecker.check(options.out()).forEach(violation -> violations.add(violation.toString()));
+        var summary = new Summary(record, violations);
+        RecordFiles.write(summary, options.out());
+        return summary;
+    }
 
-private static void forget(Thread shutdownHook) {
+    private static void forget(Thread shutdownHook) {
         try {
             Runtime.getRuntime().removeShutdownHook(shutdownHook);
         } catch (IllegalStateException _) {

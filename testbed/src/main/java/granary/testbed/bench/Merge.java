@@ -1,36 +1,37 @@
 package granary.testbed.bench;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import granary.testbed.bench.measure.ClockOffsets;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.function.Consumer;
+import granary.protocol.genesis.Genesis;
+import granary.runtime.SetupException;
+import granary.testbed.bench.drive.Witness;
 import granary.testbed.bench.fault.ExecutedFault;
 import granary.testbed.bench.fault.FaultFile;
-import java.util.function.Function;
-import granary.protocol.genesis.Genesis;
-import granary.testbed.history.HistoryChecker;
-import java.io.IOException;
-import java.util.List;
-import granary.testbed.local.LocalNetwork;
-import java.util.Map;
-import granary.testbed.local.NetworkPlan;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.nio.file.Path;
 import granary.testbed.bench.fault.PlannedFault;
+import granary.testbed.bench.fault.Target;
+import granary.testbed.bench.measure.ClockOffsets;
 import granary.testbed.bench.measure.ReadRecord;
-import granary.testbed.bench.report.RecordFiles;
-import granary.testbed.bench.report.RunRecord;
-import granary.runtime.SetupException;
 import granary.testbed.bench.measure.ShareLogFile;
 import granary.testbed.bench.measure.SignedRoots;
-import granary.testbed.bench.report.Summary;
-import granary.testbed.bench.fault.Target;
-import java.util.TreeMap;
 import granary.testbed.bench.measure.Usage;
-import granary.testbed.bench.drive.Witness;
+import granary.testbed.bench.report.RecordFiles;
+import granary.testbed.bench.report.RunRecord;
+import granary.testbed.bench.report.Summary;
+import granary.testbed.history.HistoryChecker;
+import granary.testbed.local.LocalNetwork;
+import granary.testbed.local.NetworkPlan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
 /** Joins what several load machines saw into the record of one run, and judges it. It needs no running node. */
 public final class Merge {
     private final Genesis genesis;
@@ -43,7 +44,9 @@ public final class Merge {
     public Merge(LocalNetwork network, List<Path> folders, Optional<Path> faultsFile) throws IOException {
         genesis = network.genesis();
         plan = network.plan();
-        faults = faultsFile.map(file -> FaultFile.read(file, plan.size()::of)).orElse(List.of()).stream().map(this::asExecuted).toList();
+        faults = faultsFile.map(file -> FaultFile.read(file, plan.size()::of)).orElse(List.of()).stream()
+                .map(this::asExecuted)
+                .toList();
         var found = new TreeMap<Integer, Map.Entry<Path, ShareRecord>>();
         for (Path folder : folders) {
             ShareRecord share = ShareRecord.read(folder);
@@ -80,36 +83,51 @@ public final class Merge {
                 throw new SetupException("a run needs every share, but these are " + all(ShareRecord::share));
             }
             if (!other.terms().equals(first.terms())) {
-                throw new SetupException("share %s is of another run: %s, not %s".formatted(other.share(), other.terms(), first.terms()));
+                throw new SetupException("share %s is of another run: %s, not %s"
+                        .formatted(other.share(), other.terms(), first.terms()));
             }
         }
     }
 
     private RunRecord record() throws IOException {
         ShareRecord first = shares.getFirst();
-        var start = new RunRecord.Start(Collections.min(all(share -> share.start().height())), first.start().balances());
+        var start = new RunRecord.Start(
+                Collections.min(all(share -> share.start().height())),
+                first.start().balances());
         var measured = new RunRecord.Measured(
                 first.terms().loadMicros(),
                 ShareLogFile.join(transferFiles),
-                shares.stream().flatMap(share -> share.reads().stream()).sorted(Comparator.comparingLong(ReadRecord::sentMicros)).toList(),
+                shares.stream()
+                        .flatMap(share -> share.reads().stream())
+                        .sorted(Comparator.comparingLong(ReadRecord::sentMicros))
+                        .toList(),
                 Usage.joined(all(ShareRecord::usage)),
                 shares.stream().mapToLong(ShareRecord::signatures).sum(),
-                shares.stream().mapToDouble(ShareRecord::meanSigningMillis).average().orElseThrow());
+                shares.stream()
+                        .mapToDouble(ShareRecord::meanSigningMillis)
+                        .average()
+                        .orElseThrow());
         var machines = new RunRecord.Machines(shares.size(), skewMicros());
         return new RunRecord(genesis, plan, first.terms().transactionBytes(), machines, start, measured, end());
     }
 
     /** Each machine read the balances after its own last outcome, so the newest reading comes after them all. */
     private RunRecord.End end() {
-        Optional<RunRecord.Balances> balances = shares.stream().allMatch(share -> share.end().balances().isPresent())
-                ? shares.stream().map(share -> share.end().balances().orElseThrow()).max(Comparator.comparingLong(RunRecord.Balances::height))
-                : Optional.empty();
+        Optional<RunRecord.Balances> balances =
+                shares.stream().allMatch(share -> share.end().balances().isPresent())
+                        ? shares.stream()
+                                .map(share -> share.end().balances().orElseThrow())
+                                .max(Comparator.comparingLong(RunRecord.Balances::height))
+                        : Optional.empty();
         Usage usage = Usage.joined(all(share -> share.end().usage()));
         return new RunRecord.End(faults, shares.getFirst().end().notReady(), balances, roots(), usage);
     }
 
     private List<SignedRoots.Root> roots() {
-        return shares.stream().flatMap(share -> share.end().roots().stream()).distinct().toList();
+        return shares.stream()
+                .flatMap(share -> share.end().roots().stream())
+                .distinct()
+                .toList();
     }
 
     private List<String> witnessed() {
@@ -130,12 +148,15 @@ public final class Merge {
         long worst = 0;
         for (int later = 1; later < shares.size(); later++) {
             for (ShareRecord earlier : shares.subList(0, later)) {
-                OptionalLong skew = ClockOffsets.skewMicros(earlier.offsets(), shares.get(later).offsets());
+                OptionalLong skew = ClockOffsets.skewMicros(
+                        earlier.offsets(), shares.get(later).offsets());
                 worst = Math.max(worst, skew.orElse(Long.MAX_VALUE));
             }
         }
         if (worst > Rendezvous.MAX_SKEW_MICROS) {
-            throw new SetupException("the load machines' clocks were not shown to agree within %d ms, so their records cannot be compared".formatted(Rendezvous.MAX_SKEW_MICROS / 1000));
+            throw new SetupException(
+                    "the load machines' clocks were not shown to agree within %d ms, so their records cannot be compared"
+                            .formatted(Rendezvous.MAX_SKEW_MICROS / 1000));
         }
         return worst;
     }
@@ -146,7 +167,8 @@ public final class Merge {
         }
         long fromMicros = 1000 * fault.atMillis();
         long untilMicros = 1000 * fault.endMillis();
-        return new ExecutedFault(fault, fault.target().candidates(genesis), fromMicros, fromMicros, untilMicros, untilMicros);
+        return new ExecutedFault(
+                fault, fault.target().candidates(genesis), fromMicros, fromMicros, untilMicros, untilMicros);
     }
 
     private <T> List<T> all(Function<ShareRecord, T> part) {

@@ -1,11 +1,11 @@
 package granary.testbed.bench;
 
-import granary.testbed.bench.load.Share;
 import granary.runtime.SetupException;
 import granary.testbed.bench.fault.FaultFile;
 import granary.testbed.bench.fault.PlannedFault;
 import granary.testbed.bench.load.Load;
 import granary.testbed.bench.load.LoadGenerator;
+import granary.testbed.bench.load.Share;
 import granary.testbed.bench.load.TangledLoad;
 import granary.testbed.bench.load.TraceFile;
 import granary.testbed.local.NetworkPlan;
@@ -22,14 +22,15 @@ record Programme(Load load, long loadMicros, double warmUpSeconds, List<PlannedF
 
     private static final double MAX_WARM_UP_RATE = 40_000;
 
-    static Programme of(BenchOptions options, Venue venue, Share share) { NetworkPlan plan = venue.plan();
+    static Programme of(BenchOptions options, Venue venue, Share share) {
+        NetworkPlan plan = venue.plan();
         List<PlannedFault> faults = options.faults()
                 .map(file -> FaultFile.read(file, plan.size()::of))
                 .orElse(List.of());
         if (!venue.isFresh() && venue.network().isTrial() && !faults.isEmpty()) {
-throw new SetupException("the nodes of a trial are on other hosts, so --faults cannot reach them");
-}
-if (!venue.isFresh() && faults.stream().anyMatch(PlannedFault::needsSwitchboard)) {
+            throw new SetupException("the nodes of a trial are on other hosts, so --faults cannot reach them");
+        }
+        if (!venue.isFresh() && faults.stream().anyMatch(PlannedFault::needsSwitchboard)) {
             throw new SetupException("the nodes running in " + options.dir()
                     + " are production nodes, which cannot lie or isolate themselves. Give another --dir");
         }

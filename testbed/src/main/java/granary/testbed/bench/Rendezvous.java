@@ -1,9 +1,10 @@
 package granary.testbed.bench;
 
-import java.time.Instant;
-import granary.testbed.bench.measure.RunClock;
 import granary.testbed.bench.load.Share;
+import granary.testbed.bench.measure.RunClock;
+import java.time.Instant;
 import java.util.concurrent.TimeoutException;
+
 /**
  * How several load machines start together with nothing in common but the time. Each reads the starting balances before
  * any warms up, and each has undone its warm-up before any asks for the height at which the run starts. One that misses

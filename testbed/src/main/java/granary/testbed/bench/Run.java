@@ -1,8 +1,6 @@
 package granary.testbed.bench;
 
 import granary.client.GranaryClient;
-import granary.testbed.bench.load.Load;
-import granary.testbed.bench.load.Share;
 import granary.client.NodeQueries;
 import granary.client.Reading;
 import granary.protocol.crypto.Ed25519;
@@ -15,8 +13,9 @@ import granary.testbed.bench.drive.WarmUp;
 import granary.testbed.bench.drive.Witness;
 import granary.testbed.bench.fault.ExecutedFault;
 import granary.testbed.bench.fault.FaultSchedule;
-import granary.testbed.bench.fault.Lying;
 import granary.testbed.bench.fault.Switchboard;
+import granary.testbed.bench.load.Load;
+import granary.testbed.bench.load.Share;
 import granary.testbed.bench.measure.Meter;
 import granary.testbed.bench.measure.ReadRecord;
 import granary.testbed.bench.measure.RunClock;
@@ -29,12 +28,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One run on a network that is up: warm up, load and break it, let it recover, and read what it holds at the end. */
@@ -56,7 +53,7 @@ final class Run {
     private final Consumer<String> progress;
     private final Witness witness = new Witness();
     private final TransferLog log;
-private final Meter meter;
+    private final Meter meter;
     private final Saboteur saboteur;
     private volatile @Nullable FaultSchedule schedule;
 
@@ -76,49 +73,57 @@ private final Meter meter;
         this.members = members;
         this.progress = progress;
         log = new TransferLog(programme.load());
-meter = new Meter(network, members::figures);
+        meter = new Meter(network, members::figures);
         saboteur = new Saboteur(venue, meter, switchboard);
     }
 
     RunRecord perform() throws TimeoutException {
-RunRecord.Start start = prepare();
-meter.begin();
-RunRecord record = perform(start, RunClock.startingNow());
-witness.seeSignedRoots(record.end().roots(), ExecutedFault.liarsAmong(record.end().faults()));
-return record;
-}
+        RunRecord.Start start = prepare();
+        meter.begin();
+        RunRecord record = perform(start, RunClock.startingNow());
+        witness.seeSignedRoots(
+                record.end().roots(), ExecutedFault.liarsAmong(record.end().faults()));
+        return record;
+    }
 
-/** Plays one share of the members, in step with the machines that play the others. */
-ShareRecord perform(Rendezvous rendezvous) throws TimeoutException {
-RunClock clock = RunClock.startingAt(rendezvous.zero());
-RunRecord record = perform(prepare(clock), clock);
-return ShareRecord.of(options, rendezvous, record, witness, meter.offsets());
-}
+    /** Plays one share of the members, in step with the machines that play the others. */
+    ShareRecord perform(Rendezvous rendezvous) throws TimeoutException {
+        RunClock clock = RunClock.startingAt(rendezvous.zero());
+        RunRecord record = perform(prepare(clock), clock);
+        return ShareRecord.of(options, rendezvous, record, witness, meter.offsets());
+    }
 
-private RunRecord perform(RunRecord.Start start, RunClock clock) {
-var queries = new NodeQueries(network.operator(), new Verifier(network.genesis(), Ed25519.SCHEME));
-var roots = new SignedRoots(queries, venue.isFresh() ? 1 : start.height());
-RunRecord.Measured measured = measure(roots, clock);
-List<ExecutedFault> faults = awaitFaults(clock, roots);
-List<NodeId> notReady = awaitRecovery(faults);
+    private RunRecord perform(RunRecord.Start start, RunClock clock) {
+        var queries = new NodeQueries(network.operator(), new Verifier(network.genesis(), Ed25519.SCHEME));
+        var roots = new SignedRoots(queries, venue.isFresh() ? 1 : start.height());
+        RunRecord.Measured measured = measure(roots, clock);
+        List<ExecutedFault> faults = awaitFaults(clock, roots);
+        List<NodeId> notReady = awaitRecovery(faults);
 
-progress.accept("reading every balance");
-Optional<RunRecord.Balances> balances = allAccounts();
-collectRoots(roots, balances.map(RunRecord.Balances::height).orElse(0L));
-var end = new RunRecord.End(faults, notReady, balances, roots.all(), meter.soFar(clock));
-return new RunRecord(network.genesis(), venue.plan(), options.transactionBytes(), RunRecord.Machines.ONE, start, measured, end);
-}
+        progress.accept("reading every balance");
+        Optional<RunRecord.Balances> balances = allAccounts();
+        collectRoots(roots, balances.map(RunRecord.Balances::height).orElse(0L));
+        var end = new RunRecord.End(faults, notReady, balances, roots.all(), meter.soFar(clock));
+        return new RunRecord(
+                network.genesis(),
+                venue.plan(),
+                options.transactionBytes(),
+                RunRecord.Machines.ONE,
+                start,
+                measured,
+                end);
+    }
 
-TransferLog log() {
-return log;
-}
+    TransferLog log() {
+        return log;
+    }
 
-/** What the files of the record cannot show. */
-List<String> violations() {
-return witness.violations();
-}
+    /** What the files of the record cannot show. */
+    List<String> violations() {
+        return witness.violations();
+    }
 
-/** Undoes whatever faults are open. For a run that is cut short, from any thread. */
+    /** Undoes whatever faults are open. For a run that is cut short, from any thread. */
     void endFaults() {
         FaultSchedule running = schedule;
         if (running != null) {
@@ -127,34 +132,39 @@ return witness.violations();
     }
 
     private RunRecord.Start prepare(RunClock clock) throws TimeoutException {
-long warmUpMicros = Rendezvous.WARM_UP_ENDS_MICROS - (long) (programme.warmUpSeconds() * 1e6);
-Load warmUp = programme.warmUp(venue.plan().accounts(), members.share());
-RunRecord.Balances balances = startingBalances();
-Rendezvous.require("reading the starting balances", clock, warmUpMicros - Rendezvous.MAX_SKEW_MICROS);
-progress.accept("the warm-up begins in " + (warmUpMicros - clock.micros()) / 1_000_000 + " s");
-clock.sleepUntil(warmUpMicros);
-warmUp(warmUp);
-Rendezvous.require("undoing the warm-up", clock, Rendezvous.QUIET_FROM_MICROS);
-// A node that is down keeps this waiting for seconds.
-var metering = CompletableFuture.runAsync(meter::begin, Thread::startVirtualThread);
-clock.sleepUntil(Rendezvous.MARK_MICROS);
-new WarmUp(members, witness, options.patience(), progress).mark();
-Rendezvous.require("learning the starting height", clock, 0);
-metering.join();
-members.shareFloor();
-clock.sleepUntil(0);
-return new RunRecord.Start(members.highestFloor(), Optional.of(balances.byAccount()));
-}
+        long warmUpMicros = Rendezvous.WARM_UP_ENDS_MICROS - (long) (programme.warmUpSeconds() * 1e6);
+        Load warmUp = programme.warmUp(venue.plan().accounts(), members.share());
+        RunRecord.Balances balances = startingBalances();
+        Rendezvous.require("reading the starting balances", clock, warmUpMicros - Rendezvous.MAX_SKEW_MICROS);
+        progress.accept("the warm-up begins in " + (warmUpMicros - clock.micros()) / 1_000_000 + " s");
+        clock.sleepUntil(warmUpMicros);
+        warmUp(warmUp);
+        Rendezvous.require("undoing the warm-up", clock, Rendezvous.QUIET_FROM_MICROS);
+        // A node that is down keeps this waiting for seconds.
+        var metering = CompletableFuture.runAsync(meter::begin, Thread::startVirtualThread);
+        clock.sleepUntil(Rendezvous.MARK_MICROS);
+        new WarmUp(members, witness, options.patience(), progress).mark();
+        Rendezvous.require("learning the starting height", clock, 0);
+        metering.join();
+        members.shareFloor();
+        clock.sleepUntil(0);
+        return new RunRecord.Start(members.highestFloor(), Optional.of(balances.byAccount()));
+    }
 
-private void warmUp(Load thereAndBack) throws TimeoutException {
-new WarmUp(members, witness, options.patience(), progress).run(thereAndBack, venue.plan().accounts(), readsPerSecond());
-}
+    private void warmUp(Load thereAndBack) throws TimeoutException {
+        new WarmUp(members, witness, options.patience(), progress)
+                .run(thereAndBack, venue.plan().accounts(), readsPerSecond());
+    }
 
-private double readsPerSecond() {
-return options.readsPerSecond() / members.share().count();
-}
+    private double readsPerSecond() {
+        return options.readsPerSecond() / members.share().count();
+    }
 
-private RunRecord.Start prepare() throws TimeoutException { int accounts = venue.plan().accounts(); if (programme.warmUpSeconds() > 0 && accounts > 1) { warmUp(programme.warmUp(accounts, Share.ALL)); }
+    private RunRecord.Start prepare() throws TimeoutException {
+        int accounts = venue.plan().accounts();
+        if (programme.warmUpSeconds() > 0 && accounts > 1) {
+            warmUp(programme.warmUp(accounts, Share.ALL));
+        }
         if (saboteur.copyOlderDisks(director.map(Director::repertoire).orElse(programme.faults()))) {
             // The paused nodes catch up, and their disks move on from the copies.
             RunClock.startingNow().sleepUntil(SETTLE_MICROS);
@@ -163,13 +173,13 @@ private RunRecord.Start prepare() throws TimeoutException { int accounts = venue
             return new RunRecord.Start(members.highestFloor(), Optional.empty());
         }
         RunRecord.Balances balances = startingBalances();
-return new RunRecord.Start(balances.height(), Optional.of(balances.byAccount()));
-}
+        return new RunRecord.Start(balances.height(), Optional.of(balances.byAccount()));
+    }
 
-private RunRecord.Balances startingBalances() throws TimeoutException {
-progress.accept("reading the starting balances");
-return allAccounts().orElseThrow(() -> new TimeoutException("the running network does not answer reads"));
-}
+    private RunRecord.Balances startingBalances() throws TimeoutException {
+        progress.accept("reading the starting balances");
+        return allAccounts().orElseThrow(() -> new TimeoutException("the running network does not answer reads"));
+    }
 
     private RunRecord.Measured measure(SignedRoots roots, RunClock clock) {
         // No member may read from before the start, where a warm-up transfer might not yet be undone.
@@ -198,8 +208,7 @@ return allAccounts().orElseThrow(() -> new TimeoutException("the running network
         Usage usage = meter.soFar(clock);
         long signatures = members.signaturesMade() - signaturesBefore;
         List<ReadRecord> reads = readers.finish();
-        return new RunRecord.Measured(
-                played.loadMicros(), log, reads, usage, signatures, driver.meanSigningMillis());
+        return new RunRecord.Measured(played.loadMicros(), log, reads, usage, signatures, driver.meanSigningMillis());
     }
 
     /** Faults that outlast the load run their course, unless that would take long. */
@@ -225,13 +234,17 @@ return allAccounts().orElseThrow(() -> new TimeoutException("the running network
         if (!struck.isEmpty()) {
             progress.accept("waiting for the " + struck.size() + " nodes that were struck to be ready");
         }
-        List<NodeId> late = network.isTrial() ? network.notReady(network.genesis().nodes()) : network.awaitReady(struck, RECOVERY_PATIENCE);
+        List<NodeId> late = network.isTrial()
+                ? network.notReady(network.genesis().nodes())
+                : network.awaitReady(struck, RECOVERY_PATIENCE);
         return network.genesis().nodes().stream()
                 .filter(node -> late.contains(node) || !network.mayBeRunning(node))
                 .toList();
     }
 
-    private Optional<RunRecord.Balances> allAccounts() { members.shareFloor(); GranaryClient reader = members.client(members.share().index());
+    private Optional<RunRecord.Balances> allAccounts() {
+        members.shareFloor();
+        GranaryClient reader = members.client(members.share().index());
         try {
             Reading reading = reader.allAccounts(options.patience()).join();
             witness.seeSeal(reading.seal());
@@ -260,7 +273,6 @@ return allAccounts().orElseThrow(() -> new TimeoutException("the running network
             askForNewRoots(roots);
             clock.sleepUntil(clock.micros() + POLL_MICROS);
         }
-        
     }
 
     private List<NodeId> runningExecutors() {

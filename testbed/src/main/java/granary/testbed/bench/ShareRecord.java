@@ -1,27 +1,28 @@
 package granary.testbed.bench;
 
-import granary.testbed.bench.measure.ClockOffsets;
-import java.nio.file.Files;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 import granary.protocol.crypto.Hash;
-import java.io.IOException;
-import java.io.InputStream;
-import java.time.Instant;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.json.JsonMapper;
-import java.util.List;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import granary.testbed.bench.measure.ReadRecord;
-import granary.testbed.bench.report.RecordFiles;
-import granary.testbed.bench.report.RunRecord;
+import granary.testbed.bench.drive.Witness;
 import granary.testbed.bench.load.Share;
+import granary.testbed.bench.measure.ClockOffsets;
+import granary.testbed.bench.measure.ReadRecord;
 import granary.testbed.bench.measure.ShareLogFile;
-import java.util.SortedMap;
 import granary.testbed.bench.measure.TransferLog;
 import granary.testbed.bench.measure.Usage;
-import granary.testbed.bench.drive.Witness;
+import granary.testbed.bench.report.RecordFiles;
+import granary.testbed.bench.report.RunRecord;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
 /**
  * All that one load machine saw, but for its transfers, which are too many for JSON and get a file of their own.
  *
@@ -41,10 +42,15 @@ record ShareRecord(
         List<String> violations) {
     private static final String FILE = "share.json.gz";
 
-    record Terms(Hash network, Instant zero, String load, long loadMicros, double warmUpSeconds, int transactionBytes) {}
+    record Terms(
+            Hash network, Instant zero, String load, long loadMicros, double warmUpSeconds, int transactionBytes) {}
 
     static ShareRecord of(
-            BenchOptions options, Rendezvous rendezvous, RunRecord run, Witness witness, List<ClockOffsets.Offset> offsets) {
+            BenchOptions options,
+            Rendezvous rendezvous,
+            RunRecord run,
+            Witness witness,
+            List<ClockOffsets.Offset> offsets) {
         RunRecord.Measured measured = run.measured();
         var terms = new Terms(
                 run.genesis().network(),
@@ -54,8 +60,17 @@ record ShareRecord(
                 options.warmUpSeconds().orElse(-1.0),
                 run.transactionBytes());
         return new ShareRecord(
-                rendezvous.share(), terms, run.start(), measured.reads(), measured.usage(), measured.signatures(),
-                measured.meanSigningMillis(), run.end(), witness.sealedRoots(), offsets, witness.violations());
+                rendezvous.share(),
+                terms,
+                run.start(),
+                measured.reads(),
+                measured.usage(),
+                measured.signatures(),
+                measured.meanSigningMillis(),
+                run.end(),
+                witness.sealedRoots(),
+                offsets,
+                witness.violations());
     }
 
     static Path transfersIn(Path folder) {

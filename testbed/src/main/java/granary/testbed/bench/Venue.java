@@ -55,8 +55,7 @@ final class Venue implements AutoCloseable {
         Path dir = options.dir();
         if (LocalNetwork.exists(dir)) {
             LocalNetwork found = LocalNetwork.open(dir);
-            if (found.genesis().nodes().stream()
-                    .anyMatch(found::mayBeRunning)) {
+            if (found.genesis().nodes().stream().anyMatch(found::mayBeRunning)) {
                 options.network().requireMetBy(found.plan());
                 return new Venue(dir, options.out(), found.plan(), found);
             }

@@ -1,12 +1,11 @@
 package granary.testbed.campaign;
 
-import granary.protocol.state.Attestation;
 import granary.client.NodeQueries;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.OpeningAccounts;
-import granary.protocol.state.Seal;
+import granary.protocol.state.Attestation;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.testbed.audit.Audit;

@@ -26,8 +26,9 @@ final class Replay {
         books = new Books(setting.opening().balances());
         history.reads.stream().sorted(Comparator.comparingLong(Read::height)).forEach(reads::add);
         Arrays.stream(inDoubt)
-                .mapToObj(row ->
-                        new Doubt(row, history.sightings.highestBefore(history.transfers.firstSentMicros(row), sends.from[row]) + 1))
+                .mapToObj(row -> new Doubt(
+                        row,
+                        history.sightings.highestBefore(history.transfers.firstSentMicros(row), sends.from[row]) + 1))
                 .sorted(Comparator.comparingLong(Doubt::fromHeight))
                 .forEach(doubts::add);
     }

@@ -20,7 +20,10 @@ import tools.jackson.databind.json.JsonMapper;
  * @param closing empty if the final balances could not be read
  */
 record Setting(
-        int members, int machines, long skewMicros, Snapshot opening,
+        int members,
+        int machines,
+        long skewMicros,
+        Snapshot opening,
         Optional<Snapshot> closing,
         String closingRoot,
         long idWindowMicros,
@@ -64,7 +67,9 @@ record Setting(
             closing = Optional.of(new Snapshot(height, balances(folder.resolve("balances.csv"), accounts)));
         }
         return new Setting(
-                run.required("members").asInt(), run.path("load_machines").asInt(1), run.path("clock_skew_us").asLong(0),
+                run.required("members").asInt(),
+                run.path("load_machines").asInt(1),
+                run.path("clock_skew_us").asLong(0),
                 new Snapshot(run.required("start_height").asLong(), startingBalances(run, folder, accounts)),
                 closing,
                 run.path("balances_state_root").asString(""),

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+
 /**
  * When each height was first proven to any client. A block that was final then cannot hold anything sent later. Times
  * from one machine are compared exactly. One from another machine counts as earlier only by more than the clocks' skew.
@@ -19,7 +20,10 @@ final class Sightings {
         private final long[] seenMicros;
 
         OnMachine(Map<Long, Long> firstSeen) {
-            heights = firstSeen.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
+            heights = firstSeen.keySet().stream()
+                    .mapToLong(Long::longValue)
+                    .sorted()
+                    .toArray();
             seenMicros = Arrays.stream(heights).map(firstSeen::get).toArray();
             for (int index = seenMicros.length - 2; index >= 0; index--) {
                 seenMicros[index] = Math.min(seenMicros[index], seenMicros[index + 1]);
@@ -34,7 +38,9 @@ final class Sightings {
 
     Sightings(Sends sends, List<Read> reads, Setting setting) {
         this.setting = setting;
-        List<Map<Long, Long>> first = Stream.<Map<Long, Long>>generate(HashMap::new).limit(setting.machines()).toList();
+        List<Map<Long, Long>> first = Stream.<Map<Long, Long>>generate(HashMap::new)
+                .limit(setting.machines())
+                .toList();
         for (int row = 0; row < sends.rows(); row++) {
             if (sends.isSaved(row)) {
                 first.get(machineOf(sends.from[row])).merge(sends.height[row], sends.savedMicros[row], Math::min);

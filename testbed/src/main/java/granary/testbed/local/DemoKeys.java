@@ -36,7 +36,11 @@ public final class DemoKeys {
 
     /** The key with which a member's clients connect. */
     public Signer memberClient(int member) {
-        return Ed25519.SCHEME.signer(seed("client", member));
+        return Ed25519.SCHEME.signer(clientSeed(member));
+    }
+
+    byte[] clientSeed(int member) {
+        return seed("client", member);
     }
 
     byte[] nodeSeed(NodeId node) {

@@ -1,18 +1,14 @@
 package granary.testbed.local;
 
-import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;
-import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.Layer;
-import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.OpeningAccounts;
 import granary.protocol.genesis.Seat;
-import granary.protocol.genesis.SignedGenesis;
 import granary.protocol.genesis.Timing;
 import granary.runtime.KeyFile;
 import granary.runtime.NodeFiles;
@@ -25,15 +21,10 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Makes a local network's keys, genesis and empty nodes. If it is interrupted, it can start over. */
 final class Founding {
-    private static final int COOPERATIVES = 40;
-    private static final int ACCOUNTS_PER_REPORT = 200_000;
-
     private final Layout layout;
     private final NetworkPlan plan;
     private final byte[] secret = new byte[KeyFile.BYTES];
@@ -56,11 +47,17 @@ final class Founding {
 
         KeyFile.create(layout.secret(), secret);
         PlanFile.write(plan, layout.plan());
-        OpeningAccounts accounts = openingAccounts();
+        var members = new DemoMembers(plan, keys);
+        OpeningAccounts accounts = members.openingAccounts();
         var genesis = new Genesis(
-                "local", System.currentTimeMillis(), Timing.STANDARD, members(), committees(ports), accounts.pin());
+                "local",
+                System.currentTimeMillis(),
+                Timing.STANDARD,
+                members.members(),
+                committees(ports),
+                accounts.pin());
         GenesisFile.writeAccounts(accounts, layout.genesis());
-        GenesisFile.write(SignedGenesis.byAll(genesis, memberKeys()), layout.genesis());
+        GenesisFile.write(members.sign(genesis), layout.genesis());
         genesis.nodes().parallelStream().forEach(node -> createNode(genesis, node));
 
         try (Stream<Path> made = Files.list(layout.dir())) {
@@ -85,26 +82,6 @@ final class Founding {
         NodeHost.createData(genesis, node, files.dataDir());
     }
 
-    private List<Signer> memberKeys() {
-        return IntStream.range(0, NetworkPlan.MEMBERS)
-                .mapToObj(keys::memberClient)
-                .toList();
-    }
-
-    private List<Member> members() {
-        return IntStream.range(0, NetworkPlan.MEMBERS)
-                .mapToObj(member ->
-                        new Member(nameOf(member), keys.memberClient(member).publicKey()))
-                .toList();
-    }
-
-    private static String nameOf(int member) {
-        if (member < COOPERATIVES) {
-            return "Cooperative " + (member + 1);
-        }
-        return member < NetworkPlan.MEMBERS - 1 ? "Bank " + (member - COOPERATIVES + 1) : "Exchange";
-    }
-
     /** Members take the seats in turn, so that none holds enough of a layer to matter. */
     private List<Committee> committees(PortRange ports) {
         var committees = new ArrayList<Committee>();
@@ -120,37 +97,5 @@ final class Founding {
             committees.add(new Committee(layer, seats));
         }
         return committees;
-    }
-
-    private OpeningAccounts openingAccounts() {
-        IntFunction<PublicKey> keyOf = accountKeys();
-        byte[] packed = new byte[plan.accounts() * OpeningAccounts.ACCOUNT_BYTES];
-        for (int from = 0; from < plan.accounts(); from += ACCOUNTS_PER_REPORT) {
-            if (plan.accounts() > ACCOUNTS_PER_REPORT) {
-                System.err.printf("Opening %,d accounts: %d%%%n", plan.accounts(), 100L * from / plan.accounts());
-            }
-            IntStream.range(from, Math.min(from + ACCOUNTS_PER_REPORT, plan.accounts()))
-                    .parallel()
-                    .forEach(account -> {
-                        var opening = new OpeningAccounts.Opening(
-                                DemoKeys.memberOf(account), keyOf.apply(account), plan.openingBalance());
-                        byte[] bytes = opening.encode();
-                        System.arraycopy(bytes, 0, packed, account * bytes.length, bytes.length);
-                    });
-        }
-        return new OpeningAccounts(Bytes.wrap(packed));
-    }
-
-    private IntFunction<PublicKey> accountKeys() {
-        IntFunction<PublicKey> derived = account -> keys.account(account).publicKey();
-        return switch (plan.signing()) {
-            case EACH -> derived;
-            case SHARED -> {
-                List<PublicKey> ofMember = IntStream.range(0, NetworkPlan.MEMBERS)
-                        .mapToObj(derived)
-                        .toList();
-                yield account -> ofMember.get(DemoKeys.memberOf(account));
-            }
-        };
     }
 }

@@ -63,7 +63,7 @@ final class JavaCommand {
         // In a session of its own, the node does not hear the terminal's Ctrl-C or hang-up. A test's nodes end with
         // the test, and stay in its session: Linux shares a busy machine equally between sessions, which would leave
         // all the clients of a benchmark together with the share of one node.
-        if (launcher == Launcher.PRODUCTION && Files.isExecutable(SETSID)) {
+        if ((launcher == Launcher.PRODUCTION || layout.isTrial()) && Files.isExecutable(SETSID)) {
             words.add(SETSID.toString());
         }
         words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());

@@ -33,6 +33,24 @@ record Layout(Path dir) {
         return dir.resolve("unfinished");
     }
 
+    /** Only in the folder of a trial's host that runs nodes: the key with which its owner asks for their status. */
+    Path clientKey() {
+        return dir.resolve("client.key");
+    }
+
+    /** Only in a trial's folders. It names the program that the host's nodes run. */
+    Path launcher() {
+        return dir.resolve("launcher");
+    }
+
+    boolean isTrial() {
+        return Files.exists(launcher());
+    }
+
+    Path config(NodeId node) {
+        return home(node).resolve("node.toml");
+    }
+
     Path nativeLibraries() {
         return dir.resolve("native");
     }

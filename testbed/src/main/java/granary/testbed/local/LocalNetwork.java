@@ -10,6 +10,7 @@ import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage.Status;
 import granary.runtime.ClientRuntime;
 import granary.runtime.KeyFile;
+import granary.runtime.NodeFiles;
 import granary.runtime.Operator;
 import granary.runtime.SetupException;
 import java.io.IOException;
@@ -21,15 +22,17 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A network of real processes in one folder. Mistakes of the user's are {@link SetupException}s. Thread-safe. */
+/** A network of real processes, seen from one folder: all of it, or one host of a {@link Trial}. Mistakes of the user's are {@link SetupException}s. Thread-safe. */
 public final class LocalNetwork implements AutoCloseable {
     private static final Duration STATUS_PATIENCE = Duration.ofSeconds(5);
     private static final Duration POLL = Duration.ofMillis(250);
@@ -38,7 +41,8 @@ public final class LocalNetwork implements AutoCloseable {
     private final Layout layout;
     private final NetworkPlan plan;
     private final Genesis genesis;
-    private final DemoKeys keys;
+    private final Optional<DemoKeys> keys;
+    private final Set<NodeId> hosted;
     private final Processes processes;
     private final PortRange ports;
     private @Nullable ClientRuntime runtime;
@@ -48,8 +52,11 @@ public final class LocalNetwork implements AutoCloseable {
         this.layout = layout;
         this.genesis = genesis;
         plan = PlanFile.read(layout.plan());
-        keys = new DemoKeys(KeyFile.read(layout.secret()), plan.signing());
+        keys = Files.exists(layout.clientKey())
+                ? Optional.empty()
+                : Optional.of(new DemoKeys(KeyFile.read(layout.secret()), plan.signing()));
         processes = new Processes(layout);
+        hosted = new TreeSet<>(layout.isTrial() ? processes.nodes() : genesis.nodes());
         this.ports = ports.apply(genesis);
     }
 
@@ -113,7 +120,63 @@ public final class LocalNetwork implements AutoCloseable {
     }
 
     public DemoKeys keys() {
-        return keys;
+        return keys.orElseThrow(() -> new SetupException(
+                "this host only runs nodes. The accounts' keys are in the folders of the load hosts"));
+    }
+
+    public boolean isTrial() {
+        return layout.isTrial();
+    }
+
+    /** The nodes that run from this folder. */
+    public List<NodeId> hosted() {
+        return List.copyOf(hosted);
+    }
+
+    public boolean isElsewhere(NodeId node) {
+        return !hosted.contains(node);
+    }
+
+    /** Of a node on another host, only asking it can tell. */
+    public boolean mayBeRunning(NodeId node) {
+        return isElsewhere(node) || process(node).isPresent();
+    }
+
+    /** What {@code up} starts here. */
+    public Launcher launcher() {
+        return isTrial()
+                ? layout.exclusively(() ->
+                        Launcher.valueOf(Files.readString(layout.launcher()).strip()))
+                : Launcher.PRODUCTION;
+    }
+
+    /** Gives each stopped node of this host a folder under that one. */
+    public void moveData(Path under) {
+        var _ = layout.exclusively(() -> {
+            for (NodeId node : hosted) {
+                if (process(node).isEmpty()) {
+                    DataMove.move(
+                            dataDir(node),
+                            under.toAbsolutePath().resolve(layout.home(node).getFileName()));
+                }
+            }
+            return under;
+        });
+    }
+
+    /** Refuses a node that does not run from this folder. */
+    public void requireHosted(NodeId node) {
+        if (!genesis.has(node)) {
+            throw new SetupException("there is no %s: this network has %s:0 to %s:%d"
+                    .formatted(
+                            node,
+                            node.layer(),
+                            node.layer(),
+                            genesis.committee(node.layer()).size() - 1));
+        }
+        if (isElsewhere(node)) {
+            throw new SetupException(node + " runs on " + genesis.seat(node).host() + ", from another folder");
+        }
     }
 
     public Path dataDir(NodeId node) {
@@ -130,16 +193,7 @@ public final class LocalNetwork implements AutoCloseable {
 
     /** Starts those that are not running, and returns them without waiting for them. */
     public List<NodeId> start(Collection<NodeId> nodes, Launcher launcher) {
-        for (NodeId node : nodes) {
-            if (!genesis.has(node)) {
-                throw new SetupException("there is no %s: this network has %s:0 to %s:%d"
-                        .formatted(
-                                node,
-                                node.layer(),
-                                node.layer(),
-                                genesis.committee(node.layer()).size() - 1));
-            }
-        }
+        nodes.forEach(this::requireHosted);
         return processes.start(nodes, genesis, launcher);
     }
 
@@ -165,7 +219,7 @@ public final class LocalNetwork implements AutoCloseable {
     public List<NodeId> awaitReady(Collection<NodeId> nodes, Duration patience) {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
         List<NodeId> waiting = notReady(nodes);
-        while (!processes.running(waiting).isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+        while (waiting.stream().anyMatch(this::mayBeRunning) && System.nanoTime() - deadlineNanos < 0) {
             LockSupport.parkNanos(POLL.toNanos());
             waiting = notReady(waiting);
         }
@@ -194,11 +248,14 @@ public final class LocalNetwork implements AutoCloseable {
         }
     }
 
-    /** Connected as the exchange, and closed with this network. */
+    /** Connected as the exchange, or as the owner of a trial's host, and closed with this network. */
     public synchronized Operator operator() {
         if (operator == null) {
             runtime = new ClientRuntime(1);
-            operator = Operator.connect(runtime, genesis, keys.memberClient(EXCHANGE));
+            operator = Operator.connect(
+                    runtime,
+                    genesis,
+                    keys.map(all -> all.memberClient(EXCHANGE)).orElseGet(() -> NodeFiles.signer(layout.clientKey())));
         }
         return operator;
     }
@@ -212,7 +269,7 @@ public final class LocalNetwork implements AutoCloseable {
         ports.close();
     }
 
-    private List<NodeId> notReady(Collection<NodeId> nodes) {
+    public List<NodeId> notReady(Collection<NodeId> nodes) {
         return status(nodes, Duration.ofSeconds(1)).stream()
                 .filter(report -> !report.isReady())
                 .map(NodeReport::node)
@@ -220,7 +277,7 @@ public final class LocalNetwork implements AutoCloseable {
     }
 
     private CompletableFuture<NodeReport> report(NodeId node, Duration patience) {
-        if (process(node).isEmpty() || processes.isPaused(node)) {
+        if (!mayBeRunning(node) || processes.isPaused(node)) {
             return CompletableFuture.completedFuture(silent(node));
         }
         return operator()
@@ -234,6 +291,9 @@ public final class LocalNetwork implements AutoCloseable {
     }
 
     private NodeReport silent(NodeId node) {
+        if (isElsewhere(node)) {
+            return report(node, NodeReport.UNREACHABLE, 0, "it did not answer", new TreeMap<>());
+        }
         if (process(node).isEmpty()) {
             return report(node, NodeReport.STOPPED, 0, "", new TreeMap<>());
         }

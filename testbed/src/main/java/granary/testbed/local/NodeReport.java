@@ -25,6 +25,10 @@ public record NodeReport(
     public static final String PAUSED = "paused";
     public static final String UNREACHABLE = "unreachable";
 
+    public boolean isStopped() {
+        return state.equals(STOPPED);
+    }
+
     public boolean isReady() {
         return state.equals(NodeStatus.State.READY.toString());
     }

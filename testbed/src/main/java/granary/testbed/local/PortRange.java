@@ -48,6 +48,15 @@ final class PortRange implements AutoCloseable {
         throw new SetupException("found no " + nodes + " free ports in a row on " + HOST + " below " + LIMIT);
     }
 
+    /** For other machines, where nothing can be known to be free. */
+    static PortRange from(int first, int nodes) {
+        return new PortRange(IntStream.iterate(first, port -> port + 1)
+                .filter(port -> port % BLOCK != 0)
+                .limit(nodes)
+                .boxed()
+                .toList());
+    }
+
     /** If the blocks are guarded already, it is most likely by another command on the same network. */
     static PortRange of(Genesis genesis) {
         var range = new PortRange(

@@ -278,6 +278,18 @@ class HistoryCheckerTest {
         assertThat(broken()).containsExactly(NO_QUORUM_NO_SAVE);
     }
 
+    /** Member 1 sees height 6 at 300 us. At 305 us member 2 sends a transfer that lands there. */
+    @ParameterizedTest
+    @CsvSource({"3, 5, false", "3, 4, true", "1, 5, true"})
+    void skewExcusesOnlyWhatItCovers(int machines, long skewMicros, boolean isViolation) throws IOException {
+        edit(
+                "run.json",
+                "\"members\": 3",
+                "\"members\": 3, \"load_machines\": %d, \"clock_skew_us\": %d".formatted(machines, skewMicros));
+        edit("transfers.csv", "400,500,refused:same-account,7,0", "305,500,refused:same-account,6,3");
+        assertThat(broken().contains(REAL_TIME_ORDER)).isEqualTo(isViolation);
+    }
+
     @Test
     void floodOfViolationsIsCounted() throws IOException {
         append("reads.csv", "0,0,150,160,5,41\n".repeat(Findings.KEPT_FOR_EACH_PROMISE + 7));

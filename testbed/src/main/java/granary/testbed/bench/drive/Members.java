@@ -1,6 +1,5 @@
 package granary.testbed.bench.drive;
 
-import granary.testbed.bench.load.Share;
 import granary.client.GranaryClient;
 import granary.client.Signing;
 import granary.client.SigningQueue;
@@ -13,6 +12,7 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.testbed.bench.load.Share;
 import granary.testbed.local.LocalNetwork;
 import granary.testbed.local.NetworkPlan;
 import java.util.ArrayList;
@@ -32,14 +32,14 @@ public final class Members implements AutoCloseable {
     private final ForkJoinPool signingThreads;
     private final KeyRing keys;
     private final Share share;
-private final List<GranaryClient> clients = new ArrayList<>();
+    private final List<GranaryClient> clients = new ArrayList<>();
     private final List<SigningQueue> queues = new ArrayList<>();
 
     public Members(LocalNetwork network, Share share, int transactionBytes) {
-this.network = network;
-this.share = share;
-int cores = Runtime.getRuntime().availableProcessors();
-int threads = network.hosted().isEmpty() ? Math.max(2, cores * 3 / 4) : Math.clamp(cores / 4, 2, 8);
+        this.network = network;
+        this.share = share;
+        int cores = Runtime.getRuntime().availableProcessors();
+        int threads = network.hosted().isEmpty() ? Math.max(2, cores * 3 / 4) : Math.clamp(cores / 4, 2, 8);
         runtime = new ClientRuntime(threads);
         signingThreads = new ForkJoinPool(threads, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
         keys = new KeyRing(network);
@@ -53,12 +53,12 @@ int threads = network.hosted().isEmpty() ? Math.max(2, cores * 3 / 4) : Math.cla
     }
 
     public GranaryClient client(int member) {
-return clients.get(member / share.count());
-}
+        return clients.get(member / share.count());
+    }
 
-public Share share() {
-return share;
-}
+    public Share share() {
+        return share;
+    }
 
     public long signaturesMade() {
         return queues.stream().mapToLong(SigningQueue::signaturesMade).sum();

@@ -4,7 +4,6 @@ import granary.client.Reading;
 import granary.protocol.transaction.Operation;
 import granary.testbed.bench.measure.ReadRecord;
 import granary.testbed.bench.measure.RunClock;
-import granary.testbed.local.NetworkPlan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +25,7 @@ public final class Readers {
     private final SplittableRandom random = new SplittableRandom(0);
     private final List<CompletableFuture<ReadRecord>> reads = new ArrayList<>();
     private final List<Integer> readers;
-private int turn;
+    private int turn;
     private boolean stopped;
 
     public Readers(Driver driver, Members members, Witness witness, RunClock clock, int accounts) {
@@ -35,7 +34,7 @@ private int turn;
         this.witness = witness;
         this.clock = clock;
         this.accounts = accounts;
-readers = members.share().members();
+        readers = members.share().members();
     }
 
     public void start(double perSecond) {
@@ -75,7 +74,13 @@ readers = members.share().members();
 
     /** Skips members that have saved nothing yet, unless none has. */
     private int nextMember() {
-        for (int tried = 0; tried <= readers.size(); tried++) { turn = (turn + 1) % readers.size(); if (driver.lastSavedRow(readers.get(turn)) != Driver.NO_ROW) { break; } } return readers.get(turn);
+        for (int tried = 0; tried <= readers.size(); tried++) {
+            turn = (turn + 1) % readers.size();
+            if (driver.lastSavedRow(readers.get(turn)) != Driver.NO_ROW) {
+                break;
+            }
+        }
+        return readers.get(turn);
     }
 
     private long accountFor(int member) {

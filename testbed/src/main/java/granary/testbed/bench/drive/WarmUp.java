@@ -5,7 +5,6 @@ import granary.testbed.bench.load.IdLinks;
 import granary.testbed.bench.load.Load;
 import granary.testbed.bench.measure.RunClock;
 import granary.testbed.bench.measure.TransferLog;
-import granary.testbed.local.NetworkPlan;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.concurrent.TimeoutException;
@@ -35,7 +34,9 @@ public final class WarmUp {
     public void run(Load thereAndBack, int accounts, double readsPerSecond) throws TimeoutException {
         // About a second of load may be under way, so cold nodes that fall behind are not buried, and finish soon.
         long seconds = thereAndBack.lastMicros() / 1_000_000 + 1;
-        int window = (int) Math.max(MIN_WINDOW, 2L * thereAndBack.rows() / seconds / members.share().members().size());
+        int window = (int) Math.max(
+                MIN_WINDOW,
+                2L * thereAndBack.rows() / seconds / members.share().members().size());
         var log = new TransferLog(thereAndBack);
         RunClock clock = RunClock.startingNow();
         var driver = new Driver(log, members, witness, clock, window);
@@ -56,24 +57,24 @@ public final class WarmUp {
     }
 
     /**
- * Shows this machine a height above that of everything that any machine has seen saved, and moves no money: a
- * transfer to its own payer is refused, but in a block like any other.
- */
-public void mark() throws TimeoutException {
-int account = members.share().index();
-var load = new Load();
-load.add(0, new Operation.Transfer(account, account, 1));
-RunClock clock = RunClock.startingNow();
-var log = new TransferLog(load);
-var driver = new Driver(log, members, witness, clock, MIN_WINDOW);
-driver.start();
-awaitOutcomes(driver, clock);
-if (!log.isSaved(0)) {
-throw new TimeoutException("the last transfer before time 0 is " + log.outcome(0));
-}
-}
+     * Shows this machine a height above that of everything that any machine has seen saved, and moves no money: a
+     * transfer to its own payer is refused, but in a block like any other.
+     */
+    public void mark() throws TimeoutException {
+        int account = members.share().index();
+        var load = new Load();
+        load.add(0, new Operation.Transfer(account, account, 1));
+        RunClock clock = RunClock.startingNow();
+        var log = new TransferLog(load);
+        var driver = new Driver(log, members, witness, clock, MIN_WINDOW);
+        driver.start();
+        awaitOutcomes(driver, clock);
+        if (!log.isSaved(0)) {
+            throw new TimeoutException("the last transfer before time 0 is " + log.outcome(0));
+        }
+    }
 
-/** The opposite of each transfer that settled and whose own opposite did not, or the other way round. */
+    /** The opposite of each transfer that settled and whose own opposite did not, or the other way round. */
     static Load stillToUndo(TransferLog log) {
         Load load = log.load();
         var unmatched = new BitSet();

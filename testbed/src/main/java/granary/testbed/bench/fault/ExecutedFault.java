@@ -1,9 +1,9 @@
 package granary.testbed.bench.fault;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import granary.protocol.genesis.NodeId;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A fault as it really happened. It reached its first node at {@code startMicros} and had left its last at {@code
@@ -16,7 +16,10 @@ public record ExecutedFault(
         long struckMicros,
         long releasedMicros,
         long endMicros) {
-public static Set<NodeId> liarsAmong(List<ExecutedFault> faults) {
-return faults.stream().filter(fault -> fault.planned().action() instanceof Lying).flatMap(fault -> fault.nodes().stream()).collect(Collectors.toSet());
-}
+    public static Set<NodeId> liarsAmong(List<ExecutedFault> faults) {
+        return faults.stream()
+                .filter(fault -> fault.planned().action() instanceof Lying)
+                .flatMap(fault -> fault.nodes().stream())
+                .collect(Collectors.toSet());
+    }
 }

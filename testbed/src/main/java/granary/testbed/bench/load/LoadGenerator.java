@@ -15,19 +15,19 @@ public final class LoadGenerator {
     private final int accounts;
     private final SplittableRandom random;
     private final Popularity popularity;
-private final Share share;
-private long drawn;
+    private final Share share;
+    private long drawn;
 
-public LoadGenerator(int accounts, long seed) {
-this(accounts, seed, Share.ALL);
-}
+    public LoadGenerator(int accounts, long seed) {
+        this(accounts, seed, Share.ALL);
+    }
 
-/** Every share draws the whole load and keeps its own members' rows, so together they are the load of one machine. */
-public LoadGenerator(int accounts, long seed, Share share) {
-if (share.count() > 1 && accounts < 2 * NetworkPlan.MEMBERS) {
-throw new SetupException("a shared load needs at least 2 accounts for each member");
-}
-this.share = share;
+    /** Every share draws the whole load and keeps its own members' rows, so together they are the load of one machine. */
+    public LoadGenerator(int accounts, long seed, Share share) {
+        if (share.count() > 1 && accounts < 2 * NetworkPlan.MEMBERS) {
+            throw new SetupException("a shared load needs at least 2 accounts for each member");
+        }
+        this.share = share;
         if (accounts < 2) {
             throw new SetupException("a transfer needs at least 2 accounts");
         }
@@ -97,23 +97,23 @@ this.share = share;
     }
 
     private void keepIfOurs(Load load, double atSeconds, Operation.Transfer transfer) {
-drawn++;
-if (share.owns(transfer.from())) {
-load.add(micros(atSeconds), drawn, transfer);
-}
-}
+        drawn++;
+        if (share.owns(transfer.from())) {
+            load.add(micros(atSeconds), drawn, transfer);
+        }
+    }
 
-/** The payee sends it back, and so must be ours too. */
-private Operation.Transfer unitAmongOurs() {
-while (true) {
-Operation.Transfer transfer = transferFrom(popularity.draw(random), 1);
-if (share.owns(transfer.from()) && share.owns(transfer.to())) {
-return transfer;
-}
-}
-}
+    /** The payee sends it back, and so must be ours too. */
+    private Operation.Transfer unitAmongOurs() {
+        while (true) {
+            Operation.Transfer transfer = transferFrom(popularity.draw(random), 1);
+            if (share.owns(transfer.from()) && share.owns(transfer.to())) {
+                return transfer;
+            }
+        }
+    }
 
-private Operation.Transfer transferFrom(int payer, long maxAmount) {
+    private Operation.Transfer transferFrom(int payer, long maxAmount) {
         return new Operation.Transfer(payer, popularity.drawOtherThan(payer, random), 1 + random.nextLong(maxAmount));
     }
 

@@ -1,10 +1,11 @@
 package granary.testbed.bench.load;
 
-import granary.testbed.local.DemoKeys;
-import java.util.stream.IntStream;
-import java.util.List;
-import granary.testbed.local.NetworkPlan;
 import granary.runtime.SetupException;
+import granary.testbed.local.DemoKeys;
+import granary.testbed.local.NetworkPlan;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** The members that one of several machines plays: every {@code count}th, from member {@code index} on. */
 public record Share(int index, int count) {
     public static final Share ALL = new Share(0, 1);
@@ -23,7 +24,9 @@ public record Share(int index, int count) {
     }
 
     public List<Integer> members() {
-        return IntStream.iterate(index, member -> member < NetworkPlan.MEMBERS, member -> member + count).boxed().toList();
+        return IntStream.iterate(index, member -> member < NetworkPlan.MEMBERS, member -> member + count)
+                .boxed()
+                .toList();
     }
 
     public boolean owns(long account) {

@@ -1,13 +1,14 @@
 package granary.testbed.bench.measure;
 
-import java.util.function.BinaryOperator;
-import java.util.stream.Collectors;
+import granary.protocol.genesis.NodeId;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import granary.protocol.genesis.NodeId;
 import java.util.OptionalLong;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+
 /**
  * Bounds how far apart the clocks of two load machines were, without trusting either to be right. A node reads its own
  * clock between a machine's question and the answer, which pins the offset between the two to an interval. Two
@@ -49,7 +50,8 @@ public final class ClockOffsets {
         for (Offset ours : one) {
             Offset theirs = others.get(ours.occasion());
             if (theirs != null) {
-                long bound = Math.max(ours.mostMicros() - theirs.leastMicros(), theirs.mostMicros() - ours.leastMicros());
+                long bound =
+                        Math.max(ours.mostMicros() - theirs.leastMicros(), theirs.mostMicros() - ours.leastMicros());
                 byWindow.merge(ours.occasion().window(), bound + DRIFT_MICROS, Math::min);
             }
         }

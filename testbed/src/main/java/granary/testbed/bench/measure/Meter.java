@@ -1,6 +1,5 @@
 package granary.testbed.bench.measure;
 
-import java.util.Optional;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OperatorMessage;
 import granary.testbed.local.LocalNetwork;
@@ -13,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -33,7 +33,7 @@ public final class Meter {
     private final LongAccumulator height = new LongAccumulator(Math::max, 0);
     private final LongAccumulator view = new LongAccumulator(Math::max, 0);
     private final ClockOffsets offsets = new ClockOffsets();
-private long firstHeight;
+    private long firstHeight;
     private long firstView;
 
     private record Gauges(String name, String layer, Tally cpu, Tally figures, LongAccumulator maxRssBytes) {
@@ -58,7 +58,7 @@ private long firstHeight;
 
     /** Takes the readings from which all else is counted. CPU comes last, because a dead node delays the others. */
     public void begin() {
-askAll(Optional.empty()).join();
+        askAll(Optional.empty()).join();
         readAllCpu();
         all().forEach(gauges -> {
             gauges.cpu().begin();
@@ -73,7 +73,9 @@ askAll(Optional.empty()).join();
     public void sample(RunClock clock) {
         readAllCpu();
         long micros = clock.micros();
-        askAll(Optional.of(clock)).completeOnTimeout(null, 500, TimeUnit.MILLISECONDS).join();
+        askAll(Optional.of(clock))
+                .completeOnTimeout(null, 500, TimeUnit.MILLISECONDS)
+                .join();
         timeline.add(moment(micros));
     }
 
@@ -93,13 +95,14 @@ askAll(Optional.empty()).join();
     }
 
     public List<ClockOffsets.Offset> offsets() {
-return offsets.all();
-}
+        return offsets.all();
+    }
 
-public Usage soFar(RunClock clock) {
+    public Usage soFar(RunClock clock) {
         readAllCpu();
         long micros = clock.micros();
-        List<Long> cpuMillis = all().map(gauges -> gauges.cpu().growth(CPU)).toList(); askAll(Optional.of(clock)).join();
+        List<Long> cpuMillis = all().map(gauges -> gauges.cpu().growth(CPU)).toList();
+        askAll(Optional.of(clock)).join();
         var parties = new ArrayList<Usage.Party>();
         all().forEach(gauges -> parties.add(new Usage.Party(
                 gauges.name(),
@@ -115,30 +118,31 @@ public Usage soFar(RunClock clock) {
         clients.figures().observe(0, clientFigures.get());
         clients.maxRssBytes().accumulate(ownMaxRssBytes());
         return CompletableFuture.allOf(nodes.keySet().stream()
-                .filter(network::mayBeRunning) .map(node -> ask(node, clock)
+                .filter(network::mayBeRunning)
+                .map(node -> ask(node, clock)
                         // A node that is silent now counts on, and says the rest when it answers again.
                         .exceptionally(_ -> null))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
     private CompletableFuture<Void> ask(NodeId node, Optional<RunClock> clock) {
-long askedMicros = clock.map(RunClock::micros).orElse(0L);
-return network.operator().status(node, PATIENCE).thenAccept(status -> {
-long pid = status.figures().getOrDefault("process.pid", 0L);
-Long nodeMicros = status.figures().get("process.clock_micros");
-if (clock.isPresent() && nodeMicros != null) {
-offsets.observe(node, pid, askedMicros, nodeMicros, clock.get().micros());
-}
-observe(node, pid, status);
-});
-}
+        long askedMicros = clock.map(RunClock::micros).orElse(0L);
+        return network.operator().status(node, PATIENCE).thenAccept(status -> {
+            long pid = status.figures().getOrDefault("process.pid", 0L);
+            Long nodeMicros = status.figures().get("process.clock_micros");
+            if (clock.isPresent() && nodeMicros != null) {
+                offsets.observe(node, pid, askedMicros, nodeMicros, clock.get().micros());
+            }
+            observe(node, pid, status);
+        });
+    }
 
-private void observe(NodeId node, long pid, OperatorMessage.Status status) {
-Gauges gauges = gaugesOf(node);
-gauges.figures().observe(pid, status.figures());
-if (network.isElsewhere(node)) {
-gauges.cpu().observe(pid, Map.of(CPU, gauges.figures().latest("process.cpu_millis")));
-}
+    private void observe(NodeId node, long pid, OperatorMessage.Status status) {
+        Gauges gauges = gaugesOf(node);
+        gauges.figures().observe(pid, status.figures());
+        if (network.isElsewhere(node)) {
+            gauges.cpu().observe(pid, Map.of(CPU, gauges.figures().latest("process.cpu_millis")));
+        }
         gauges.maxRssBytes().accumulate(gauges.figures().latest("process.max_rss_bytes"));
         height.accumulate(status.status().height());
         view.accumulate(gauges.figures().latest("view"));

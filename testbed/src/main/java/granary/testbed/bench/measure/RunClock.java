@@ -11,11 +11,12 @@ public record RunClock(long zeroNanos) {
     }
 
     /** By the wall clock as it stands now. Setting that clock later changes nothing. */
-public static RunClock startingAt(Instant zero) {
-return new RunClock(System.nanoTime() + Duration.between(Instant.now(), zero).toNanos());
-}
+    public static RunClock startingAt(Instant zero) {
+        return new RunClock(
+                System.nanoTime() + Duration.between(Instant.now(), zero).toNanos());
+    }
 
-public long micros() {
+    public long micros() {
         return (System.nanoTime() - zeroNanos) / 1000;
     }
 

@@ -1,17 +1,18 @@
 package granary.testbed.bench.measure;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import granary.protocol.transaction.Operation;
+import granary.testbed.bench.load.Load;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
-import granary.testbed.bench.load.Load;
-import granary.protocol.transaction.Operation;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * The log of one share of a generated load, at 53 bytes a row: first the rows, then the fate of each. The ids of all
  * shares together count up from 1, which is how they are shuffled back into one log.

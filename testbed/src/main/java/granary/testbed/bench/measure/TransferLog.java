@@ -1,10 +1,10 @@
 package granary.testbed.bench.measure;
 
+import granary.protocol.state.Outcome;
+import granary.testbed.bench.load.Load;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import granary.protocol.state.Outcome;
-import granary.testbed.bench.load.Load;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -72,22 +72,22 @@ public final class TransferLog {
     }
 
     void writeFate(int row, DataOutput out) throws IOException {
-out.writeLong(sentMicros[row]);
-out.writeLong(savedMicros[row]);
-out.writeLong(height[row]);
-out.writeInt(position[row]);
-out.writeByte(ending[row]);
-}
+        out.writeLong(sentMicros[row]);
+        out.writeLong(savedMicros[row]);
+        out.writeLong(height[row]);
+        out.writeInt(position[row]);
+        out.writeByte(ending[row]);
+    }
 
-void readFate(int row, DataInput in) throws IOException {
-sentMicros[row] = in.readLong();
-savedMicros[row] = in.readLong();
-height[row] = in.readLong();
-position[row] = in.readInt();
-ending[row] = in.readByte();
-}
+    void readFate(int row, DataInput in) throws IOException {
+        sentMicros[row] = in.readLong();
+        savedMicros[row] = in.readLong();
+        height[row] = in.readLong();
+        position[row] = in.readInt();
+        ending[row] = in.readByte();
+    }
 
-/** For a load that is ended early. The rest of its rows were never offered. */
+    /** For a load that is ended early. The rest of its rows were never offered. */
     public void keepFirst(int count) {
         rows = count;
     }

@@ -1,13 +1,13 @@
 package granary.testbed.bench.measure;
 
 import java.util.ArrayList;
-import java.util.function.BinaryOperator;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.function.Function;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /**
@@ -33,35 +33,51 @@ public record Usage(double seconds, List<Party> parties, List<Moment> timeline, 
     public record Stage(String layer, String name, long count, double meanMillis) {}
 
     /** Of one run as several load machines saw it: the nodes as the first saw them, and all the machines' clients. */
-public static Usage joined(List<Usage> machines) {
-Usage first = machines.getFirst();
-var parties = new ArrayList<>(first.parties());
-parties.removeIf(party -> party.layer().equals(CLIENT));
-for (int machine = 0; machine < machines.size(); machine++) {
-Party own = machines.get(machine).partiesOf(CLIENT).getFirst();
-parties.add(new Party(CLIENT + ":" + machine, CLIENT, own.cpuMillis(), own.maxRssBytes(), own.figures()));
-}
-List<Moment> timeline = first.timeline().stream().map(moment -> joined(machines.stream().map(usage -> usage.nearest(moment.seconds())).toList(), moment.seconds())).toList();
-double seconds = machines.stream().mapToDouble(Usage::seconds).max().orElseThrow();
-return new Usage(seconds, parties, timeline, first.blocks(), first.views());
-}
+    public static Usage joined(List<Usage> machines) {
+        Usage first = machines.getFirst();
+        var parties = new ArrayList<>(first.parties());
+        parties.removeIf(party -> party.layer().equals(CLIENT));
+        for (int machine = 0; machine < machines.size(); machine++) {
+            Party own = machines.get(machine).partiesOf(CLIENT).getFirst();
+            parties.add(new Party(CLIENT + ":" + machine, CLIENT, own.cpuMillis(), own.maxRssBytes(), own.figures()));
+        }
+        List<Moment> timeline = first.timeline().stream()
+                .map(moment -> joined(
+                        machines.stream()
+                                .map(usage -> usage.nearest(moment.seconds()))
+                                .toList(),
+                        moment.seconds()))
+                .toList();
+        double seconds = machines.stream().mapToDouble(Usage::seconds).max().orElseThrow();
+        return new Usage(seconds, parties, timeline, first.blocks(), first.views());
+    }
 
-private static Moment joined(List<Moment> moments, double seconds) {
-return new Moment(seconds, joined(moments, Moment::cpuMillis, Long::sum), joined(moments, Moment::sentBytes, Long::sum), joined(moments, Moment::maxRssBytes, Math::max));
-}
+    private static Moment joined(List<Moment> moments, double seconds) {
+        return new Moment(
+                seconds,
+                joined(moments, Moment::cpuMillis, Long::sum),
+                joined(moments, Moment::sentBytes, Long::sum),
+                joined(moments, Moment::maxRssBytes, Math::max));
+    }
 
-private static List<Long> joined(List<Moment> moments, Function<Moment, List<Long>> byLayer, BinaryOperator<Long> join) {
-int place = LAYERS.indexOf(CLIENT);
-var joined = new ArrayList<>(byLayer.apply(moments.getFirst()));
-joined.set(place, moments.stream().map(moment -> byLayer.apply(moment).get(place)).reduce(join).orElseThrow());
-return joined;
-}
+    private static List<Long> joined(
+            List<Moment> moments, Function<Moment, List<Long>> byLayer, BinaryOperator<Long> join) {
+        int place = LAYERS.indexOf(CLIENT);
+        var joined = new ArrayList<>(byLayer.apply(moments.getFirst()));
+        joined.set(
+                place,
+                moments.stream()
+                        .map(moment -> byLayer.apply(moment).get(place))
+                        .reduce(join)
+                        .orElseThrow());
+        return joined;
+    }
 
-public Moment nearest(double atSeconds) {
-return Collections.min(timeline, Comparator.comparingDouble(moment -> Math.abs(moment.seconds() - atSeconds)));
-}
+    public Moment nearest(double atSeconds) {
+        return Collections.min(timeline, Comparator.comparingDouble(moment -> Math.abs(moment.seconds() - atSeconds)));
+    }
 
-public long total(String layer, ToLongFunction<Party> measure) {
+    public long total(String layer, ToLongFunction<Party> measure) {
         return partiesOf(layer).stream().mapToLong(measure).sum();
     }
 

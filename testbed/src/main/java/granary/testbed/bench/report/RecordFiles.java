@@ -1,28 +1,26 @@
 package granary.testbed.bench.report;
 
-import java.math.BigDecimal;
-import java.util.stream.Collectors;
-import granary.testbed.bench.measure.Latencies;
-import granary.runtime.SetupException;
-import granary.testbed.bench.measure.Statistics;
-import java.util.stream.Stream;
-import granary.testbed.bench.measure.Usage;
-import granary.client.Reading;
 import granary.protocol.genesis.Layer;
-import granary.protocol.state.Account;
 import granary.protocol.transaction.Operation;
+import granary.runtime.SetupException;
 import granary.testbed.bench.fault.ExecutedFault;
+import granary.testbed.bench.measure.Latencies;
 import granary.testbed.bench.measure.ReadRecord;
 import granary.testbed.bench.measure.SignedRoots;
+import granary.testbed.bench.measure.Statistics;
 import granary.testbed.bench.measure.TransferLog;
+import granary.testbed.bench.measure.Usage;
 import granary.testbed.local.NetworkPlan;
 import java.io.IOException;
 import java.io.Writer;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -33,7 +31,7 @@ public final class RecordFiles {
     public static final String REPORT = "report.html";
 
     private static final String TIMELINE = "timeline.csv";
-private static final String TRANSFERS = "transfers.csv";
+    private static final String TRANSFERS = "transfers.csv";
     private static final String READS = "reads.csv";
     private static final String ROOTS = "roots.csv";
     private static final String BALANCES = "balances.csv";
@@ -60,7 +58,9 @@ private static final String TRANSFERS = "transfers.csv";
                 row -> read(reads.get(row)));
         List<SignedRoots.Root> roots = run.end().roots();
         table(out.resolve(ROOTS), "node,height,state_root", roots.size(), row -> root(roots.get(row)));
-        balances(out.resolve(BALANCES), run.end().balances().map(RunRecord.Balances::byAccount).orElse(new long[0]));
+        balances(
+                out.resolve(BALANCES),
+                run.end().balances().map(RunRecord.Balances::byAccount).orElse(new long[0]));
         if (run.start().balances().isPresent()) {
             balances(out.resolve(START_BALANCES), run.start().balances().get());
         }
@@ -68,29 +68,36 @@ private static final String TRANSFERS = "transfers.csv";
     }
 
     public static void write(Summary summary, Path out) throws IOException {
-Files.writeString(out.resolve(SUMMARY), summary.prettyJson());
-Files.writeString(out.resolve(REPORT), new HtmlReport(summary).render());
-List<Statistics.Step> steps = summary.statistics().timeline();
-Usage usage = summary.run().measured().usage();
-table(out.resolve(TIMELINE), "second,offered_per_second,saved_per_second,p50_ms,p99_ms,max_ms," + Usage.LAYERS.stream().map(layer -> layer + "_max_rss_bytes").collect(Collectors.joining(",")), steps.size(), row -> step(steps.get(row), usage));
-}
+        Files.writeString(out.resolve(SUMMARY), summary.prettyJson());
+        Files.writeString(out.resolve(REPORT), new HtmlReport(summary).render());
+        List<Statistics.Step> steps = summary.statistics().timeline();
+        Usage usage = summary.run().measured().usage();
+        table(
+                out.resolve(TIMELINE),
+                "second,offered_per_second,saved_per_second,p50_ms,p99_ms,max_ms,"
+                        + Usage.LAYERS.stream()
+                                .map(layer -> layer + "_max_rss_bytes")
+                                .collect(Collectors.joining(",")),
+                steps.size(),
+                row -> step(steps.get(row), usage));
+    }
 
-/** An earlier run's files must not pass for this one's if it fails. */
-public static void clear(Path out) {
-try {
-Files.createDirectories(out);
-for (String name : ALL) {
-Files.deleteIfExists(out.resolve(name));
-}
-} catch (IOException e) {
-throw new SetupException("cannot write to the folder " + out, e);
-}
-if (!Files.isWritable(out)) {
-throw new SetupException("cannot write to the folder " + out);
-}
-}
+    /** An earlier run's files must not pass for this one's if it fails. */
+    public static void clear(Path out) {
+        try {
+            Files.createDirectories(out);
+            for (String name : ALL) {
+                Files.deleteIfExists(out.resolve(name));
+            }
+        } catch (IOException e) {
+            throw new SetupException("cannot write to the folder " + out, e);
+        }
+        if (!Files.isWritable(out)) {
+            throw new SetupException("cannot write to the folder " + out);
+        }
+    }
 
-static ArrayNode faults(List<ExecutedFault> faults) {
+    static ArrayNode faults(List<ExecutedFault> faults) {
         ArrayNode list = JsonNodeFactory.instance.arrayNode();
         for (ExecutedFault fault : faults) {
             ObjectNode entry = list.addObject()
@@ -120,12 +127,13 @@ static ArrayNode faults(List<ExecutedFault> faults) {
                 .put("balances_height", balances.map(RunRecord.Balances::height).orElse(null))
                 .put(
                         "balances_state_root",
-                        balances.map(all -> all.sealed().stateRoot().toString())
-                                .orElse(null))
+                        balances.map(all -> all.sealed().stateRoot().toString()).orElse(null))
                 .put("id_window_ms", run.genesis().timing().idWindowMillis())
                 .put("signing", run.plan().signing().toString())
                 .put("transaction_bytes", run.transactionBytes())
-                .put("load_machines", run.machines().count()).put("clock_skew_us", run.machines().skewMicros()).put("end_us", run.measured().endMicros());
+                .put("load_machines", run.machines().count())
+                .put("clock_skew_us", run.machines().skewMicros())
+                .put("end_us", run.measured().endMicros());
         ObjectNode committees = json.putObject("committees");
         for (Layer layer : Layer.values()) {
             committees.put(layer.toString(), run.genesis().committee(layer).size());
@@ -151,14 +159,23 @@ static ArrayNode faults(List<ExecutedFault> faults) {
     }
 
     private static void balances(Path file, long[] byAccount) throws IOException {
-table(file, "account,balance", byAccount.length, row -> row + "," + byAccount[row]);
-}
+        table(file, "account,balance", byAccount.length, row -> row + "," + byAccount[row]);
+    }
 
-private static String step(Statistics.Step step, Usage usage) {
-Latencies latencies = step.latencies();
-Stream<BigDecimal> figures = Stream.of(step.seconds(), step.offeredPerSecond(), step.savedPerSecond(), latencies.p50Millis(), latencies.p99Millis(), latencies.maxMillis()).map(Summary::number);
-return Stream.concat(figures, usage.nearest(step.seconds()).maxRssBytes().stream()).map(Object::toString).collect(Collectors.joining(","));
-}
+    private static String step(Statistics.Step step, Usage usage) {
+        Latencies latencies = step.latencies();
+        Stream<BigDecimal> figures = Stream.of(
+                        step.seconds(),
+                        step.offeredPerSecond(),
+                        step.savedPerSecond(),
+                        latencies.p50Millis(),
+                        latencies.p99Millis(),
+                        latencies.maxMillis())
+                .map(Summary::number);
+        return Stream.concat(figures, usage.nearest(step.seconds()).maxRssBytes().stream())
+                .map(Object::toString)
+                .collect(Collectors.joining(","));
+    }
 
     private static String time(long micros) {
         return micros == TransferLog.NEVER ? "" : Long.toString(micros);

@@ -1,13 +1,12 @@
 package granary.testbed.bench.report;
 
-import granary.protocol.state.Account;
-import granary.protocol.state.Attestation;
 import granary.client.Reading;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.state.Account;
+import granary.protocol.state.Attestation;
 import granary.testbed.bench.fault.ExecutedFault;
 import granary.testbed.bench.measure.ReadRecord;
-import granary.testbed.bench.measure.RunClock;
 import granary.testbed.bench.measure.SignedRoots;
 import granary.testbed.bench.measure.TransferLog;
 import granary.testbed.bench.measure.Usage;
@@ -17,31 +16,37 @@ import java.util.Optional;
 
 /** All that one run saw. */
 public record RunRecord(
-        Genesis genesis, NetworkPlan plan, int transactionBytes, Machines machines, Start start, Measured measured, End end) {
-/** The machines that played the members, and the most by which any two of their clocks differed. */
-public record Machines(int count, long skewMicros) {
-public static final Machines ONE = new Machines(1, 0);
-}
+        Genesis genesis,
+        NetworkPlan plan,
+        int transactionBytes,
+        Machines machines,
+        Start start,
+        Measured measured,
+        End end) {
+    /** The machines that played the members, and the most by which any two of their clocks differed. */
+    public record Machines(int count, long skewMicros) {
+        public static final Machines ONE = new Machines(1, 0);
+    }
 
-/** Every account's balance, as proven under the seal of this attestation. */
-@SuppressWarnings("ArrayRecordComponent") // Millions of balances, never compared as a whole.
-public record Balances(Attestation sealed, long[] byAccount) {
-public static Balances of(Reading all) {
-return new Balances(all.seal().attestation(), all.accounts().stream().mapToLong(Account::balance).toArray());
-}
+    /** Every account's balance, as proven under the seal of this attestation. */
+    @SuppressWarnings("ArrayRecordComponent") // Millions of balances, never compared as a whole.
+    public record Balances(Attestation sealed, long[] byAccount) {
+        public static Balances of(Reading all) {
+            return new Balances(
+                    all.seal().attestation(),
+                    all.accounts().stream().mapToLong(Account::balance).toArray());
+        }
 
-public long height() {
-return sealed.height();
-}
-}
-
+        public long height() {
+            return sealed.height();
+        }
+    }
 
     /** The ledger at time 0. Its balances are by account, and absent if each account has its opening balance. */
     public record Start(long height, Optional<long[]> balances) {}
 
     /** From time 0 to the last outcome. */
     public record Measured(
-            
             long loadMicros,
             TransferLog transfers,
             List<ReadRecord> reads,

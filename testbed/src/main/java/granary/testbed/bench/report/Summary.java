@@ -203,7 +203,9 @@ public final class Summary {
                                 .filter(read -> !read.isAnswered())
                                 .count())
                 .put("read_p50_ms", number(readLatencies.p50Millis()))
-                .put("load_machines", run.machines().count()).put("clock_skew_ms", number(run.machines().skewMicros() / 1000.0)).put("balances_checked", hasBalances());
+                .put("load_machines", run.machines().count())
+                .put("clock_skew_ms", number(run.machines().skewMicros() / 1000.0))
+                .put("balances_checked", hasBalances());
         statistics.outcomes().forEach(json.putObject("outcomes")::put);
         ArrayNode members = json.putArray("member_p99_ms");
         byMember.forEach(member -> members.add(number(member.p99Millis())));

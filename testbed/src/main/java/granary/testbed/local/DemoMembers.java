@@ -1,0 +1,71 @@
+package granary.testbed.local;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Member;
+import granary.protocol.genesis.OpeningAccounts;
+import granary.protocol.genesis.SignedGenesis;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** The made-up members of a local network or a trial, and their accounts. */
+record DemoMembers(NetworkPlan plan, DemoKeys keys) {
+    private static final int COOPERATIVES = 40;
+    private static final int ACCOUNTS_PER_REPORT = 200_000;
+
+    List<Member> members() {
+        return IntStream.range(0, NetworkPlan.MEMBERS)
+                .mapToObj(member ->
+                        new Member(nameOf(member), keys.memberClient(member).publicKey()))
+                .toList();
+    }
+
+    private static String nameOf(int member) {
+        if (member < COOPERATIVES) {
+            return "Cooperative " + (member + 1);
+        }
+        return member < NetworkPlan.MEMBERS - 1 ? "Bank " + (member - COOPERATIVES + 1) : "Exchange";
+    }
+
+    SignedGenesis sign(Genesis genesis) {
+        return SignedGenesis.byAll(
+                genesis,
+                IntStream.range(0, NetworkPlan.MEMBERS)
+                        .mapToObj(keys::memberClient)
+                        .toList());
+    }
+
+    OpeningAccounts openingAccounts() {
+        IntFunction<PublicKey> keyOf = accountKeys();
+        byte[] packed = new byte[plan.accounts() * OpeningAccounts.ACCOUNT_BYTES];
+        for (int from = 0; from < plan.accounts(); from += ACCOUNTS_PER_REPORT) {
+            if (plan.accounts() > ACCOUNTS_PER_REPORT) {
+                System.err.printf("Opening %,d accounts: %d%%%n", plan.accounts(), 100L * from / plan.accounts());
+            }
+            IntStream.range(from, Math.min(from + ACCOUNTS_PER_REPORT, plan.accounts()))
+                    .parallel()
+                    .forEach(account -> {
+                        var opening = new OpeningAccounts.Opening(
+                                DemoKeys.memberOf(account), keyOf.apply(account), plan.openingBalance());
+                        byte[] bytes = opening.encode();
+                        System.arraycopy(bytes, 0, packed, account * bytes.length, bytes.length);
+                    });
+        }
+        return new OpeningAccounts(Bytes.wrap(packed));
+    }
+
+    private IntFunction<PublicKey> accountKeys() {
+        IntFunction<PublicKey> derived = account -> keys.account(account).publicKey();
+        return switch (plan.signing()) {
+            case EACH -> derived;
+            case SHARED -> {
+                List<PublicKey> ofMember = IntStream.range(0, NetworkPlan.MEMBERS)
+                        .mapToObj(derived)
+                        .toList();
+                yield account -> ofMember.get(DemoKeys.memberOf(account));
+            }
+        };
+    }
+}
