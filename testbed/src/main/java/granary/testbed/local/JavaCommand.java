@@ -75,7 +75,7 @@ final class JavaCommand {
         }
         words.addAll(nativeFlags);
         words.addAll(extraFlags());
-        words.addAll(launcher.program(layout.files(node)));
+        words.addAll(layout.isTrial() ? launcher.program(layout.config(node)) : launcher.program(layout.files(node)));
         var builder = new ProcessBuilder(words)
                 .directory(layout.home(node).toFile())
                 .redirectInput(new File("/dev/null"))

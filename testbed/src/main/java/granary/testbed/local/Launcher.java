@@ -1,6 +1,9 @@
 package granary.testbed.local;
 
+import granary.member.node.NodeConfig;
+import granary.member.node.ProductionNode;
 import granary.runtime.NodeFiles;
+import java.nio.file.Path;
 import java.util.List;
 
 /** Which program a node's process runs. */
@@ -9,6 +12,13 @@ public enum Launcher {
     PRODUCTION,
     /** The same machines, started by {@link TestbedNode}. */
     TESTBED;
+
+    List<String> program(Path config) {
+        return switch (this) {
+            case PRODUCTION -> List.of(ProductionNode.class.getName(), config.toString());
+            case TESTBED -> program(NodeConfig.read(config).files());
+        };
+    }
 
     List<String> program(NodeFiles files) {
         String genesis = files.genesisFile().toString();
