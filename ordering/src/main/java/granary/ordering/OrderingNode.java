@@ -31,11 +31,12 @@ public final class OrderingNode implements NodeMachine {
 
     public OrderingNode(Identity identity, Host host, Disk disk) {
         this.host = host;
-        var tree = BlockTree.on(disk, identity.genesis());
+        var deferring = new DeferringDisk(disk, host.clock());
+        var tree = BlockTree.on(deferring, identity.genesis());
         lag = new ExecutionLag(identity.genesis());
         locker = new EvidenceLocker(disk);
         server = new ChainServer(host, tree.chain());
-        simplex = new Simplex(identity, host, disk, tree, lag, locker, server);
+        simplex = new Simplex(identity, host, deferring, tree, lag, locker, server);
     }
 
     /**

@@ -52,11 +52,14 @@ final class Pace {
     }
 
     long dueFromUs(Ancestry.Known tip) {
-        return dueMillis(tip, waitingSince(tip, MAX_LAG_BLOCKS));
+        return dueMillis(tip, waitingSince(tip, MAX_LAG_BLOCKS), pool.expectsMore(tip) ? gatherMillis() : 0);
     }
 
+    /** We may have certificates that the leader is still waiting for, so it is always allowed the time to gather. */
     long dueFromPeer(Ancestry tip) {
-        return tip instanceof Ancestry.Known known ? dueMillis(known, owedSince(known)) : lastBlockMillis + IDLE_MILLIS;
+        return tip instanceof Ancestry.Known known
+                ? dueMillis(known, owedSince(known), gatherMillis())
+                : lastBlockMillis + IDLE_MILLIS;
     }
 
     /** Since when a leader has owed us a block with batches. We excuse it early: it may see more lag than we do. */
@@ -70,7 +73,7 @@ final class Pace {
         return Block.after(tip.parent(), view, timeMillis, lagging ? List.of() : pool.select(tip, view, timeMillis));
     }
 
-    private long dueMillis(Ancestry.Known tip, OptionalLong waitingSince) {
+    private long dueMillis(Ancestry.Known tip, OptionalLong waitingSince, long gatherMillis) {
         long dueMillis = lastBlockMillis + (tip.batches().isEmpty() ? IDLE_MILLIS : FOLLOW_UP_MILLIS);
         if (waitingSince.isEmpty()) {
             return dueMillis;
@@ -79,13 +82,13 @@ final class Pace {
         long sinceMillis = waitingSince.getAsLong();
         long pacedMillis = lastBlockWasEmpty
                 ? sinceMillis
-                : Math.clamp(lastBlockMillis + BUSY_MILLIS, sinceMillis + gatherMillis(), sinceMillis + BUSY_MILLIS);
+                : Math.clamp(lastBlockMillis + BUSY_MILLIS, sinceMillis + gatherMillis, sinceMillis + BUSY_MILLIS);
         return Math.min(dueMillis, pacedMillis);
     }
 
     /** Dispersers cut on one beat, so when a certificate has come the others are about to: on slow machines, less soon. */
     private long gatherMillis() {
-        return Math.clamp(2 * timeouts.typicalMillis(), MIN_GATHER_MILLIS, BUSY_MILLIS);
+        return Math.clamp(3 * timeouts.typicalMillis(), MIN_GATHER_MILLIS, BUSY_MILLIS);
     }
 
     private OptionalLong waitingSince(Ancestry.Known tip, long maxLagBlocks) {

@@ -9,6 +9,7 @@ import granary.protocol.port.Host;
 import granary.protocol.verify.Verified;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -22,10 +23,18 @@ import java.util.OptionalLong;
 final class Pool {
     static final int MAX_PER_DISPERSER = 128;
 
+    /** Batches that were cut closer together than this are of one beat. */
+    private static final long SAME_BEAT_MILLIS = 50;
+
+    /** A disperser that has cut nothing for longer than the slowest beat is not in use. */
+    private static final long LAST_BEAT_MILLIS = 450;
+
     private final Host host;
     private final Chain chain;
     private final Map<Hash, Entry> byBatch = new HashMap<>();
     private final List<List<Entry>> byDisperser = new ArrayList<>();
+
+    private final long[] lastCutMillis;
 
     record Entry(Hash batch, AvailabilityCertificate certificate, long arrivalMillis) {
         BatchHeader header() {
@@ -36,6 +45,7 @@ final class Pool {
     Pool(Genesis genesis, Host host, Chain chain) {
         this.host = host;
         this.chain = chain;
+        lastCutMillis = new long[genesis.storage().size()];
         genesis.storage().nodes().forEach(_ -> byDisperser.add(new ArrayList<>()));
     }
 
@@ -53,7 +63,10 @@ final class Pool {
                 verified.value().batch(), verified.value(), host.clock().steadyMillis());
         if (wants(entry.batch(), entry.header())) {
             byBatch.put(entry.batch(), entry);
-            byDisperser.get(entry.header().disperser()).add(entry);
+            int disperser = entry.header().disperser();
+            byDisperser.get(disperser).add(entry);
+            lastCutMillis[disperser] =
+                    Math.max(lastCutMillis[disperser], entry.header().cutMillis());
         }
     }
 
@@ -79,6 +92,18 @@ final class Pool {
                     return earlyMillis > 0 ? nowMillis + earlyMillis : entry.arrivalMillis();
                 })
                 .min();
+    }
+
+    /** Whether a disperser that cut a batch on the beat before the oldest waiting one has yet to show its next. */
+    boolean expectsMore(Ancestry.Known tip) {
+        long beatMillis = byDisperser.stream()
+                .flatMap(List::stream)
+                .filter(entry -> isUnordered(entry, tip))
+                .mapToLong(entry -> entry.header().cutMillis())
+                .min()
+                .orElse(0);
+        return Arrays.stream(lastCutMillis)
+                .anyMatch(millis -> millis > beatMillis - LAST_BEAT_MILLIS && millis < beatMillis - SAME_BEAT_MILLIS);
     }
 
     /** What fits in a block: the dispersers' oldest certificates in turn, starting with another one in each view. */

@@ -32,6 +32,11 @@ public final class Writes {
         return this;
     }
 
+    public Writes append(Writes later) {
+        changes.addAll(later.changes);
+        return this;
+    }
+
     public List<Change> changes() {
         return Collections.unmodifiableList(changes);
     }
