@@ -7,35 +7,43 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 
-/** Who has been voting. A quorum votes in every view, so at most f orderers can be absent from one. */
+/**
+ * Who has been voting. Most votes go only to a collector, but votes to nullify go to all, so a nullified view is a roll
+ * call. A quorum answers it, so at most f orderers can be absent from one.
+ */
 final class Attendance {
-    private static final int KEPT_VIEWS = 64;
+    private static final int KEPT_ROLL_CALLS = 64;
 
     private final long[] lastViews;
 
-    /** When this node entered each recent view, in steady time. */
-    private final NavigableMap<Long, Long> entries = new TreeMap<>();
+    /** When each recent view was nullified, in steady time. */
+    private final NavigableMap<Long, Long> rollCalls = new TreeMap<>();
+
+    private long currentView;
 
     Attendance(Committee orderers) {
         lastViews = new long[orderers.size()];
     }
 
-    void enter(long view, long nowMillis) {
-        entries.putIfAbsent(view, nowMillis);
-        if (entries.size() > KEPT_VIEWS) {
-            entries.pollFirstEntry();
+    void enter(long view) {
+        currentView = view;
+    }
+
+    void onRollCall(long view, long nowMillis) {
+        rollCalls.putIfAbsent(view, nowMillis);
+        if (rollCalls.size() > KEPT_ROLL_CALLS) {
+            rollCalls.pollFirstEntry();
         }
     }
 
     /** A vote far ahead buys no more than one in the next view. */
     void heard(int voter, long view) {
-        long currentView = entries.isEmpty() ? 0 : entries.lastKey();
         lastViews[voter] = Math.max(lastViews[voter], Math.min(view, currentView + 1));
     }
 
-    /** When a quorum first finished a whole view without this node, if one has since its last vote. */
+    /** When a quorum first nullified a view without this node, if one has since its last vote. */
     OptionalLong absentSince(NodeId node) {
-        Map.Entry<Long, Long> entry = entries.ceilingEntry(lastViews[node.index()] + 2);
+        Map.Entry<Long, Long> entry = rollCalls.higherEntry(lastViews[node.index()]);
         return entry == null ? OptionalLong.empty() : OptionalLong.of(entry.getValue());
     }
 }

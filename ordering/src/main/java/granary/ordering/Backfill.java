@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Asks peers for what this node lacks. Certificates are not relayed to everybody: each node makes its own from the
- * votes, and one that could not asks for them here. The rules say afresh each time what they want, so a request ends as
+ * Asks peers for what this node lacks. Certificates are not relayed to everybody: a node that had none from the
+ * collector, and could not make its own from the votes, asks here. The rules say afresh each time what they want, so a request ends as
  * soon as anything at all has made it needless.
  */
 final class Backfill {

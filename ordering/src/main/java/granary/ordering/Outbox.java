@@ -3,19 +3,22 @@ package granary.ordering;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.Vote.Choice;
+import granary.protocol.chain.VoteCertificate;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.OrderingMessage.Cast;
+import granary.protocol.message.OrderingMessage.CertificatesRequest;
 import granary.protocol.message.OrderingMessage.Certified;
 import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.port.Identity;
 import granary.protocol.port.Network;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Sends votes that are on disk, to the peers and to this node's own count. It cannot sign. */
+/** Sends votes that are on disk, to where {@link Routes} says and to this node's own count. It cannot sign. */
 final class Outbox {
     private static final int RESENT_VIEWS = 3;
 
@@ -23,6 +26,7 @@ final class Outbox {
     private final Guard guard;
     private final BlockTree tree;
     private final Rounds rounds;
+    private final Routes routes;
     private final NodeId self;
     private final List<NodeId> peers;
     private final Consumer<OrderingMessage> toSelf;
@@ -33,11 +37,13 @@ final class Outbox {
             Guard guard,
             BlockTree tree,
             Rounds rounds,
+            Routes routes,
             Consumer<OrderingMessage> toSelf) {
         this.network = network;
         this.guard = guard;
         this.tree = tree;
         this.rounds = rounds;
+        this.routes = routes;
         this.toSelf = toSelf;
         self = identity.self();
         peers = identity.genesis().ordering().nodesExcept(self);
@@ -45,8 +51,29 @@ final class Outbox {
 
     void release(Signed<Vote> vote) {
         OrderingMessage message = messageFor(vote);
-        network.sendToAll(peers, message);
+        Optional<NodeId> collector = routes.entrust(vote, message instanceof Proposal);
+        if (collector.isEmpty()) {
+            network.sendToAll(peers, message);
+        } else if (!collector.get().equals(self)) {
+            network.send(collector.get(), message);
+        }
         toSelf.accept(message);
+    }
+
+    /** The collector may have given the certificate to some, and those will never send us their votes. So we ask too. */
+    boolean bypassLateCollectors() {
+        List<Signed<Vote>> overdue = routes.takeOverdue();
+        for (Signed<Vote> vote : overdue) {
+            long view = vote.statement().view();
+            network.sendToAll(peers, new Cast(vote));
+            network.sendToAll(peers, new CertificatesRequest(view - 1, view));
+        }
+        return !overdue.isEmpty();
+    }
+
+    /** A collector's duty. */
+    void publish(VoteCertificate certificate) {
+        network.sendToAll(peers, new Certified(certificate));
     }
 
     /** Our own count gets the votes again too: after a restart it has forgotten them, and may need every one. */

@@ -50,6 +50,7 @@ final class Simplex {
     private final LeaderWatch watch;
     private final Backfill backfill;
     private final Refill refill;
+    private final Routes routes;
     private final Outbox outbox;
     private final Voter voter;
     private final StartCheck startCheck;
@@ -78,7 +79,7 @@ final class Simplex {
         rounds = new Rounds(identity.genesis(), certificates);
         pool = new Pool(identity.genesis(), host, tree.chain());
         admission = new Admission(verifier, host, checks, tree, pool, alarm, this::step);
-        tally = new Tally(verifier, host, checks, certificates, this::adopt, evidence -> {
+        tally = new Tally(verifier, host, checks, certificates, this::onGathered, evidence -> {
             locker.keep(evidence);
             step();
         });
@@ -87,8 +88,9 @@ final class Simplex {
         watch = new LeaderWatch(identity, host, alarm, pace, timeouts, attendance, tally);
         backfill = new Backfill(identity, host, alarm, timeouts);
         refill = new Refill(verifier, host, tree, backfill, this::adopt, this::step);
-        outbox =
-                new Outbox(identity, host.network(), guard, tree, rounds, message -> receive(identity.self(), message));
+        routes = new Routes(identity, host, alarm, certificates, rounds, timeouts);
+        outbox = new Outbox(
+                identity, host.network(), guard, tree, rounds, routes, message -> receive(identity.self(), message));
         voter = new Voter(identity.self(), alarm, guard, tree, admission, pace, watch, backfill, outbox, timeouts);
         startCheck = new StartCheck(identity, host, guard, certificates, this::adopt, this::step);
         readiness = new Readiness(host.clock(), disk, startCheck, guard, tree);
@@ -208,7 +210,7 @@ final class Simplex {
                             switch (verdict) {
                                 case Verified<VoteCertificate> verified -> {
                                     LatestVotes.in(certificate).forEach(vote -> tally.compare(sender, vote));
-                                    adopt(verified);
+                                    adopt(verified, routes.collects(sender, certificate.vote()));
                                 }
                                 case Rejected<VoteCertificate>(Fault fault) ->
                                     host.monitor().blame(sender, fault);
@@ -224,11 +226,24 @@ final class Simplex {
         }
     }
 
+    private void onGathered(Verified<VoteCertificate> verified) {
+        boolean collecting = routes.collects(identity.self(), verified.value().vote());
+        if (collecting) {
+            outbox.publish(verified.value());
+        }
+        adopt(verified, collecting);
+    }
+
     private void adopt(Verified<VoteCertificate> verified) {
+        adopt(verified, false);
+    }
+
+    private void adopt(Verified<VoteCertificate> verified, boolean fromCollector) {
         Vote vote = verified.value().vote();
         if (certificates.lacks(vote)) {
             boolean firstForItsBlock = vote.choice() != Choice.NULLIFY && certificates.notarized(vote.view()) == null;
             certificates.add(verified);
+            routes.onCertificate(vote, fromCollector);
             enterCurrentView();
             noteVoters(verified.value());
             if (firstForItsBlock) {
@@ -239,6 +254,9 @@ final class Simplex {
     }
 
     private void noteVoters(VoteCertificate certificate) {
+        if (certificate.vote().choice() == Choice.NULLIFY) {
+            attendance.onRollCall(certificate.view(), host.clock().steadyMillis());
+        }
         for (Signed<Vote> vote : LatestVotes.in(certificate)) {
             attendance.heard(vote.signer(), certificate.view());
             latestVotes.note(vote);
@@ -249,7 +267,7 @@ final class Simplex {
         Round round = rounds.current();
         if (round.view > enteredView) {
             enteredView = round.view;
-            attendance.enter(round.view, host.clock().steadyMillis());
+            attendance.enter(round.view);
             rounds.prune();
             tally.prune();
             host.monitor().gauge("view", round.view);

@@ -85,6 +85,11 @@ final class Timeouts {
         return shortMillis() * 3 / 2;
     }
 
+    /** How long a vote may rest with its collector. Less than {@link #retryMillis}, so that a repeat comes after it. */
+    long collectorMillis() {
+        return retryMillis() * 3 / 4;
+    }
+
     /**
      * How long before a message is taken for lost. The cap is low because repairs lengthen the rounds that are measured, so
      * on a lossy network this would otherwise feed itself.

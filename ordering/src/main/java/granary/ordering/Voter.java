@@ -49,6 +49,9 @@ final class Voter {
 
     void step(Round round, Ancestry tip) {
         finalizeWhatIsNotarized();
+        if (outbox.bypassLateCollectors()) {
+            round.repeatMillis = alarm.nowMillis() + timeouts.retryMillis();
+        }
         if (guard.maySignIn(round.view)) {
             if (!guard.hasCast(Choice.NOTARIZE, round.view)) {
                 proposeIfDue(round, tip);

@@ -14,7 +14,9 @@
  *   <li>A finalization commits the block and all its ancestors ({@code Chain}).
  * </ol>
  *
- * Read {@code Voter} for those rules, and {@code Simplex} for how messages reach them. Certificates are not relayed: a
+ * Read {@code Voter} for those rules, and {@code Simplex} for how messages reach them. Votes to notarize and
+ * finalize go to the view's leader, which collects them and sends everybody the certificate; if it is late, they go to
+ * all, as votes to nullify always do, and each node makes its own ({@code Routes}). Nobody else relays a certificate: a
  * node that lacks one asks for it ({@code Backfill}), and one that is stuck repeats its votes and the certificate that
  * opened its view ({@code Outbox}). A node far behind jumps to the tip and fills in history below it ({@code Refill}).
  *
@@ -22,6 +24,7 @@
  *
  * <ul>
  *   <li><b>Storage and the leader:</b> it checks every availability certificate itself before it votes.
+ *   <li><b>The collector:</b> its certificate is checked like any other, and it is not waited for long.
  *   <li><b>Other orderers:</b> a vote counts only from the voter's own link and once its signature is checked. A fetched
  *       block counts only under a checked certificate. Conflicting votes are kept as evidence.
  *   <li><b>Executors:</b> their word on their progress can hold back batches only if an honest one agrees.

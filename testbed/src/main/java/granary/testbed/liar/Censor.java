@@ -12,6 +12,7 @@ import granary.protocol.message.ChainMessage.TipRequest;
 import granary.protocol.message.Message;
 import granary.protocol.message.OrderingMessage.BlockRequest;
 import granary.protocol.message.OrderingMessage.Cast;
+import granary.protocol.message.OrderingMessage.Certified;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
 import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.message.StorageMessage.Available;
@@ -20,6 +21,7 @@ import java.util.List;
 /**
  * Proposes on time and votes as it should, but its blocks name no honest disperser's batch, and it forwards none to
  * other leaders. To those who follow the chain or back-fill from it, it shows no block, and says that there is none.
+ * As collector it keeps the certificates to itself.
  */
 final class Censor extends Liar {
     /** Its own vote for a block that it then replaced would give it away. */
@@ -45,7 +47,7 @@ final class Censor extends Liar {
     void onOutgoing(List<Peer> to, Message message) {
         switch (message) {
             case Proposal proposal -> scene.send(to, censored(proposal));
-            case Available _ -> scene.told();
+            case Available _, Certified _ -> scene.told();
             case Cast(var vote) when replaced.has(vote.statement()) -> {}
             default -> scene.send(to, message);
         }

@@ -7,6 +7,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.protocol.message.OrderingMessage.Cast;
+import granary.protocol.message.OrderingMessage.Certified;
 import granary.protocol.message.OrderingMessage.Proposal;
 import java.util.List;
 import java.util.function.Predicate;
@@ -14,7 +15,7 @@ import java.util.function.Predicate;
 /**
  * Tells the two halves of the honest orderers different things. As leader it sends each half its own valid block, with
  * the batches in opposite orders, and all the liars notarize and finalize each block to the half that has it. In an
- * honest leader's view, one half gets its true votes and the other half their opposites.
+ * honest leader's view, one half gets its true votes and the other half their opposites. Only one half gets its certificates.
  */
 final class Equivocator extends Liar {
     /** The first block that it saw in each view. */
@@ -46,7 +47,13 @@ final class Equivocator extends Liar {
             }
             case Cast(var vote)
             when vote.signer() == scene.self().index() ->
-                split(to, vote.statement().view(), message, cast(opposite(vote.statement())));
+                split(scene.peers(), vote.statement().view(), message, cast(opposite(vote.statement())));
+            case Certified(var certificate) ->
+                scene.send(
+                        to.stream()
+                                .filter(isInSecondHalf(certificate.view()).negate())
+                                .toList(),
+                        message);
             case Cast _ -> {
                 // Another's vote is passed on only to expose a liar.
             }
@@ -77,14 +84,17 @@ final class Equivocator extends Liar {
 
     /** The halves change with the view. Liars get the first message, from which each can work out the second. */
     private void split(List<? extends Peer> to, long view, Message first, Message second) {
-        List<NodeId> honest = scene.genesis().ordering().nodes().stream()
-                .filter(node -> !scene.isAccomplice(node))
-                .toList();
-        Predicate<Peer> getsSecond =
-                peer -> peer instanceof NodeId node && honest.contains(node) && (honest.indexOf(node) + view) % 2 == 0;
+        Predicate<Peer> getsSecond = isInSecondHalf(view);
         scene.told();
         scene.send(to.stream().filter(getsSecond.negate()).toList(), first);
         scene.send(to.stream().filter(getsSecond).toList(), second);
+    }
+
+    private Predicate<Peer> isInSecondHalf(long view) {
+        List<NodeId> honest = scene.genesis().ordering().nodes().stream()
+                .filter(node -> !scene.isAccomplice(node))
+                .toList();
+        return peer -> peer instanceof NodeId node && honest.contains(node) && (honest.indexOf(node) + view) % 2 == 0;
     }
 
     private Cast cast(Vote vote) {

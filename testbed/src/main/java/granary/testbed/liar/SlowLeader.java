@@ -4,12 +4,14 @@ import granary.protocol.chain.Vote;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.protocol.message.OrderingMessage.Cast;
+import granary.protocol.message.OrderingMessage.Certified;
 import granary.protocol.message.OrderingMessage.Proposal;
 import java.util.List;
 
 /**
  * Proposes as late as the voters' timers allow. It knows their rules: it uses the full timer whenever it is in good
- * standing, and then stays just inside the short one for as many turns as it takes to be forgiven.
+ * standing, and then stays just inside the short one for as many turns as it takes to be forgiven. As collector
+ * it sits on each certificate, but not so long that the voters go round it.
  */
 final class SlowLeader extends Liar {
     private static final long MIN_FULL_MILLIS = 400;
@@ -57,6 +59,7 @@ final class SlowLeader extends Liar {
                 measure(vote.statement().view());
                 scene.send(to, message);
             }
+            case Certified _ -> scene.sendAfter(MIN_SHORT_MILLIS / 2 + typicalMillis, to, message);
             default -> scene.send(to, message);
         }
     }

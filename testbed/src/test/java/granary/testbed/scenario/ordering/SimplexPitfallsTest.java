@@ -163,10 +163,15 @@ class SimplexPitfallsTest {
                 .drop(envelope -> behind.contains(envelope.to())
                         && envelope.message() instanceof Cast(var vote)
                         && vote.statement().view() == view);
+        cluster.world
+                .links()
+                .drop(envelope -> behind.contains(envelope.to())
+                        && envelope.from() == cluster.leaderOf(view)
+                        && envelope.carries(Certified.class));
 
         cluster.awaitOrdered(cluster.offer());
 
-        assertThat(behind).allMatch(node -> node.monitor().figure("backfill.requests") > 0);
+        assertThat(behind).allMatch(node -> node.monitor().figure("collectors.failed") > 0);
     }
 
     @Test

@@ -1,0 +1,147 @@
+package granary.testbed.scenario.ordering;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.chain.Block;
+import granary.protocol.chain.Vote.Choice;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
+import granary.protocol.message.OrderingMessage;
+import granary.protocol.message.OrderingMessage.Cast;
+import granary.protocol.message.OrderingMessage.Certified;
+import granary.testbed.sim.Envelope;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Votes go to their view's leader. The limits are in simulated time, in which an honest view takes about 15 ms. */
+class CollectorTest {
+    private final Cluster cluster = settled();
+
+    @Test
+    void viewCostsFiveMessagesForEachPeer() {
+        var messages = new AtomicLong();
+        cluster.world.observe(new Observer() {
+            @Override
+            public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
+                messages.addAndGet(message instanceof OrderingMessage ? to.size() : 0);
+            }
+        });
+
+        cluster.awaitOrdered(cluster.offer());
+        cluster.world.runFor(500);
+
+        assertThat(messages).hasValue(5 * 30);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NOTARIZE", "FINALIZE"})
+    void collectorThatStopsBeforeItsCertificateCostsAShortWaitAndNoView(Choice choice) {
+        long view = cluster.view();
+        SimNode collector = cluster.leaderOf(view);
+        cluster.world.links().drop(envelope -> {
+            if (envelope.to() == collector
+                    && envelope.message() instanceof Cast(var vote)
+                    && vote.statement().choice() == choice) {
+                cluster.world.after(0, collector::pause);
+                return true;
+            }
+            return false;
+        });
+
+        assertThat(cluster.awaitOrdered(cluster.offer())).isLessThan(150);
+        assertThat(cluster.chain().getLast().header().view()).isEqualTo(view);
+    }
+
+    @Test
+    void nextLeadersAreNotLeftBehindByACollectorThatTellsOnlyAQuorum() {
+        long view = cluster.view();
+        SimNode collector = cluster.leaderOf(view);
+        List<SimNode> untold = cluster.nextLeaders(11).stream()
+                .filter(node -> node != collector)
+                .toList();
+        cluster.world
+                .links()
+                .drop(envelope -> envelope.from() == collector
+                        && untold.contains(envelope.to())
+                        && envelope.carries(Certified.class));
+        cluster.awaitOrdered(cluster.offer());
+
+        assertThat(cluster.awaitOrdered(cluster.offer())).isLessThan(150);
+        assertThat(cluster.chain().getLast().header().view()).isEqualTo(view + 1);
+    }
+
+    @Test
+    void tenCollectorsInARowThatKeepEverythingAreWaitedForOnce() {
+        long view = cluster.view();
+        List<SimNode> liars = cluster.nextLeaders(10);
+        Predicate<Envelope> kept = envelope -> envelope.carries(Certified.class) || envelope.carries(Cast.class);
+        cluster.world.links().drop(kept.and(envelope -> liars.contains(envelope.from())));
+
+        while (cluster.view() < view + 10) {
+            assertThat(cluster.awaitOrdered(cluster.offer())).isLessThan(150);
+        }
+
+        assertThat(cluster.orderers())
+                .filteredOn(node -> !liars.contains(node))
+                .allMatch(node -> node.monitor().figure("collectors.failed") == 1);
+    }
+
+    @Test
+    void nodeWhoseVotesAreAlwaysTooLateForACertificateStillGetsItsTurns() {
+        List<SimNode> leaders = cluster.nextLeaders(8);
+        SimNode slow = leaders.getLast();
+        leaders.get(1).crash();
+        cluster.world.links().drop(envelope -> {
+            boolean delayed = envelope.from() == slow && envelope.carries(Cast.class);
+            if (delayed) {
+                cluster.world.after(30, () -> cluster.world.links().inject(envelope));
+            }
+            return delayed;
+        });
+
+        assertLeadsABlockInItsNextTurn(slow);
+    }
+
+    @Test
+    void nodeThatMissedARollCallGetsItsTurnOnceItIsBack() {
+        List<SimNode> leaders = cluster.nextLeaders(12);
+        SimNode away = leaders.getLast();
+        away.pause();
+        leaders.getFirst().crash();
+        cluster.awaitOrdered(cluster.offer());
+        cluster.world.runFor(500);
+        away.resume();
+
+        assertLeadsABlockInItsNextTurn(away);
+    }
+
+    private void assertLeadsABlockInItsNextTurn(SimNode node) {
+        long turn = cluster.view();
+        while (cluster.leaderOf(turn) != node) {
+            turn++;
+        }
+        while (cluster.view() <= turn + 1) {
+            cluster.awaitOrdered(cluster.offer());
+        }
+        assertThat(cluster.chain())
+                .map(Block::header)
+                .map(header -> header.view())
+                .contains(turn);
+    }
+
+    /** Every node's first vote goes to all, and its timers start from a guess. */
+    private static Cluster settled() {
+        var cluster = new Cluster(1, 31);
+        cluster.world.runUntil(() -> cluster.chain().size() == 3, 5000);
+        cluster.world.runFor(100);
+        return cluster;
+    }
+}
