@@ -31,8 +31,11 @@ public final class NativeLibraries {
                 .map(name -> Objects.requireNonNull(NativeLibraries.class.getResource(name), name))
                 .toList();
         // The jars' names carry their versions, so an upgrade gets a new folder.
-        Path folder = Files.createDirectories(
-                under.resolve(Integer.toHexString(sources.toString().hashCode())));
+        // Where the jars are is left out, so that an unpacked release can be moved.
+        List<String> jars = sources.stream()
+                .map(source -> source.getPath().replaceFirst(".*/([^/]*)!.*", "$1"))
+                .toList();
+        Path folder = Files.createDirectories(under.resolve(Integer.toHexString(jars.hashCode())));
         for (URL source : sources) {
             Path target =
                     folder.resolve(source.getPath().substring(source.getPath().lastIndexOf('/') + 1));

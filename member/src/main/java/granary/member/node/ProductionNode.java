@@ -27,9 +27,13 @@ public final class ProductionNode {
         try {
             run(NodeConfig.read(Path.of(args[0])));
         } catch (SetupException | MalformedException e) {
-            System.err.println("granary: " + e.getMessage());
-            System.exit(CANNOT_START);
+            giveUp(String.valueOf(e.getMessage()));
         }
+    }
+
+    static void giveUp(String reasons) {
+        reasons.lines().forEach(reason -> System.err.println("granary: " + reason));
+        System.exit(CANNOT_START);
     }
 
     /** Until the process is told to stop. */

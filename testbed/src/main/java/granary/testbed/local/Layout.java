@@ -51,12 +51,8 @@ record Layout(Path dir) {
         return home(node).resolve("node.toml");
     }
 
-    Path nativeLibraries() {
-        return dir.resolve("native");
-    }
-
-    Path compilerDirectives() {
-        return dir.resolve("compiler.json");
+    Path jvmFiles() {
+        return dir.resolve("jvm");
     }
 
     Path nodes() {

@@ -1,0 +1,143 @@
+package granary.member.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import granary.protocol.genesis.Layer;
+import granary.runtime.NativeLibraries;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The options of every node's JVM, whether a member runs it alone on a machine or a test runs it beside 103 others. */
+public final class JvmOptions {
+    public static final Map<String, String> ENVIRONMENT = Map.of("MALLOC_ARENA_MAX", "4");
+
+    /** More flags for every node's JVM, as a list of words. */
+    private static final String EXTRA_FLAGS = "GRANARY_NODE_JAVA_OPTS";
+
+    /** Already more than any rate that an executor's processors can reach has a use for. */
+    private static final long MOST_HEAP_MIB = 16 << 10;
+
+    private static final List<String> COMMON_FLAGS = List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "--add-modules=jdk.incubator.vector",
+            // Each copy of a vector kernel that is inlined into a caller costs the compiler a tenth of a second.
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=dontinline,granary.protocol.curve.Field::*",
+            "-XX:+ExitOnOutOfMemoryError",
+            // The JVM's counters live in a mapped file, and a busy disk can stall a collection that updates them.
+            "-XX:-UsePerfData",
+            "-XX:+UseTransparentHugePages",
+            "-Dio.netty.leakDetection.level=disabled");
+
+    /**
+     * Ordering and storage nodes run much code a few hundred times a second. Optimising all of it in 91 JVMs costs more
+     * than it saves for minutes on end, so they settle for the quick compiler, and soon.
+     */
+    private static final List<String> FRUGAL_COMPILER_FLAGS = List.of(
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:-DisplayVMOutput",
+            "-XX:Tier4InvocationThreshold=600",
+            "-XX:Tier4MinInvocationThreshold=200",
+            "-XX:Tier4CompileThreshold=2000",
+            "-XX:Tier4BackEdgeThreshold=15000");
+
+    private final List<String> nativeFlags;
+    private final Path compilerDirectives;
+
+    private JvmOptions(List<String> nativeFlags, Path compilerDirectives) {
+        this.nativeFlags = nativeFlags;
+        this.compilerDirectives = compilerDirectives;
+    }
+
+    /** Puts the files that the options name in the folder. If they are there already, it may be read-only. */
+    public static JvmOptions preparedIn(Path folder) throws IOException {
+        Path directives = Files.createDirectories(folder).resolve("compiler.json");
+        writeCompilerDirectives(directives);
+        return new JvmOptions(NativeLibraries.unpack(folder), directives);
+    }
+
+    public List<String> onSharedMachine(Layer layer, int accounts) {
+        var flags = new ArrayList<>(sharedMemoryFlags(layer, accounts));
+        flags.add("-XX:CICompilerCount=2");
+        if (layer != Layer.EXECUTION) {
+            flags.addAll(FRUGAL_COMPILER_FLAGS);
+            flags.add("-XX:CompilerDirectivesFile=" + compilerDirectives);
+        }
+        return completed(flags);
+    }
+
+    /** Sized for this machine's memory, or its container's. The JVM takes as many threads as it sees fit. */
+    public List<String> onOwnMachine(Layer layer, int accounts) {
+        long machineMib =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+        return completed(ownMemoryFlags(layer, accounts, machineMib));
+    }
+
+    private List<String> completed(List<String> flags) {
+        return Stream.of(COMMON_FLAGS, flags, nativeFlags, extraFlags())
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** In one step, because another node may be reading the file as it starts. */
+    private static void writeCompilerDirectives(Path file) throws IOException {
+        try (InputStream resource = JvmOptions.class.getResourceAsStream("kernels-only.json")) {
+            byte[] directives = resource.readAllBytes();
+            if (Files.notExists(file) || !Arrays.equals(directives, Files.readAllBytes(file))) {
+                Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), "compiler", ".draft");
+                Files.move(Files.write(draft, directives), file, StandardCopyOption.ATOMIC_MOVE);
+            }
+        }
+    }
+
+    private static List<String> sharedMemoryFlags(Layer layer, int accounts) {
+        return switch (layer) {
+            case ORDERING, STORAGE ->
+                List.of("-XX:+UseSerialGC", "-Xms64m", "-Xmn24m", "-Xmx256m", "-XX:MaxDirectMemorySize=64m");
+            case EXECUTION ->
+                List.of(
+                        "-XX:+UseG1GC",
+                        "-XX:ParallelGCThreads="
+                                + Math.min(4, Runtime.getRuntime().availableProcessors()),
+                        "-XX:ConcGCThreads=1",
+                        "-Xmn" + (32 + accounts / 10_000) + "m",
+                        "-Xms" + (64 + accounts / 2500) + "m",
+                        "-Xmx" + leastExecutorHeapMib(accounts) + "m");
+        };
+    }
+
+    /** An executor's heap sets the rate that it can sustain. The other half of the memory caches its disk. */
+    private static List<String> ownMemoryFlags(Layer layer, int accounts, long machineMib) {
+        return switch (layer) {
+            case ORDERING, STORAGE ->
+                List.of("-XX:+UseSerialGC", "-Xms256m", "-Xmn96m", "-Xmx1g", "-XX:MaxDirectMemorySize=256m");
+            case EXECUTION -> {
+                long heapMib = Math.max(leastExecutorHeapMib(accounts), Math.min(machineMib / 2, MOST_HEAP_MIB));
+                yield List.of(
+                        "-XX:+UseG1GC",
+                        "-Xmn" + heapMib / 12 + "m",
+                        "-Xms" + heapMib / 2 + "m",
+                        "-Xmx" + heapMib + "m");
+            }
+        };
+    }
+
+    private static long leastExecutorHeapMib(int accounts) {
+        return 2000L + accounts / 5000;
+    }
+
+    private static List<String> extraFlags() {
+        return Stream.of(System.getenv().getOrDefault(EXTRA_FLAGS, "").split("\\s+", -1))
+                .filter(word -> !word.isEmpty())
+                .toList();
+    }
+}
