@@ -42,7 +42,8 @@ final class AuditCommand implements Callable<Integer> {
             description = "The longest wait for a seal or a block (default: 30).")
     double timeoutSeconds = 30;
 
-    private long reportedNanos = System.nanoTime();
+    private final long startedNanos = System.nanoTime();
+    private long reportedNanos = startedNanos;
 
     @Override
     public Integer call() throws InterruptedException {
@@ -75,10 +76,10 @@ final class AuditCommand implements Callable<Integer> {
         }
     }
 
-    private void progress(long height) {
+    private void progress(long height, long transactions) {
         if (System.nanoTime() - reportedNanos >= PROGRESS_EVERY_NANOS) {
             reportedNanos = System.nanoTime();
-            common.progress("  at height %,d".formatted(height));
+            common.progress("  at height %,d, after %,d transactions".formatted(height, transactions));
         }
     }
 
@@ -86,6 +87,7 @@ final class AuditCommand implements Callable<Integer> {
         boolean agrees = seal.map(Seal::attestation).equals(Optional.of(report.last()));
         boolean differs =
                 (seal.isPresent() && !agrees) || report.executors().stream().anyMatch(tally -> tally.different() > 0);
+        double seconds = (System.nanoTime() - startedNanos) / 1e9;
         var shown = new LinkedHashMap<String, @Nullable Object>();
         shown.put("ok", agrees && !differs);
         shown.put("height", report.last().height());
@@ -96,6 +98,7 @@ final class AuditCommand implements Callable<Integer> {
         shown.put("batches", report.batches());
         shown.put("void_batches", report.voidBatches());
         shown.put("transactions", report.results());
+        shown.put("seconds", seconds);
         shown.put(
                 "executors",
                 report.executors().stream().map(AuditCommand::fields).toList());
@@ -108,6 +111,7 @@ final class AuditCommand implements Callable<Integer> {
                         report.voidBatches(),
                         report.results(),
                         report.last().stateRoot()));
+        lines.add("That took %,.0f s: %,.0f transactions a second.".formatted(seconds, report.results() / seconds));
         lines.add(
                 seal.isEmpty()
                         ? "There was no seal to compare it with."

@@ -32,6 +32,7 @@ import picocli.CommandLine.TypeConversionException;
             TrialCommand.class,
             CheckCommand.class,
             CampaignCommand.class,
+            RefillCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Granary {

@@ -2,6 +2,8 @@ package granary.cli;
 
 import granary.testbed.local.LocalNetwork;
 import granary.testbed.local.NodeReport;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,12 +28,23 @@ final class StatusCommand implements Callable<Integer> {
     @Option(names = "--figures", description = "With --json, add each node's counters, gauges and times.")
     boolean figures;
 
+    @Option(names = "--every", paramLabel = "SECONDS", description = "Ask again this often, until interrupted.")
+    int everySeconds;
+
     @Override
-    public Integer call() {
+    public Integer call() throws InterruptedException {
         try (LocalNetwork network = LocalNetwork.open(common.dir())) {
-            List<NodeReport> reports = network.status();
-            common.print(asJson(network, reports, figures), forPeople(network, reports));
-            return ExitCode.DONE;
+            while (true) {
+                Instant asked = Instant.now();
+                List<NodeReport> reports = network.status();
+                Map<String, Object> status = asJson(network, reports, figures);
+                status.put("asked_at_ms", asked.toEpochMilli());
+                common.print(status, forPeople(network, reports));
+                if (everySeconds <= 0) {
+                    return ExitCode.DONE;
+                }
+                Thread.sleep(Duration.between(Instant.now(), asked.plusSeconds(everySeconds)));
+            }
         }
     }
 

@@ -116,7 +116,7 @@ final class Certificates {
         }
     }
 
-    private static byte[] key(VoteCertificate certificate) {
+    static byte[] key(VoteCertificate certificate) {
         return Table.CERTIFICATES.key(certificate.view(), certificate.vote());
     }
 }

@@ -170,7 +170,7 @@ final class Chain {
                 .isPresent();
     }
 
-    void fill(Verified<Segment> verified) {
+    void fill(Verified<Segment> verified, Runnable written) {
         Segment segment = verified.value();
         Gap gap = gaps.lastEntry().getValue();
         var writes = new Writes();
@@ -186,7 +186,8 @@ final class Chain {
                 segment.blocks().stream()
                         .filter(block -> gap.mayHold(block.header()))
                         .toList(),
-                writes);
+                writes,
+                written);
     }
 
     /** Takes the top blocks of each gap from those at hand. Their hashes, from the block above, prove them final. */
@@ -199,7 +200,7 @@ final class Chain {
                 block = atHand.get(block.header().parent());
             }
             if (!blocks.isEmpty()) {
-                fill(gap, blocks.reversed(), new Writes());
+                fill(gap, blocks.reversed(), new Writes(), () -> {});
             }
         }
     }
@@ -208,7 +209,7 @@ final class Chain {
         return gaps.values().stream().anyMatch(gap -> gap.mayHold(header));
     }
 
-    private void fill(Gap gap, List<Block> topBlocks, Writes writes) {
+    private void fill(Gap gap, List<Block> topBlocks, Writes writes, Runnable written) {
         if (topBlocks.isEmpty() || !gap.above().follows(topBlocks.getLast().header())) {
             throw new IllegalStateException("two blocks of height " + gap.throughHeight() + " were finalized");
         }
@@ -219,7 +220,7 @@ final class Chain {
             writes.delete(Table.GAPS.key(gap.fromHeight()));
         }
         store(topBlocks, writes);
-        disk.write(writes, () -> {});
+        disk.write(writes, written);
     }
 
     private void open(Gap gap, Writes writes) {

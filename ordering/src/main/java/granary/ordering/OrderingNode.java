@@ -1,5 +1,7 @@
 package granary.ordering;
 
+import granary.protocol.chain.Block;
+import granary.protocol.chain.VoteCertificate;
 import granary.protocol.follow.ExecutionLag;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
@@ -45,6 +47,18 @@ public final class OrderingNode implements NodeMachine {
      */
     public static Writes forceFence(Genesis genesis, NodeId node) {
         return Guard.loss(genesis, node);
+    }
+
+    /** For making a chain that was never run: adds a final block as an orderer keeps it. Nothing is checked. */
+    public static void putFinal(Writes writes, Block block, VoteCertificate finalization) {
+        writes.put(Table.FINAL_BLOCKS.key(block.height()), block.encode());
+        writes.put(Table.FINALIZATIONS.key(block.height()), finalization.encode());
+    }
+
+    /** Ends such a chain with its last finalization. The votes in that count as deleted, or they would show a loss. */
+    public static void putTip(Writes writes, VoteCertificate finalization) {
+        writes.put(Certificates.key(finalization), finalization.encode());
+        Table.WATERMARK.putNumber(writes, finalization.view());
     }
 
     @Override

@@ -22,6 +22,9 @@ final class Refill {
     /** Even a generous peer makes way now and then, since it may be slow on purpose. */
     private static final int TURNS_PER_PEER = 8;
 
+    /** Peers can be faster than the disk, and this node's votes wait behind whatever is queued for it. */
+    private static final int MAX_UNWRITTEN_SEGMENTS = 2;
+
     private final Verifier verifier;
     private final Host host;
     private final Chain chain;
@@ -31,6 +34,7 @@ final class Refill {
     private final Runnable changed;
     private final BitSet checking = new BitSet();
     private List<NodeId> generous = List.of();
+    private int unwrittenSegments;
 
     Refill(
             Verifier verifier,
@@ -51,7 +55,7 @@ final class Refill {
     void askForWhatIsMissing() {
         if (certificates.finalizedView() > chain.head().view()) {
             backfill.want(new HistoryRequest(chain.head().height() + 1, Long.MAX_VALUE), List.of());
-        } else {
+        } else if (unwrittenSegments < MAX_UNWRITTEN_SEGMENTS) {
             chain.highestGap()
                     .ifPresent(gap ->
                             backfill.wantNow(new HistoryRequest(gap.fromHeight(), gap.throughHeight()), generous));
@@ -72,6 +76,11 @@ final class Refill {
                 case Rejected<Segment>(Fault fault) -> host.monitor().blame(sender, fault);
             }
         });
+    }
+
+    private void onWritten() {
+        unwrittenSegments--;
+        changed.run();
     }
 
     private boolean raisesHead(Segment segment) {
@@ -96,7 +105,8 @@ final class Refill {
                             .toList(),
                     segment.finalization());
         } else if (chain.canFillWith(segment)) {
-            chain.fill(verified);
+            unwrittenSegments++;
+            chain.fill(verified, this::onWritten);
         }
         changed.run();
     }

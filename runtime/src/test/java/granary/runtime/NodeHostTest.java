@@ -202,6 +202,11 @@ class NodeHostTest {
         Store real = folder.open();
         return new Store() {
             @Override
+            public void compact() {
+                real.compact();
+            }
+
+            @Override
             public byte[] get(byte[] key) {
                 return real.get(key);
             }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Healer {
     private static final int MAX_BATCHES = 128;
     private static final int BULK_PIECES = 64;
-    private static final long MAX_BYTES = 8 << 20;
+    private static final long MAX_BYTES = 16 << 20;
     /** A certificate costs more to check than most batches do to heal, so it is checked only if its pieces do not come. */
     private static final long DOUBT_MILLIS = 5000;
 

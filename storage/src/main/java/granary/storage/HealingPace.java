@@ -10,8 +10,8 @@ import java.util.Arrays;
  * rate: twenty of them burden the ledger no more than two.
  */
 final class HealingPace {
-    /** A day's 60 GB in 21 minutes. */
-    static final long BYTES_PER_SECOND = 48_000_000;
+    /** A day's 60 GB in 18 minutes, with the 7.5 MB that it misses each second at harvest peak. */
+    static final long BYTES_PER_SECOND = 64_000_000;
 
     static final long ANNOUNCE_MILLIS = 1000;
 

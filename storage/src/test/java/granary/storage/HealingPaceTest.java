@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HealingPaceTest {
     private static final long DAY_BYTES = 60_000_000_000L;
     private static final long HALF_HOUR_SECONDS = 1800;
+    private static final long HARVEST_BYTES_PER_SECOND = 7_500_000;
     private static final int SECONDS = 10;
 
     private final Fixture clock = new Fixture();
@@ -21,15 +22,16 @@ class HealingPaceTest {
     @ParameterizedTest
     @ValueSource(ints = {17_400, 500_000, BatchHeader.MAX_LENGTH})
     void aNodeAloneMayHealADayInHalfAnHour(int batchBytes) {
-        assertThat(bytesPerSecond(batchBytes, 0)).isBetween(DAY_BYTES / HALF_HOUR_SECONDS, 50_000_000L);
+        assertThat(bytesPerSecond(batchBytes, 0))
+                .isBetween(DAY_BYTES / HALF_HOUR_SECONDS + HARVEST_BYTES_PER_SECOND, 67_000_000L);
     }
 
     @Test
     void twentyTogetherReadAboutAsMuchAsTwoUntilTheOthersFallSilent() {
-        assertThat(20 * bytesPerSecond(100_000, 19)).isBetween(90_000_000L, 100_000_000L);
+        assertThat(20 * bytesPerSecond(100_000, 19)).isBetween(120_000_000L, 134_000_000L);
 
         clock.advance(3000);
-        assertThat(bytesPerSecond(100_000, 0)).isGreaterThan(45_000_000);
+        assertThat(bytesPerSecond(100_000, 0)).isGreaterThan(60_000_000);
     }
 
     private long bytesPerSecond(int batchBytes, int otherHealers) {

@@ -58,11 +58,11 @@ public final class Archive {
         return gap;
     }
 
-    /** Builds the ledger of the latest checkpoint, in a task. */
+    /** Builds the ledger of the latest checkpoint, in the background. */
     public void restore(OpeningAccounts opening, Consumer<Restored> done) {
         var restorer =
                 new Restorer(disk, blocks, genesis, opening, host.random().nextLong());
-        host.workers().runInBackground(restorer::restore, restored -> {
+        restorer.restore(host.workers(), restored -> {
             checkpointHeight = restored.ledger().head().height();
             done.accept(restored);
         });

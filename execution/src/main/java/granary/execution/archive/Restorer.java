@@ -8,27 +8,71 @@ import granary.execution.ledger.Ledger;
 import granary.execution.ledger.Scatter;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
-import granary.protocol.codec.Reader;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.OpeningAccounts;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.Workers;
 import granary.protocol.state.BlockRecord;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
-/** Builds a ledger from the disk, after a restart and after a snapshot alike. It runs as a task. */
-record Restorer(Disk disk, StoredBlocks blocks, Genesis genesis, OpeningAccounts opening, long layoutSeed) {
-    Archive.Restored restore() {
+/** Builds a ledger from the disk, after a restart and after a snapshot alike. Each half takes seconds, so each is a task. */
+final class Restorer {
+    private final Disk disk;
+    private final StoredBlocks blocks;
+    private final Genesis genesis;
+    private final OpeningAccounts opening;
+    private final long layoutSeed;
+
+    private @Nullable Accounts accounts;
+    private @Nullable IdWindow window;
+
+    Restorer(Disk disk, StoredBlocks blocks, Genesis genesis, OpeningAccounts opening, long layoutSeed) {
+        this.disk = disk;
+        this.blocks = blocks;
+        this.genesis = genesis;
+        this.opening = opening;
+        this.layoutSeed = layoutSeed;
+    }
+
+    void restore(Workers workers, Consumer<Archive.Restored> done) {
         byte[] stored = disk.get(Table.CHECKPOINT.key());
         if (stored == null) {
-            Ledger ledger = Ledger.open(genesis, opening, layoutSeed);
-            return new Archive.Restored(ledger, new Checkpoint(ledger.head(), null, Deltas.NONE));
+            workers.runInBackground(
+                    () -> Ledger.open(genesis, opening, layoutSeed),
+                    ledger -> done.accept(
+                            new Archive.Restored(ledger, new Checkpoint(ledger.head(), null, Deltas.NONE))));
+            return;
         }
+        Checkpoint checkpoint = DiskDamagedException.decodeStored(stored, Checkpoint::read);
+        workers.runInBackground(() -> unlessDamaged(() -> window(checkpoint.head())), built -> {
+            window = built;
+            join(checkpoint).ifPresent(done);
+        });
+        workers.runInBackground(() -> unlessDamaged(() -> accounts(checkpoint.deltas())), built -> {
+            accounts = built;
+            join(checkpoint).ifPresent(done);
+        });
+    }
+
+    private Optional<Archive.Restored> join(Checkpoint checkpoint) {
+        Accounts builtAccounts = accounts;
+        IdWindow builtWindow = window;
+        if (builtAccounts == null || builtWindow == null) {
+            return Optional.empty();
+        }
+        Ledger ledger =
+                unlessDamaged(() -> new Ledger(genesis.timing(), checkpoint.head(), builtAccounts, builtWindow));
+        return Optional.of(new Archive.Restored(ledger, checkpoint));
+    }
+
+    private static <T> T unlessDamaged(Supplier<T> step) {
         try {
-            Checkpoint checkpoint = Reader.decode(stored, Checkpoint::read);
-            Head head = checkpoint.head();
-            var ledger = new Ledger(genesis.timing(), head, accounts(checkpoint.deltas()), window(head));
-            return new Archive.Restored(ledger, checkpoint);
+            return step.get();
         } catch (MalformedException e) {
             throw new DiskDamagedException("the checkpoint does not hold together", e);
         }

@@ -133,7 +133,7 @@ public final class Learner {
                     new Wanted.Head(),
                     answer -> SnapshotDownload.Offer.check(identity.verifier(), answer),
                     survey.offers::add);
-        } else if (!archive.gap().isClosed()) {
+        } else if (!archive.gap().isClosed() && isNearTip()) {
             enter(new Refilling());
             refill(archive.blocks().frontier(archive.gap().heldFrom() - 1));
         }
@@ -196,6 +196,11 @@ public final class Learner {
                         > limits.stallMillis * (3 + identity.self().index())
                 && fetcher.refusers() >= enough - 1
                 && pupil.peersKeepingUp() >= enough;
+    }
+
+    /** Signing current roots comes first, and older results would take the processor and the disk from that. */
+    private boolean isNearTip() {
+        return lagBlocks() <= limits.lagBlocks / 8;
     }
 
     private boolean isFarBehind() {

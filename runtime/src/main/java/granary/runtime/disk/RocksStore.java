@@ -120,6 +120,14 @@ final class RocksStore implements Store {
     }
 
     @Override
+    public void compact() {
+        whileOpen(() -> {
+            db.compactRange();
+            return db;
+        });
+    }
+
+    @Override
     public void close() {
         closing.writeLock().lock();
         try {

@@ -17,6 +17,9 @@ public interface Store extends AutoCloseable {
     /** Applies the whole group or none of it. For one thread only. */
     void apply(List<Writes> group, boolean sync);
 
+    /** Does now, and waits for, all the tidying that the store would do later. */
+    void compact();
+
     /** Waits for the calls in progress. Later ones fail. */
     @Override
     void close();

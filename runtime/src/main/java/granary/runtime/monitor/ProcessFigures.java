@@ -19,12 +19,13 @@ public final class ProcessFigures {
         // A clock that is never set. Machines that both ask this process can compare their own through it.
         figures.put("process.clock_micros", System.nanoTime() / 1000);
         self.info().totalCpuDuration().ifPresent(cpu -> figures.put("process.cpu_millis", cpu.toMillis()));
-        maxResidentBytes().ifPresent(bytes -> figures.put("process.max_rss_bytes", bytes));
+        memoryBytes("VmRSS:").ifPresent(bytes -> figures.put("process.rss_bytes", bytes));
+        memoryBytes("VmHWM:").ifPresent(bytes -> figures.put("process.max_rss_bytes", bytes));
     }
 
-    private static OptionalLong maxResidentBytes() {
+    private static OptionalLong memoryBytes(String label) {
         try (Stream<String> lines = Files.lines(LINUX_STATUS)) {
-            return lines.filter(line -> line.startsWith("VmHWM:"))
+            return lines.filter(line -> line.startsWith(label))
                     .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
                     .findFirst();
         } catch (IOException notLinux) {

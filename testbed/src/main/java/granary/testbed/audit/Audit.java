@@ -21,7 +21,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 
 /** One audit of a running network. Its memory is that of one ledger, however long the chain. */
 public final class Audit implements AutoCloseable {
@@ -31,6 +30,10 @@ public final class Audit implements AutoCloseable {
     /** What was replayed, and the attestation that it ends in. */
     public record Report(
             Attestation last, long batches, long voidBatches, long results, List<RootComparison.Tally> executors) {}
+
+    public interface Progress {
+        void reached(long height, long transactions);
+    }
 
     private final BlockingQueue<Replayed> replayed = new LinkedBlockingQueue<>();
     private final HostedClient<Replay> replay;
@@ -57,7 +60,7 @@ public final class Audit implements AutoCloseable {
     }
 
     /** Replays up to that height, or without one up to the tip of the chain, and tells each height as it passes. */
-    public Report run(OptionalLong height, LongConsumer progress) throws InterruptedException, TimeoutException {
+    public Report run(OptionalLong height, Progress progress) throws InterruptedException, TimeoutException {
         long endHeight = height.orElse(Long.MAX_VALUE);
         var stretch = new ArrayList<Attestation>();
         long deadlineNanos = System.nanoTime() + patience.toNanos();
@@ -81,7 +84,7 @@ public final class Audit implements AutoCloseable {
             if (block != null) {
                 count(block);
                 stretch.add(last);
-                progress.accept(last.height());
+                progress.reached(last.height(), results);
                 deadlineNanos = System.nanoTime() + patience.toNanos();
             } else if (System.nanoTime() - deadlineNanos > 0) {
                 throw new TimeoutException("waited " + patience.toSeconds() + " s for " + ask(Replay::waitingFor));

@@ -23,12 +23,14 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the finalized chain from genesis. Batches are fetched and checked in parallel, a bounded way ahead of the blocks,
@@ -36,7 +38,8 @@ import java.util.function.Consumer;
  */
 public final class Replay implements Machine {
     private static final int MAX_BATCHES_AHEAD = 2 * Block.MAX_CERTIFICATES;
-    private static final int MAX_BYTES_AHEAD = 2 * Block.MAX_NAMED_BYTES;
+    private static final int MAX_BYTES_AHEAD = 3 * Block.MAX_NAMED_BYTES;
+    private static final int BYTES_PER_RUN = 8 << 20;
     private static final int MAX_BLOCKS_AHEAD = 512;
 
     /** One block that has run, with the attestation that an honest executor signs for it. */
@@ -125,13 +128,13 @@ public final class Replay implements Machine {
     }
 
     private void advance() {
+        runReadyBlocks();
         while (!unopened.isEmpty()
                 && batchesAhead < MAX_BATCHES_AHEAD
                 && bytesAhead < MAX_BYTES_AHEAD
                 && fetching.add(unopened.getFirst().certificate.batch())) {
             open(unopened.removeFirst());
         }
-        runNextBlock();
         if (blocks.size() < MAX_BLOCKS_AHEAD) {
             chain.resume();
         } else {
@@ -173,24 +176,37 @@ public final class Replay implements Machine {
         advance();
     }
 
-    private void runNextBlock() {
-        Waiting block = blocks.peekFirst();
-        if (running
-                || block == null
-                || block.header().height() > lastWantedHeight
-                || !block.slots().stream().allMatch(slot -> slot.done)) {
+    /**
+     * The ledger is the one stage that cannot be spread over processors, so it must never wait: it has a thread that no
+     * batch queues for, and takes several blocks at a time.
+     */
+    private void runReadyBlocks() {
+        if (running) {
             return;
         }
-        running = true;
-        host.workers().run(() -> run(block), result -> {
-            running = false;
-            for (Slot slot : blocks.removeFirst().slots()) {
-                batchesAhead--;
-                bytesAhead -= slot.certificate.header().length();
-            }
-            replayed.accept(result);
-            advance();
-        });
+        var ready = new ArrayList<Waiting>();
+        long bytesBefore = bytesAhead;
+        while (bytesBefore - bytesAhead < BYTES_PER_RUN && isReady(blocks.peekFirst())) {
+            Waiting block = blocks.removeFirst();
+            batchesAhead -= block.slots().size();
+            block.slots()
+                    .forEach(slot -> bytesAhead -= slot.certificate.header().length());
+            ready.add(block);
+        }
+        if (!ready.isEmpty()) {
+            running = true;
+            host.workers().runInBackground(() -> ready.stream().map(this::run).toList(), results -> {
+                running = false;
+                results.forEach(replayed);
+                advance();
+            });
+        }
+    }
+
+    private boolean isReady(@Nullable Waiting block) {
+        return block != null
+                && block.header().height() <= lastWantedHeight
+                && block.slots().stream().allMatch(slot -> slot.done);
     }
 
     private Replayed run(Waiting block) {

@@ -52,7 +52,7 @@ record FinalAudit(long blocks, long transactions, List<String> problems) {
         var nodes = new NodeQueries(network.operator(), new Verifier(network.genesis(), Ed25519.SCHEME));
         try (var runtime = new ClientRuntime(Runtime.getRuntime().availableProcessors());
                 var audit = new Audit(runtime, network.keys().memberClient(0), nodes, opening, PATIENCE)) {
-            return audit.run(OptionalLong.of(height), _ -> {});
+            return audit.run(OptionalLong.of(height), (_, _) -> {});
         }
     }
 

@@ -12,6 +12,7 @@ import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.message.Message;
 import granary.protocol.message.OrderingMessage.Cast;
+import granary.protocol.message.OrderingMessage.History;
 import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.message.StorageMessage.Available;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Slips a batch that may not be ordered into each of its blocks, and all the liars vote to notarize and finalize that.
- * To followers it offers such blocks as if they were final, and a tip that does not exist.
+ * To followers, and to orderers that refill, it offers such blocks as if they were final, and a tip that does not exist.
  */
 final class UncertifiedLeader extends Liar {
     /** So that the block stays within its limits, whatever is added. */
@@ -75,7 +76,10 @@ final class UncertifiedLeader extends Liar {
             case Cast(var vote) when backed.has(vote.statement().view()) -> {
                 // It has voted in that view already, and the honest node's votes would convict it.
             }
-            case Blocks(Segment segment) -> scene.send(to, new Blocks(forged(segment)));
+            case Blocks(Segment segment) ->
+                scene.send(to, new Blocks(forged(segment.blocks().getFirst(), segment)));
+            case History(Segment segment) ->
+                scene.send(to, new History(forged(segment.blocks().getLast(), segment)));
             case Tip(long nonce, BlockHeader tip, var finalization)
             when finalization != null -> {
                 scene.told();
@@ -98,8 +102,8 @@ final class UncertifiedLeader extends Liar {
                 new Cast(scene.identity().signed(Vote.toFinalize(block.header().view(), block.digest()))));
     }
 
-    private Segment forged(Segment segment) {
-        Block block = flawed(segment.blocks().getFirst(), scene.random().nextInt(Flaw.values().length));
+    private Segment forged(Block wanted, Segment segment) {
+        Block block = flawed(wanted, scene.random().nextInt(Flaw.values().length));
         return new Segment(List.of(block), List.of(), finalizationOf(block.header(), segment.finalization()));
     }
 

@@ -43,6 +43,10 @@ public final class DemoKeys {
         return seed("client", member);
     }
 
+    public Signer node(NodeId node) {
+        return Ed25519.SCHEME.signer(nodeSeed(node));
+    }
+
     byte[] nodeSeed(NodeId node) {
         return seed(node.layer().toString(), node.index());
     }

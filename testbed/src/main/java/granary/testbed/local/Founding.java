@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -37,7 +38,7 @@ final class Founding {
         keys = new DemoKeys(secret, plan.signing());
     }
 
-    Genesis found(PortRange ports) throws IOException {
+    Genesis found(PortRange ports, Instant created) throws IOException {
         if (layout.holdsNetwork()) {
             throw new SetupException(layout.dir() + " already holds a ledger, or a part of one");
         }
@@ -50,12 +51,7 @@ final class Founding {
         var members = new DemoMembers(plan, keys);
         OpeningAccounts accounts = members.openingAccounts();
         var genesis = new Genesis(
-                "local",
-                System.currentTimeMillis(),
-                Timing.STANDARD,
-                members.members(),
-                committees(ports),
-                accounts.pin());
+                "local", created.toEpochMilli(), Timing.STANDARD, members.members(), committees(ports), accounts.pin());
         GenesisFile.writeAccounts(accounts, layout.genesis());
         GenesisFile.write(members.sign(genesis), layout.genesis());
         genesis.nodes().parallelStream().forEach(node -> createNode(genesis, node));

@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -66,6 +67,11 @@ public final class LocalNetwork implements AutoCloseable {
 
     /** Starts nothing. Reports its progress on standard error when there are many accounts. */
     public static LocalNetwork create(Path dir, NetworkPlan plan) {
+        return create(dir, plan, Instant.now());
+    }
+
+    /** The same, with a genesis of that date. */
+    public static LocalNetwork create(Path dir, NetworkPlan plan, Instant created) {
         var layout = new Layout(dir);
         try {
             Files.createDirectories(layout.dir());
@@ -76,7 +82,7 @@ public final class LocalNetwork implements AutoCloseable {
                 Stream.of(Layer.values()).mapToInt(plan.size()::of).sum());
         try {
             return new LocalNetwork(
-                    layout, layout.exclusively(() -> new Founding(layout, plan).found(ports)), _ -> ports);
+                    layout, layout.exclusively(() -> new Founding(layout, plan).found(ports, created)), _ -> ports);
         } catch (RuntimeException e) {
             ports.close();
             throw e;

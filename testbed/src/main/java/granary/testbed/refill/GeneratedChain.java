@@ -1,0 +1,83 @@
+package granary.testbed.refill;
+
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.SignedHeader;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Vote;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signature;
+import granary.protocol.crypto.Signatures;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * The chain of a ledger that is never idle: a block on every beat, naming a batch from each preferred disperser. A quorum
+ * really signs each finalization. The availability certificates have the true size but random signatures, which nobody
+ * who refills looks at: the finalization vouches for them.
+ */
+final class GeneratedChain {
+    static final long BEAT_MILLIS = 100;
+
+    /** 120 million transfers of 500 bytes a day, in forty batches a second. */
+    private static final int BATCH_BYTES = 17_400;
+
+    record Finalized(Block block, VoteCertificate finalization) {}
+
+    private final Genesis genesis;
+    private final List<Signer> orderers;
+    private final SplittableRandom random = new SplittableRandom();
+
+    private BlockHeader head;
+
+    GeneratedChain(Genesis genesis, List<Signer> orderers) {
+        this.genesis = genesis;
+        this.orderers = List.copyOf(orderers);
+        head = BlockHeader.first(genesis);
+    }
+
+    List<Finalized> next(int count) {
+        var blocks = new ArrayList<Block>();
+        while (blocks.size() < count) {
+            long timeMillis = head.timeMillis() + BEAT_MILLIS;
+            List<AvailabilityCertificate> certificates = IntStream.range(0, genesis.preferredDispersers())
+                    .mapToObj(disperser -> certificate(disperser, timeMillis))
+                    .toList();
+            blocks.add(Block.after(head, head.view() + 1, timeMillis, certificates));
+            head = blocks.getLast().header();
+        }
+        return blocks.parallelStream().map(this::finalized).toList();
+    }
+
+    private Finalized finalized(Block block) {
+        Vote vote = Vote.toFinalize(block.header().view(), block.digest());
+        byte[] message = genesis.bytesToSign(vote);
+        List<Signatures.Entry> voters = IntStream.range(0, genesis.ordering().quorum())
+                .mapToObj(
+                        voter -> new Signatures.Entry(voter, orderers.get(voter).sign(message)))
+                .toList();
+        return new Finalized(block, new VoteCertificate(vote, new Signatures(voters)));
+    }
+
+    private AvailabilityCertificate certificate(int disperser, long cutMillis) {
+        long expiryMillis = cutMillis + genesis.timing().batchLifetimeMillis();
+        var header = new BatchHeader(disperser, BATCH_BYTES, Hash.at(noise(Hash.BYTES), 0), cutMillis, expiryMillis);
+        List<Signatures.Entry> holders = IntStream.range(0, genesis.storage().quorum())
+                .mapToObj(holder -> new Signatures.Entry(holder, Signature.of(noise(Signature.BYTES))))
+                .toList();
+        return new AvailabilityCertificate(
+                new SignedHeader(header, Signature.of(noise(Signature.BYTES))), new Signatures(holders));
+    }
+
+    private byte[] noise(int length) {
+        byte[] bytes = new byte[length];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+}
