@@ -61,7 +61,7 @@ final class Disperser {
         this.standing = standing;
         this.shelf = shelf;
         this.quotas = quotas;
-        intake = new Intake(identity, host, shelf, this::cutIfDue);
+        intake = new Intake(identity, host, shelf, this::millisToBeat, this::cutIfDue);
         nextCutMillis = host.clock().steadyMillis();
         followedAtMillis = host.clock().steadyMillis();
     }
@@ -149,14 +149,17 @@ final class Disperser {
         if (length == 0 || coding || !standing.maySign()) {
             return TICK_MILLIS;
         }
-        long paceMillis =
-                Quotas.isFull(length) ? 0 : nextCutMillis - host.clock().steadyMillis();
+        long paceMillis = Quotas.isFull(length) ? 0 : millisToBeat();
         if (paceMillis > 0) {
             return paceMillis;
         }
         return uncertified().size() >= MAX_UNCERTIFIED
                 ? TICK_MILLIS
                 : quotas.waitMillis(identity.self().index(), length);
+    }
+
+    private long millisToBeat() {
+        return nextCutMillis - host.clock().steadyMillis();
     }
 
     private void cut(List<Parcel> parcels) {

@@ -16,12 +16,18 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Queues members' transactions and checks them, members taking turns. It checks at most a batch ahead, so that the
  * waiting is done where it is fair, and nothing is spent on what is then turned away.
+ *
+ * <p>Signatures are several times cheaper in bulk, so parcels wait for company while the next cut is far off. One bad
+ * signature spoils a joint check, so a member that sends one is checked apart for a while, a parcel at a time.
  */
 final class Intake {
     static final int BUSY_WAIT_MILLIS = 250;
@@ -33,22 +39,30 @@ final class Intake {
     private static final long MAX_WAIT_MILLIS = 3000;
 
     private static final int MAX_TASKS = 4;
-    /** What a member may take in one turn, and what is worth a task. The last parcel may go beyond it. */
+    /** Enough signatures that more would be little cheaper. The last parcel may go beyond it. */
+    private static final int TASK_BYTES = Parcel.MAX_BYTES / 2;
+    /** What a member may take in one turn. The last parcel may go beyond it. */
     private static final int TURN_BYTES = Parcel.MAX_BYTES / 4;
+
+    private static final long APART_MILLIS = 60_000;
 
     private final Identity identity;
     private final Host host;
     private final Shelf shelf;
+    private final LongSupplier millisToCut;
     private final Runnable grew;
     private final FairQueue<Parcel> unchecked = new FairQueue<>(Parcel::memoryBytes, TURN_BYTES);
     private final Deque<Parcel> checked = new ArrayDeque<>();
+    private final Map<Integer, Long> apartUntilMillis = new TreeMap<>();
     private int checkedBytes;
     private int tasks;
+    private boolean gathering;
 
-    Intake(Identity identity, Host host, Shelf shelf, Runnable grew) {
+    Intake(Identity identity, Host host, Shelf shelf, LongSupplier millisToCut, Runnable grew) {
         this.identity = identity;
         this.host = host;
         this.shelf = shelf;
+        this.millisToCut = millisToCut;
         this.grew = grew;
     }
 
@@ -100,34 +114,75 @@ final class Intake {
         checkMore();
     }
 
+    /** A parcel waits for half of the time to the cut at most, which leaves the other half for its check. */
     private void checkMore() {
-        while (tasks < MAX_TASKS && !unchecked.isEmpty() && !Quotas.isFull(checkedBytes)) {
-            List<Parcel> parcels = takeTurns();
+        long waitMillis = millisToCut.getAsLong() / 2;
+        while (mayCheck() && (waitMillis <= 0 || unchecked.totalWeight() >= TASK_BYTES)) {
+            checkTurns();
+        }
+        if (mayCheck() && !gathering) {
+            gathering = true;
+            host.clock().after(waitMillis, this::onGathered);
+        }
+    }
+
+    private void onGathered() {
+        gathering = false;
+        if (mayCheck()) {
+            checkTurns();
+        }
+    }
+
+    private boolean mayCheck() {
+        return tasks < MAX_TASKS && !unchecked.isEmpty() && !Quotas.isFull(checkedBytes);
+    }
+
+    private void checkTurns() {
+        var together = new ArrayList<Parcel>();
+        var apart = new ArrayList<List<Parcel>>();
+        long nowMillis = host.clock().steadyMillis();
+        int bytes = 0;
+        while (!unchecked.isEmpty() && bytes < TASK_BYTES) {
+            Parcel parcel = unchecked.remove();
+            bytes += parcel.memoryBytes();
+            if (apartUntilMillis.getOrDefault(parcel.submission().member(), nowMillis) > nowMillis) {
+                apart.add(List.of(parcel));
+            } else {
+                together.add(parcel);
+            }
+        }
+        check(List.of(together));
+        check(apart);
+    }
+
+    /** One task, in which each group is one joint check. */
+    private void check(List<List<Parcel>> groups) {
+        List<Parcel> parcels = groups.stream().flatMap(List::stream).toList();
+        if (!parcels.isEmpty()) {
             BatchVerifier verifier = identity.verifier().batches();
             tasks++;
-            host.workers()
-                    .run(
-                            () -> parcels.stream()
-                                    .map(parcel -> verifier.transactions(parcel.transactions()))
-                                    .toList(),
-                            verdicts -> onChecked(parcels, verdicts));
+            host.monitor().count("intake_checks", groups.size());
+            host.workers().run(() -> verdictsOn(groups, verifier), verdicts -> onChecked(parcels, verdicts));
         }
     }
 
-    private List<Parcel> takeTurns() {
-        var parcels = new ArrayList<Parcel>();
-        int bytes = 0;
-        while (!unchecked.isEmpty() && bytes < TURN_BYTES) {
-            parcels.add(unchecked.remove());
-            bytes += parcels.getLast().memoryBytes();
+    private static List<Verdict<Transaction>> verdictsOn(List<List<Parcel>> groups, BatchVerifier verifier) {
+        var verdicts = new ArrayList<Verdict<Transaction>>();
+        for (List<Parcel> group : groups) {
+            var transactions = new ArrayList<Bytes>();
+            group.forEach(parcel -> transactions.addAll(parcel.transactions()));
+            verdicts.addAll(verifier.transactions(transactions));
         }
-        return parcels;
+        return verdicts;
     }
 
-    private void onChecked(List<Parcel> parcels, List<List<Verdict<Transaction>>> verdicts) {
+    private void onChecked(List<Parcel> parcels, List<Verdict<Transaction>> verdicts) {
         tasks--;
-        for (int i = 0; i < parcels.size(); i++) {
-            Parcel valid = refuseInvalid(parcels.get(i), verdicts.get(i));
+        int from = 0;
+        for (Parcel parcel : parcels) {
+            int until = from + parcel.transactions().size();
+            Parcel valid = refuseInvalid(parcel, verdicts.subList(from, until));
+            from = until;
             if (valid.transactions().isEmpty()) {
                 valid.submission().parcelDispersed();
             } else {
@@ -145,7 +200,11 @@ final class Intake {
         var valid = new ArrayList<Bytes>(verdicts.size());
         for (int i = 0; i < verdicts.size(); i++) {
             Fault fault = switch (verdicts.get(i)) {
-                case Rejected<Transaction> rejected -> rejected.fault();
+                case Rejected<Transaction> rejected -> {
+                    apartUntilMillis.put(
+                            parcel.submission().member(), host.clock().steadyMillis() + APART_MILLIS);
+                    yield rejected.fault();
+                }
                 case Verified<Transaction> verified ->
                     faultInTime(verified.value().key().id(), chainMillis, nowMillis);
             };

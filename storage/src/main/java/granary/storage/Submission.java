@@ -26,6 +26,10 @@ final class Submission {
         this.arrivedMillis = arrivedMillis;
     }
 
+    int member() {
+        return client.member();
+    }
+
     long arrivedMillis() {
         return arrivedMillis;
     }
