@@ -1,6 +1,7 @@
 package granary.testbed.local;
 
 import granary.member.node.JvmOptions;
+import granary.member.node.NodeConfig;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import java.io.File;
@@ -11,7 +12,7 @@ import java.util.ArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** How to start a node's JVM, on a machine that it shares with up to 103 others. */
+/** How to start a node's JVM, on a machine that it has to itself or shares with up to 103 others. */
 final class JavaCommand {
     private static final Path SETSID = Path.of("/usr/bin/setsid");
 
@@ -34,7 +35,10 @@ final class JavaCommand {
             words.add(SETSID.toString());
         }
         words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        words.addAll(options.onSharedMachine(node.layer(), accounts));
+        boolean alone =
+                layout.isTrial() && !NodeConfig.read(layout.config(node)).sharedMachine();
+        words.addAll(
+                alone ? options.onOwnMachine(node.layer(), accounts) : options.onSharedMachine(node.layer(), accounts));
         words.addAll(layout.isTrial() ? launcher.program(layout.config(node)) : launcher.program(layout.files(node)));
         var builder = new ProcessBuilder(words)
                 .directory(layout.home(node).toFile())

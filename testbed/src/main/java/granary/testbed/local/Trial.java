@@ -92,7 +92,7 @@ public final class Trial {
         return genesis;
     }
 
-    /** One to each host in turn. The storage nodes with the plain pieces send the most, and they are the first third. */
+    /** One to each host in turn, so that a range of indices is spread over the hosts. */
     private void deal(Layer layer) {
         int index = 0;
         for (int round = 0; round < plan.size().of(layer); round++) {
