@@ -11,8 +11,6 @@ import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.testbed.audit.Audit;
 import granary.testbed.audit.RootComparison.Tally;
-import granary.testbed.local.LocalNetwork;
-import granary.testbed.local.NetworkPlan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,7 +28,6 @@ import picocli.CommandLine.Option;
         name = "audit",
         description = "Replay the whole ledger from ordering and storage alone, and compare the roots.")
 final class AuditCommand implements Callable<Integer> {
-    private static final int AUDITOR = NetworkPlan.MEMBERS - 1;
     private static final long PROGRESS_EVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     @Mixin
@@ -48,9 +45,9 @@ final class AuditCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         Duration patience = Visit.timeout(timeoutSeconds);
-        try (LocalNetwork network = LocalNetwork.open(common.dir())) {
+        try (Ledger network = Ledger.open(common.dir())) {
             Optional<Seal> seal;
-            try (var visit = new Visit(network, AUDITOR)) {
+            try (var visit = new Visit(network, network.auditor())) {
                 seal = visit.read(0, patience).map(Reading::seal);
             }
             common.progress(seal.map(known -> "Replaying %,d blocks".formatted(known.height()))
@@ -65,13 +62,13 @@ final class AuditCommand implements Callable<Integer> {
         }
     }
 
-    private Audit.Report replay(LocalNetwork network, Optional<Seal> seal, Duration patience)
+    private Audit.Report replay(Ledger network, Optional<Seal> seal, Duration patience)
             throws InterruptedException, TimeoutException {
         Genesis genesis = network.genesis();
         OpeningAccounts opening = GenesisFile.readAccounts(genesis, network.genesisFile());
         var nodes = new NodeQueries(network.operator(), new Verifier(genesis, Ed25519.SCHEME));
         try (var runtime = new ClientRuntime(Runtime.getRuntime().availableProcessors());
-                var audit = new Audit(runtime, network.keys().memberClient(AUDITOR), nodes, opening, patience)) {
+                var audit = new Audit(runtime, network.clientKey(network.auditor()), nodes, opening, patience)) {
             return audit.run(seal.stream().mapToLong(Seal::height).findFirst(), this::progress);
         }
     }

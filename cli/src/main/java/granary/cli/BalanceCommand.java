@@ -2,8 +2,6 @@ package granary.cli;
 
 import granary.client.Reading;
 import granary.runtime.SetupException;
-import granary.testbed.local.DemoKeys;
-import granary.testbed.local.LocalNetwork;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -34,8 +32,8 @@ final class BalanceCommand implements Callable<Integer> {
         if (account < 0) {
             throw new SetupException("there is no account " + account + ": their numbers start at 0");
         }
-        try (LocalNetwork network = LocalNetwork.open(common.dir());
-                var visit = new Visit(network, DemoKeys.memberOf(account))) {
+        try (Ledger network = Ledger.open(common.dir());
+                var visit = new Visit(network, network.memberFor(account))) {
             Optional<Reading> reading = visit.read(account, timeout);
             if (reading.isEmpty()) {
                 common.print(

@@ -10,7 +10,6 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import granary.runtime.SetupException;
-import granary.testbed.local.LocalNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,7 +90,7 @@ final class EvidenceCommand implements Callable<Integer> {
     }
 
     private static int gather(CommonOptions common, @Nullable Path folder) {
-        try (LocalNetwork network = LocalNetwork.open(common.dir())) {
+        try (Ledger network = Ledger.open(common.dir())) {
             Genesis genesis = network.genesis();
             var silent = new ArrayList<>(genesis.nodes());
             var items = new ArrayList<Map<String, Object>>();
@@ -117,11 +116,11 @@ final class EvidenceCommand implements Callable<Integer> {
     }
 
     /** One item for each offence, however many nodes witnessed it. */
-    private static Collection<EvidenceFile> ask(LocalNetwork network, Consumer<NodeId> answered) {
+    private static Collection<EvidenceFile> ask(Ledger network, Consumer<NodeId> answered) {
         var queries = new NodeQueries(network.operator(), new Verifier(network.genesis(), Ed25519.SCHEME));
         var asked = new TreeMap<NodeId, CompletableFuture<Optional<List<Verified<Evidence>>>>>();
         for (NodeId node : network.genesis().nodes()) {
-            Duration patience = network.process(node).isPresent() ? PATIENCE : PATIENCE_IF_STOPPED;
+            Duration patience = network.mayBeRunning(node) ? PATIENCE : PATIENCE_IF_STOPPED;
             asked.put(node, queries.evidence(node, patience).handle((items, _) -> Optional.ofNullable(items)));
         }
         var offences = new TreeMap<String, EvidenceFile>();

@@ -5,12 +5,14 @@ import picocli.CommandLine.Mixin;
 
 @Command(
         name = "node",
-        description = "Start, stop, run or fence a single node.",
+        description = "Make, start, stop, run or fence a single node.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             NodeStartCommand.class,
             NodeStopCommand.class,
             NodeLieCommand.class,
+            NodeFolderCommands.Create.class,
+            NodeFolderCommands.Replace.class,
             NodeRunCommand.class,
             NodeFenceCommand.class
         })

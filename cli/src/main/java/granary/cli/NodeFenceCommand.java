@@ -1,10 +1,12 @@
 package granary.cli;
 
+import granary.member.node.NodeConfig;
 import granary.ordering.OrderingNode;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.runtime.NodeFiles;
 import granary.runtime.SetupException;
 import granary.runtime.StoppedNode;
 import granary.testbed.local.LocalNetwork;
@@ -32,6 +34,10 @@ final class NodeFenceCommand implements Callable<Integer> {
     @Parameters(paramLabel = "ordering:INDEX", description = "Such as ordering:3.")
     NodeId node;
 
+    @Option(names = "--config", paramLabel = "FILE", description = "The node's TOML file, as given to 'node run'.")
+    @Nullable
+    Path config;
+
     @Option(names = "--genesis", paramLabel = "FILE", description = "With --data, for a node outside a local network.")
     @Nullable
     Path genesis;
@@ -56,6 +62,10 @@ final class NodeFenceCommand implements Callable<Integer> {
     }
 
     private StoppedNode locate() {
+        if (config != null) {
+            NodeFiles files = NodeConfig.read(config).files();
+            return new StoppedNode(GenesisFile.read(files.genesisFile()), node, files.dataDir());
+        }
         if (genesis != null && data != null) {
             return new StoppedNode(GenesisFile.read(genesis), node, data);
         }

@@ -1,7 +1,7 @@
 package granary.cli;
 
-import granary.testbed.local.LocalNetwork;
 import granary.testbed.local.NodeReport;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Ask every node of the local network, or of a trial, how it is.")
+@Command(name = "status", description = "Ask every node of the network how it is.")
 final class StatusCommand implements Callable<Integer> {
     /** A larger network lists only the nodes that need attention. */
     private static final int MOST_NODES_LISTED = 20;
@@ -33,7 +33,7 @@ final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        try (LocalNetwork network = LocalNetwork.open(common.dir())) {
+        try (Ledger network = Ledger.open(common.dir())) {
             while (true) {
                 Instant asked = Instant.now();
                 List<NodeReport> reports = network.status();
@@ -48,7 +48,7 @@ final class StatusCommand implements Callable<Integer> {
         }
     }
 
-    static Map<String, Object> asJson(LocalNetwork network, List<NodeReport> reports, boolean withFigures) {
+    static Map<String, Object> asJson(Ledger network, List<NodeReport> reports, boolean withFigures) {
         var status = new LinkedHashMap<String, Object>();
         status.put(
                 "nodes",
@@ -62,7 +62,7 @@ final class StatusCommand implements Callable<Integer> {
         node.put("layer", report.node().layer().toString());
         node.put("index", report.node().index());
         node.put("pid", report.pid().isPresent() ? report.pid().getAsLong() : null);
-        node.put("data_dir", report.dataDir().toString());
+        node.put("data_dir", report.dataDir().map(Path::toString).orElse(null));
         node.put("address", report.address());
         node.put("state", report.state());
         node.put("height", report.height());
@@ -73,7 +73,7 @@ final class StatusCommand implements Callable<Integer> {
         return node;
     }
 
-    private String forPeople(LocalNetwork network, List<NodeReport> reports) {
+    private String forPeople(Ledger network, List<NodeReport> reports) {
         long height = reports.stream().mapToLong(NodeReport::height).max().orElse(0);
         var lines = new ArrayList<String>();
         if (reports.stream().allMatch(NodeReport::isStopped)) {

@@ -10,9 +10,8 @@ import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
+import granary.runtime.NodeFiles;
 import granary.runtime.SetupException;
-import granary.testbed.local.DemoKeys;
-import granary.testbed.local.LocalNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +52,10 @@ final class TransferCommand implements Callable<Integer> {
     @Nullable
     String givenId;
 
+    @Option(names = "--key", paramLabel = "FILE", description = "The payer's key, if the folder does not sign for it.")
+    @Nullable
+    Path keyFile;
+
     @Option(names = "--receipt", paramLabel = "FILE", description = "Write the receipt here, as JSON.")
     @Nullable
     Path receiptFile;
@@ -67,15 +70,15 @@ final class TransferCommand implements Callable<Integer> {
                 ? TransactionId.at(System.currentTimeMillis(), new SecureRandom())
                 : TransactionId.parse(givenId);
         requireReceiptWritable();
-        try (LocalNetwork network = LocalNetwork.open(common.dir());
-                var visit = new Visit(network, DemoKeys.memberOf(from))) {
+        try (Ledger network = Ledger.open(common.dir());
+                var visit = new Visit(network, network.memberFor(from))) {
             Genesis genesis = network.genesis();
             if (id.opensMillis(genesis.timing()) > System.currentTimeMillis() + timeout.toMillis()) {
                 throw new SetupException("the id's time, %s, is in the future, so nothing was sent"
                         .formatted(Instant.ofEpochMilli(id.timeMillis())));
             }
             // No memo, so the same options make the same body again.
-            Signer payer = network.keys().account(from);
+            Signer payer = keyFile == null ? network.accountKey(from) : NodeFiles.signer(keyFile);
             var transfer = new Operation.Transfer(from, to, amount);
             Transaction transaction = Transaction.signAlone(
                     genesis, Body.transfer(genesis, id, payer.publicKey(), transfer, Bytes.EMPTY), payer);
@@ -85,7 +88,7 @@ final class TransferCommand implements Callable<Integer> {
         }
     }
 
-    private int report(LocalNetwork network, Transaction transaction, Answer answer) {
+    private int report(Ledger network, Transaction transaction, Answer answer) {
         String id = answer.key().id().toString();
         if (answer instanceof Answer.Saved saved) {
             keep(network, transaction, saved);
@@ -101,7 +104,7 @@ final class TransferCommand implements Callable<Integer> {
         };
     }
 
-    private String explain(LocalNetwork network, Answer answer) {
+    private String explain(Ledger network, Answer answer) {
         return answer + ": "
                 + switch (answer) {
                     case Answer.Settled settled ->
@@ -123,7 +126,7 @@ final class TransferCommand implements Callable<Integer> {
     }
 
     /** The outcome is final whatever happens to these files, so a failure here must not look like a failed transfer. */
-    private void keep(LocalNetwork network, Transaction transaction, Answer.Saved saved) {
+    private void keep(Ledger network, Transaction transaction, Answer.Saved saved) {
         try {
             new RememberedFloor(network.dir()).raise(saved.height());
         } catch (SetupException e) {

@@ -79,7 +79,7 @@ final class UpCommand implements Callable<Integer> {
                 .map(node -> NodeStartCommand.firstAnswer(network, node))
                 .toList();
         common.print(
-                StatusCommand.asJson(network, reports, false),
+                StatusCommand.asJson(new DemoLedger(network), reports, false),
                 "Started %d of this host's nodes: %s. 'up' on a load host waits for the whole network."
                         .formatted(started, network.hosted()));
         return reports.stream().anyMatch(report -> report.state().equals(NodeReport.UNREACHABLE))
@@ -120,7 +120,7 @@ final class UpCommand implements Callable<Integer> {
         String margins = Margin.ofEachLayer(network.genesis(), reports).stream()
                 .map(margin -> "  " + margin)
                 .collect(Collectors.joining("\n", "\n\n", "\n\n"));
-        Map<String, Object> json = StatusCommand.asJson(network, reports, false);
+        Map<String, Object> json = StatusCommand.asJson(new DemoLedger(network), reports, false);
         if (first instanceof Answer.Saved saved) {
             String news = "The ledger is up. A first transfer was saved at height %,d, and its receipt verified."
                     .formatted(saved.height());

@@ -10,7 +10,6 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.SetupException;
-import granary.testbed.local.LocalNetwork;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
@@ -27,14 +26,14 @@ import java.util.function.Predicate;
 final class Visit implements AutoCloseable {
     private static final Duration FIRST_TRY = Duration.ofMillis(2500);
 
-    private final LocalNetwork network;
+    private final Ledger network;
     private final Verifier verifier;
     private final int member;
     private final RememberedFloor floor;
     private final long floorHeight;
     private final ClientRuntime runtime;
 
-    Visit(LocalNetwork network, int member) {
+    Visit(Ledger network, int member) {
         this.network = network;
         this.member = member;
         verifier = new Verifier(network.genesis(), Ed25519.SCHEME);
@@ -51,7 +50,7 @@ final class Visit implements AutoCloseable {
     }
 
     /** Why there may have been no answer. */
-    static String advice(LocalNetwork network) {
+    static String advice(Ledger network) {
         return network.genesis().nodes().stream().noneMatch(network::mayBeRunning)
                 ? "The ledger is not running; ./granary up resumes it."
                 : "./granary status shows whether each layer has its quorum.";
@@ -99,8 +98,7 @@ final class Visit implements AutoCloseable {
     }
 
     private GranaryClient connect(Predicate<NodeId> dialed) {
-        var client =
-                GranaryClient.connect(runtime, verifier, member, network.keys().memberClient(member), dialed);
+        var client = GranaryClient.connect(runtime, verifier, member, network.clientKey(member), dialed);
         client.raiseFloor(floorHeight);
         return client;
     }

@@ -16,7 +16,8 @@ public enum Domain {
     BLOCK_PAYLOAD(6),
     STATE(7),
     ENTRY(8),
-    SHUFFLE(9);
+    SHUFFLE(9),
+    DESCRIPTION(10);
 
     private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Domain::newSha256);
 

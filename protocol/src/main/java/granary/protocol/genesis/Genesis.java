@@ -135,6 +135,15 @@ public final class Genesis implements Encodable {
     }
 
     public byte[] bytesToSign(Statement statement) {
+        return bytesToSign(network, statement);
+    }
+
+    /** For what is signed in order to found a network, which has no hash yet. */
+    public static byte[] bytesToSignBeforeGenesis(Statement statement) {
+        return bytesToSign(Hash.ZERO, statement);
+    }
+
+    private static byte[] bytesToSign(Hash network, Statement statement) {
         return new Writer(192)
                 .u8(statement.statementKind().tag)
                 .u8(PROTOCOL_VERSION)

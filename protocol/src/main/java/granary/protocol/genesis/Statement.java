@@ -14,7 +14,8 @@ public interface Statement extends Encodable {
         VOTE(4),
         ATTESTATION(5),
         ABSENCE(6),
-        GENESIS(7);
+        GENESIS(7),
+        DESCRIPTION(8);
 
         final int tag;
 

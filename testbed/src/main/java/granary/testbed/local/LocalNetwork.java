@@ -312,6 +312,6 @@ public final class LocalNetwork implements AutoCloseable {
         Seat seat = genesis.seat(node);
         OptionalLong pid = process(node).stream().mapToLong(ProcessHandle::pid).findFirst();
         return new NodeReport(
-                node, pid, dataDir(node), seat.host() + ":" + seat.port(), state, height, detail, figures);
+                node, pid, Optional.of(dataDir(node)), seat.host() + ":" + seat.port(), state, height, detail, figures);
     }
 }

@@ -3,19 +3,21 @@ package granary.testbed.local;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.NodeStatus;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 
 /**
  * What the machine and the node itself say of one node.
  *
+ * @param dataDir empty where only the node's owner knows it
  * @param state the node's own word for it; or else stopped, paused or unreachable
  * @param height zero if the node did not answer
  */
 public record NodeReport(
         NodeId node,
         OptionalLong pid,
-        Path dataDir,
+        Optional<Path> dataDir,
         String address,
         String state,
         long height,

@@ -1,0 +1,221 @@
+package granary.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.runtime.disk.Folders;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Four members, each with a folder of its own, found a network and run it as docs/operations.md tells them to. */
+@Timeout(600)
+class CeremonyIT {
+    /** In the order in which they are numbered. Each has one node of each layer, and two accounts. */
+    private static final List<String> MEMBERS = List.of("bank", "exchange", "mill", "silo");
+
+    private static final Duration PATIENCE = Duration.ofSeconds(150);
+
+    @TempDir
+    Path root;
+
+    private final Map<NodeId, Process> running = new TreeMap<>();
+    /** Below the ports that the kernel hands to callers, and above those of local networks. */
+    private int lastPort = ThreadLocalRandom.current().nextInt(16_384, 32_000);
+
+    @AfterEach
+    void endWhatStillRuns() {
+        running.values().forEach(process -> process.destroyForcibly().onExit().join());
+    }
+
+    @Test
+    void fourMembersFoundANetworkSettleATransferAndRecoverTheirOrderers() throws Exception {
+        holdCeremony();
+        for (int member = 0; member < MEMBERS.size(); member++) {
+            for (Layer layer : Layer.values()) {
+                var node = new NodeId(layer, member);
+                makeFolder("create", node);
+                start(node);
+            }
+        }
+        assertThat(awaitReady().valueStream().mapToLong(CeremonyIT::diskLosses)).containsOnly(0L);
+
+        membersSpendWithTheirOwnKeysAlone();
+        aLostMachineIsReplaced(NodeId.ordering(1));
+        aRestoredOrdererIsFenced(NodeId.ordering(2));
+        assertThat(transfer("silo", "--from 6 --to 4 --amount 1", ExitCode.DONE))
+                .isEqualTo("settled");
+        assertThat(granary("audit --timeout 150 --dir ~/mill").get("ok").asBoolean())
+                .isTrue();
+
+        for (NodeId node : List.copyOf(running.keySet())) {
+            stop(node);
+        }
+    }
+
+    private void holdCeremony() throws IOException {
+        String farmersKey = granary("ceremony key ~/farmer.key").get("key").asString();
+        Files.writeString(root.resolve("accounts.csv"), "balance,key\n1000,\n50," + farmersKey + "\n");
+        for (String member : MEMBERS) {
+            String nodes = Stream.of(Layer.values())
+                    .map(layer -> " --node %s=127.0.0.1:%d".formatted(layer, freePort()))
+                    .collect(Collectors.joining());
+            granary("ceremony init --network harvest --accounts ~/accounts.csv --member %s --dir ~/%s%s"
+                    .formatted(member, member, nodes));
+        }
+        granary("ceremony assemble --out ~/public"
+                + MEMBERS.stream().map(" ~/%s/description.json"::formatted).collect(Collectors.joining()));
+
+        granary("ceremony sign ~/public/genesis.json --hash 00 --dir ~/bank", ExitCode.REFUSED);
+        for (String member : MEMBERS) {
+            granary("ceremony join ~/public/genesis.json --dir ~/" + member, ExitCode.BAD_INPUT);
+            JsonNode seen = granary("ceremony inspect ~/public/genesis.json --dir ~/" + member);
+            granary("ceremony sign ~/public/genesis.json --hash %s --dir ~/%s"
+                    .formatted(seen.get("hash").asString(), member));
+            granary("ceremony gather ~/public/genesis.json ~/%s/signature.json".formatted(member));
+        }
+        MEMBERS.forEach(member -> granary("ceremony join ~/public/genesis.json --dir ~/" + member));
+    }
+
+    private void membersSpendWithTheirOwnKeysAlone() {
+        assertThat(transfer("bank", "--from 0 --to 4 --amount 300 --receipt ~/receipt.json", ExitCode.DONE))
+                .isEqualTo("settled");
+        granary("verify ~/receipt.json --genesis ~/public/genesis.json");
+        assertThat(transfer("mill", "--from 0 --to 4 --amount 1", ExitCode.REFUSED))
+                .startsWith("refused");
+        assertThat(transfer("bank", "--from 1 --to 4 --amount 1", ExitCode.REFUSED))
+                .startsWith("refused");
+        assertThat(transfer("bank", "--from 1 --to 4 --amount 20 --key ~/farmer.key", ExitCode.DONE))
+                .isEqualTo("settled");
+        assertThat(granary("balance 4 --timeout 150 --dir ~/bank")
+                        .get("balance")
+                        .asLong())
+                .isEqualTo(1320);
+    }
+
+    private void aLostMachineIsReplaced(NodeId orderer) throws IOException {
+        running.remove(orderer).destroyForcibly().onExit().join();
+        Folders.delete(home(orderer));
+
+        makeFolder("replace", orderer);
+        start(orderer);
+
+        assertThat(diskLosses(awaitReady().get(orderer.index()))).isOne();
+    }
+
+    private void aRestoredOrdererIsFenced(NodeId orderer) throws IOException, InterruptedException {
+        stop(orderer);
+        String config = " --config " + home(orderer).resolve("node.toml");
+        granary("node fence ordering:0" + config, ExitCode.BAD_INPUT);
+        granary("node fence " + orderer + config);
+        start(orderer);
+
+        assertThat(diskLosses(awaitReady().get(orderer.index()))).isOne();
+    }
+
+    private void makeFolder(String verb, NodeId node) {
+        granary("node %s %s --shared-machine --dir ~/%s --out %s"
+                .formatted(verb, node, MEMBERS.get(node.index()), home(node)));
+    }
+
+    /** Through the launcher of a release, so the process that is signalled must be the node itself. */
+    private void start(NodeId node) throws IOException {
+        var command = new ProcessBuilder(
+                Path.of(System.getProperty("granary.root"), "scripts", "launch").toString(),
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                System.getProperty("java.class.path"),
+                root.resolve("jvm").toString(),
+                "node",
+                "run",
+                "--config",
+                home(node).resolve("node.toml").toString());
+        running.put(
+                node,
+                command.redirectErrorStream(true)
+                        .redirectOutput(log(node).toFile())
+                        .start());
+    }
+
+    private void stop(NodeId node) throws InterruptedException {
+        Process process = running.get(node);
+        process.destroy();
+
+        assertThat(process.waitFor(PATIENCE)).isTrue();
+        assertThat(process.exitValue()).isZero();
+        assertThat(log(node)).content().contains(node + " has stopped");
+    }
+
+    /** Each round of questions takes a handshake with every node, so it needs no pause. */
+    private JsonNode awaitReady() {
+        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+        while (true) {
+            JsonNode nodes = granary("status --figures --dir ~/exchange").get("nodes");
+            if (nodes.valueStream()
+                    .allMatch(node -> node.get("state").asString().equals("ready"))) {
+                return nodes;
+            }
+            assertThat(System.nanoTime() - deadlineNanos).as("%s", nodes).isNegative();
+        }
+    }
+
+    private static long diskLosses(JsonNode node) {
+        return node.get("figures").path("disk_losses").asLong(0);
+    }
+
+    private Path home(NodeId node) {
+        return root.resolve(node.layer() + "-" + node.index());
+    }
+
+    private Path log(NodeId node) {
+        return home(node).resolve("log");
+    }
+
+    private int freePort() {
+        while (true) {
+            try (var socket = new ServerSocket(++lastPort, 1, InetAddress.getLoopbackAddress())) {
+                return socket.getLocalPort();
+            } catch (IOException inUse) {
+                assertThat(lastPort).isLessThan(32_768);
+            }
+        }
+    }
+
+    private String transfer(String member, String options, int exitCode) {
+        return granary("transfer --timeout 150 --dir ~/" + member + " " + options, exitCode)
+                .get("outcome")
+                .asString();
+    }
+
+    private JsonNode granary(String line) {
+        return granary(line, ExitCode.DONE);
+    }
+
+    private JsonNode granary(String line, int expectedExitCode) {
+        var out = new StringWriter();
+        var err = new StringWriter();
+        int exitCode = Granary.commandLine()
+                .setOut(new PrintWriter(out))
+                .setErr(new PrintWriter(err))
+                .execute((line.replace("~", root.toString()) + " --json").split(" "));
+        assertThat(exitCode).as("%s: %s%s", line, out, err).isEqualTo(expectedExitCode);
+        return JsonMapper.shared().readTree(out.toString());
+    }
+}

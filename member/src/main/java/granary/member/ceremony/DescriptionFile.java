@@ -1,0 +1,85 @@
+package granary.member.ceremony;
+
+import granary.member.node.Address;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Member;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A description as JSON, signed by each key that it claims, so that nobody can claim another's key or alter a word. */
+public final class DescriptionFile {
+    /** The proofs are the member's and then its nodes', in order. */
+    record Document(
+            int protocolVersion,
+            String network,
+            String member,
+            String memberKey,
+            List<NodeEntry> nodes,
+            List<String> proofs,
+            List<AccountEntry> accounts) {}
+
+    record NodeEntry(String layer, String address, String key) {}
+
+    record AccountEntry(String key, long balance) {}
+
+    private DescriptionFile() {}
+
+    /** Checks the proofs. */
+    public static Description read(Path file) {
+        return PublicFiles.readJson(file, "description", Document.class, DescriptionFile::proven);
+    }
+
+    static void write(Description description, List<Signer> keys, Path file) {
+        byte[] signed = description.bytesToSign();
+        PublicFiles.writeJson(
+                file,
+                new Document(
+                        Genesis.PROTOCOL_VERSION,
+                        description.network(),
+                        description.member().name(),
+                        description.member().clientKey().toString(),
+                        description.nodes().stream().map(DescriptionFile::entry).toList(),
+                        keys.stream().map(key -> key.sign(signed).toString()).toList(),
+                        description.accounts().stream()
+                                .map(account -> new AccountEntry(account.key().toString(), account.balance()))
+                                .toList()));
+    }
+
+    private static Description proven(Document document) {
+        MalformedException.require(
+                document.protocolVersion() == Genesis.PROTOCOL_VERSION, "it is for another version of the protocol");
+        var description = new Description(
+                document.network(),
+                new Member(document.member(), PublicFiles.key(document.memberKey())),
+                document.nodes().stream().map(DescriptionFile::node).toList(),
+                document.accounts().stream()
+                        .map(account -> new Description.Account(PublicFiles.key(account.key()), account.balance()))
+                        .toList());
+        List<PublicKey> keys = description.keysToProve();
+        MalformedException.require(document.proofs().size() == keys.size(), "it needs one proof for each key");
+        byte[] signed = description.bytesToSign();
+        for (int i = 0; i < keys.size(); i++) {
+            MalformedException.require(
+                    Ed25519.SCHEME.verify(
+                            keys.get(i),
+                            signed,
+                            PublicFiles.signature(document.proofs().get(i))),
+                    "the key " + keys.get(i) + " has not signed it. It was changed, or its author lacks that key");
+        }
+        return description;
+    }
+
+    private static NodeEntry entry(Description.Node node) {
+        return new NodeEntry(
+                node.layer().toString(), node.address().toString(), node.key().toString());
+    }
+
+    private static Description.Node node(NodeEntry entry) {
+        return new Description.Node(
+                Site.layerNamed(entry.layer()), Address.parse(entry.address()), PublicFiles.key(entry.key()));
+    }
+}

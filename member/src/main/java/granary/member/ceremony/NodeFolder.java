@@ -1,0 +1,105 @@
+package granary.member.ceremony;
+
+import granary.member.node.NodeConfig;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.GenesisFile;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.runtime.KeyFile;
+import granary.runtime.NodeFiles;
+import granary.runtime.NodeHost;
+import granary.runtime.SetupException;
+import granary.runtime.disk.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Makes the folder that one node runs from, with no key in it but that node's.
+ *
+ * <p>A node takes a disk with no first record for a lost one, and recovers before it signs. A second first record would
+ * hide such a loss. So the right to one is a mark in the member's folder, which is gone from the disk before the new
+ * folder gets its key: wherever this is interrupted, no two folders that can run have one.
+ */
+public final class NodeFolder {
+    private static final NodeFiles FILES = new NodeFiles(Path.of("genesis.json"), Path.of("node.key"), Path.of("data"));
+
+    private final MemberFolder owner;
+    private final Genesis genesis;
+    private final NodeId node;
+    private final PublicKey key;
+    private final Path dir;
+    private final boolean sharedMachine;
+
+    public NodeFolder(MemberFolder owner, NodeId node, Path dir, boolean sharedMachine) {
+        this.owner = owner;
+        this.node = node;
+        this.dir = dir;
+        this.sharedMachine = sharedMachine;
+        genesis = owner.genesis();
+        List<NodeId> own = Proposal.nodesOf(genesis, owner.numberIn(genesis));
+        if (!own.contains(node)) {
+            throw new SetupException(node + " is not yours. Your nodes are " + own);
+        }
+        key = genesis.seat(node).key();
+    }
+
+    public Path configFile() {
+        return dir.resolve("node.toml");
+    }
+
+    /** For a node that has never run. It works once. */
+    public void create() {
+        if (Files.notExists(owner.neverRunMark(key))) {
+            throw alreadyCreated();
+        }
+        make(true);
+    }
+
+    /** For a node whose machine or disk is gone. It will start with an empty disk, and know that it has lost one. */
+    public void replace() {
+        make(false);
+    }
+
+    private void make(boolean neverRun) {
+        byte[] seed = KeyFile.read(owner.nodeKeyFile(key));
+        try {
+            Secrets.createFolder(dir);
+            copyPublicFiles();
+            Path dataDir = Files.createDirectory(dir.resolve(FILES.dataDir()));
+            if (neverRun) {
+                NodeHost.createData(genesis, node, dataDir);
+            }
+            if (!Files.deleteIfExists(owner.neverRunMark(key)) && neverRun) {
+                throw alreadyCreated();
+            }
+            Folders.sync(owner.nodes());
+            KeyFile.create(dir.resolve(FILES.keyFile()), seed);
+            Folders.sync(dir);
+        } catch (IOException e) {
+            throw new SetupException("cannot make the folder " + dir + ": " + e, e);
+        }
+    }
+
+    private void copyPublicFiles() throws IOException {
+        Path genesisFile = dir.resolve(FILES.genesisFile());
+        PublicFiles.write(genesisFile, Files.readAllBytes(owner.genesisFile()));
+        if (node.layer() == Layer.EXECUTION) {
+            PublicFiles.write(
+                    GenesisFile.accountsBeside(genesisFile),
+                    GenesisFile.readAccounts(genesis, owner.genesisFile())
+                            .packed()
+                            .array());
+        }
+        PublicFiles.write(configFile(), new NodeConfig(FILES, Optional.empty(), sharedMachine).toToml());
+    }
+
+    private SetupException alreadyCreated() {
+        return new SetupException(
+                "%s has been created before, and may have signed since. If its folder is lost, run: granary node replace %s"
+                        .formatted(node, node));
+    }
+}

@@ -1,0 +1,174 @@
+package granary.member.ceremony;
+
+import granary.member.node.Address;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.GenesisFile;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.Member;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.OpeningAccounts;
+import granary.protocol.genesis.OpeningAccounts.Opening;
+import granary.protocol.genesis.Seat;
+import granary.protocol.genesis.SignedGenesis;
+import granary.protocol.genesis.Timing;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A genesis and its opening accounts, with the signatures gathered so far. Making one checks that it is fit to read. */
+public record Proposal(SignedGenesis signed, OpeningAccounts accounts) {
+    public Proposal {
+        checkNames(signed.genesis());
+        checkAddresses(signed.genesis());
+        checkAccounts(signed.genesis(), accounts);
+    }
+
+    public static Proposal read(Path genesisFile) {
+        SignedGenesis signed = GenesisFile.readSigned(genesisFile);
+        return new Proposal(signed, GenesisFile.readAccounts(signed.genesis(), genesisFile));
+    }
+
+    /** Members, and so their nodes and accounts, are numbered by name: the order of the files changes nothing. */
+    public static Proposal assemble(List<Description> descriptions, long nowMillis) {
+        List<Description> sorted = descriptions.stream()
+                .sorted(Comparator.comparing(description -> description.member().name()))
+                .toList();
+        String network = sorted.getFirst().network();
+        var openings = new ArrayList<Opening>();
+        for (int member = 0; member < sorted.size(); member++) {
+            Description description = sorted.get(member);
+            MalformedException.require(
+                    description.network().equals(network),
+                    "%s describes the network '%s', not '%s'"
+                            .formatted(description.member().name(), description.network(), network));
+            for (Description.Account account : description.accounts()) {
+                openings.add(new Opening(member, account.key(), account.balance()));
+            }
+        }
+        OpeningAccounts accounts = OpeningAccounts.of(openings);
+        var genesis = new Genesis(
+                network,
+                nowMillis,
+                Timing.STANDARD,
+                sorted.stream().map(Description::member).toList(),
+                Stream.of(Layer.values()).map(layer -> committee(layer, sorted)).toList(),
+                accounts.pin());
+        return new Proposal(SignedGenesis.byNobody(genesis), accounts);
+    }
+
+    public Genesis genesis() {
+        return signed.genesis();
+    }
+
+    /** The accounts go first, so that a genesis file is never without them. */
+    public void write(Path genesisFile) {
+        PublicFiles.write(
+                GenesisFile.accountsBeside(genesisFile), accounts.packed().array());
+        PublicFiles.write(genesisFile, GenesisFile.toJson(signed));
+    }
+
+    /** How the member's part differs from what it described, in words. Empty if it is exactly that. */
+    public List<String> departuresFrom(Description own) {
+        int member = genesis().members().indexOf(own.member());
+        if (member < 0) {
+            return List.of("no member has your name and key");
+        }
+        var departures = new ArrayList<String>();
+        if (!genesis().name().equals(own.network())) {
+            departures.add(
+                    "the network is called '%s', not '%s'".formatted(genesis().name(), own.network()));
+        }
+        List<Description.Node> seated =
+                nodesOf(genesis(), member).stream().map(this::described).toList();
+        own.nodes().stream()
+                .filter(node -> !seated.contains(node))
+                .forEach(node -> departures.add("it lacks your " + inWords(node)));
+        seated.stream()
+                .filter(node -> !own.nodes().contains(node))
+                .forEach(node -> departures.add("it gives you a " + inWords(node) + ", which you did not describe"));
+        if (!accountsOf(member).equals(own.accounts())) {
+            departures.add("your accounts, their keys or their balances are not those that you described");
+        }
+        return departures;
+    }
+
+    static OptionalInt holderOf(PublicKey memberKey, Genesis genesis) {
+        return IntStream.range(0, genesis.members().size())
+                .filter(member -> genesis.members().get(member).clientKey().equals(memberKey))
+                .findFirst();
+    }
+
+    public static List<NodeId> nodesOf(Genesis genesis, int member) {
+        return genesis.nodes().stream()
+                .filter(node -> genesis.seat(node).member() == member)
+                .toList();
+    }
+
+    private List<Description.Account> accountsOf(int member) {
+        return IntStream.range(0, accounts.count())
+                .mapToObj(accounts::get)
+                .filter(opening -> opening.member() == member)
+                .map(opening -> new Description.Account(opening.key(), opening.balance()))
+                .toList();
+    }
+
+    private Description.Node described(NodeId node) {
+        Seat seat = genesis().seat(node);
+        return new Description.Node(node.layer(), Address.of(seat), seat.key());
+    }
+
+    private static String inWords(Description.Node node) {
+        return "node for %s at %s with the key %s".formatted(node.layer(), node.address(), node.key());
+    }
+
+    private static Committee committee(Layer layer, List<Description> members) {
+        var seats = new ArrayList<Seat>();
+        for (int member = 0; member < members.size(); member++) {
+            for (Description.Node node : members.get(member).nodes()) {
+                if (node.layer() == layer) {
+                    seats.add(new Seat(
+                            member,
+                            node.key(),
+                            node.address().host(),
+                            node.address().port()));
+                }
+            }
+        }
+        return new Committee(layer, seats);
+    }
+
+    private static void checkNames(Genesis genesis) {
+        Description.requirePlain(genesis.name());
+        var names = new HashSet<String>();
+        for (Member member : genesis.members()) {
+            Description.requirePlain(member.name());
+            MalformedException.require(names.add(member.name()), "two members are called " + member.name());
+        }
+    }
+
+    private static void checkAddresses(Genesis genesis) {
+        var addresses = new HashSet<Address>();
+        for (NodeId node : genesis.nodes()) {
+            Address address = Address.parse(Address.of(genesis.seat(node)).toString());
+            MalformedException.require(addresses.add(address), "two nodes have the address " + address);
+        }
+    }
+
+    private static void checkAccounts(Genesis genesis, OpeningAccounts accounts) {
+        long total = 0;
+        for (int account = 0; account < accounts.count(); account++) {
+            Opening opening = accounts.get(account);
+            total += opening.balance();
+            MalformedException.require(opening.member() < genesis.members().size(), "an account belongs to no member");
+            MalformedException.require(total >= 0, "the opening balances add up to more than 63 bits hold");
+        }
+    }
+}

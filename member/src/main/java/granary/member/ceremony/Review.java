@@ -1,0 +1,120 @@
+package granary.member.ceremony;
+
+import granary.member.node.Address;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.Member;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.OpeningAccounts.Opening;
+import granary.protocol.genesis.Timing;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Everything that signing a proposal agrees to, in plain words. */
+public record Review(Proposal proposal, long nowMillis) {
+    private static final long CLOCK_SLACK_MILLIS = 60_000;
+
+    /** One member's accounts. */
+    private record Holding(LongSummaryStatistics numbers, LongSummaryStatistics balances) {
+        Holding() {
+            this(new LongSummaryStatistics(), new LongSummaryStatistics());
+        }
+
+        String inWords() {
+            return numbers.getCount() == 0
+                    ? "no accounts"
+                    : "%,d accounts, numbered %d to %d, holding %,d in all"
+                            .formatted(numbers.getCount(), numbers.getMin(), numbers.getMax(), balances.getSum());
+        }
+    }
+
+    public String inWords() {
+        Genesis genesis = proposal.genesis();
+        List<Holding> holdings = holdings();
+        var lines = new ArrayList<String>();
+        lines.add("The network '%s' begins at %s. Its hash is%n  %s%n"
+                .formatted(genesis.name(), Instant.ofEpochMilli(genesis.createdMillis()), genesis.network()));
+        for (int member = 0; member < holdings.size(); member++) {
+            lines.addAll(aboutMember(member, holdings.get(member)));
+        }
+        Stream.of(Layer.values())
+                .map(genesis::committee)
+                .map(Review::aboutLayer)
+                .forEach(lines::add);
+        lines.add(
+                "The %,d accounts open with %,d minor units in all. No member, node, key or account can be added later."
+                        .formatted(
+                                genesis.accounts().count(),
+                                holdings.stream()
+                                        .mapToLong(held -> held.balances().getSum())
+                                        .sum()));
+        lines.add("A transfer may run from %,d ms before its id's time until %,d ms after. A batch lives %,d ms."
+                .formatted(
+                        genesis.timing().idSkewMillis(),
+                        genesis.timing().idWindowMillis(),
+                        genesis.timing().batchLifetimeMillis()));
+        return String.join("\n", lines);
+    }
+
+    /** What the members may agree to, but should not overlook. */
+    public List<String> warnings() {
+        Genesis genesis = proposal.genesis();
+        var warnings = new ArrayList<>(genesis.ownershipWarnings());
+        Stream.of(Layer.values())
+                .map(genesis::committee)
+                .map(Review::crowdedHosts)
+                .forEach(warnings::addAll);
+        if (!genesis.timing().equals(Timing.STANDARD)) {
+            warnings.add("its periods are not the standard ones, so 'granary ceremony assemble' did not make it");
+        }
+        if (genesis.createdMillis() > nowMillis + CLOCK_SLACK_MILLIS) {
+            warnings.add("by this machine's clock it begins in the future, and nothing can be ordered before then");
+        }
+        return warnings;
+    }
+
+    private List<Holding> holdings() {
+        List<Holding> holdings =
+                proposal.genesis().members().stream().map(_ -> new Holding()).toList();
+        for (int account = 0; account < proposal.accounts().count(); account++) {
+            Opening opening = proposal.accounts().get(account);
+            holdings.get(opening.member()).numbers().accept(account);
+            holdings.get(opening.member()).balances().accept(opening.balance());
+        }
+        return holdings;
+    }
+
+    private List<String> aboutMember(int index, Holding holding) {
+        Genesis genesis = proposal.genesis();
+        Member member = genesis.members().get(index);
+        var lines = new ArrayList<String>();
+        lines.add(member.name() + (proposal.signed().isSignedBy(index) ? " (has signed)" : " (has not signed)"));
+        lines.add("  key " + member.clientKey());
+        lines.add("  " + holding.inWords());
+        for (NodeId node : Proposal.nodesOf(genesis, index)) {
+            lines.add("  %-13s at %s".formatted(node, Address.of(genesis.seat(node))));
+        }
+        lines.add("");
+        return lines;
+    }
+
+    private static String aboutLayer(Committee layer) {
+        return "The %s layer has %d nodes, acts on the word of %d, and survives %d faulty."
+                .formatted(layer.layer(), layer.size(), layer.quorum(), layer.faults());
+    }
+
+    private static List<String> crowdedHosts(Committee layer) {
+        var hosted = new TreeMap<String, Integer>();
+        layer.seats().forEach(seat -> hosted.merge(seat.host(), 1, Integer::sum));
+        return hosted.entrySet().stream()
+                .filter(host -> host.getValue() > layer.faults())
+                .map(host -> "the host %s runs %d of the %d %s nodes, but that layer survives only %d faulty"
+                        .formatted(host.getKey(), host.getValue(), layer.size(), layer.layer(), layer.faults()))
+                .toList();
+    }
+}

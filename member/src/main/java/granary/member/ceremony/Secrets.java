@@ -1,0 +1,69 @@
+package granary.member.ceremony;
+
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signer;
+import granary.runtime.KeyFile;
+import granary.runtime.SetupException;
+import granary.runtime.disk.Folders;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.Set;
+
+/** New keys, and the folders that keep them from other users. */
+public final class Secrets {
+    private static final Set<PosixFilePermission> OWNER_ONLY = Set.copyOf(PosixFilePermissions.fromString("rwx------"));
+
+    private Secrets() {}
+
+    /** For the holder of an account, who gives the public half to its member. */
+    public static PublicKey createKey(Path file) {
+        byte[] seed = newSeed();
+        try {
+            KeyFile.create(file, seed);
+            Folders.sync(file.toAbsolutePath().resolveSibling("."));
+        } catch (FileAlreadyExistsException e) {
+            throw new SetupException(file + " exists already, and a key is never overwritten", e);
+        } catch (IOException e) {
+            throw new SetupException("cannot write " + file + ": " + e, e);
+        }
+        return signer(seed).publicKey();
+    }
+
+    static byte[] newSeed() {
+        byte[] seed = new byte[KeyFile.BYTES];
+        new SecureRandom().nextBytes(seed);
+        return seed;
+    }
+
+    static Signer signer(byte[] seed) {
+        return Ed25519.SCHEME.signer(seed);
+    }
+
+    /** It must be new, so that nothing is overwritten and nobody else has ever had it open. */
+    static void createFolder(Path folder) throws IOException {
+        Path parent = Files.createDirectories(folder.toAbsolutePath().resolveSibling("."));
+        try {
+            Files.createDirectory(folder, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+        } catch (FileAlreadyExistsException e) {
+            throw new SetupException(folder + " exists already, and may hold keys or data. Name a new folder", e);
+        }
+        Folders.sync(parent);
+    }
+
+    static void requirePrivate(Path folder) {
+        try {
+            if (!OWNER_ONLY.containsAll(Files.getPosixFilePermissions(folder))) {
+                throw new SetupException(
+                        "%s is open to others than its owner. Run: chmod 700 %s".formatted(folder, folder));
+            }
+        } catch (IOException e) {
+            throw new SetupException("cannot read " + folder + ": " + e, e);
+        }
+    }
+}
