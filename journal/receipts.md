@@ -31,4 +31,5 @@ them all, for 58 bytes and a map entry at one executor.
 ## Reads
 
 An executor has usually run past its newest seal. Rather than keep undo logs for the tree, it proves a read at its current
-height at once, and holds the answer until that height is sealed.
+height at once, and holds the answer until that height is sealed. That is now only the fallback: reads were too slow,
+and [the last three blocks can be wound back](executor-cost.md).

@@ -16,8 +16,6 @@ import granary.protocol.genesis.Signed;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
 import granary.protocol.state.Attestation;
-import granary.protocol.transaction.Transaction;
-import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +36,7 @@ final class Replica {
             BlockSupply supply,
             Attestor attestor) {}
 
-    private record Running(ReadyBlock block, BlockRun run, Iterator<Transaction> rest) {}
+    private record Running(ReadyBlock block, BlockRun run) {}
 
     private final Surroundings node;
     private final Host host;
@@ -116,10 +114,8 @@ final class Replica {
         if (current == null) {
             return;
         }
-        for (int left = node.tuning.sliceTransactions(); left > 0 && current.rest.hasNext(); left--) {
-            current.run.apply(current.rest.next());
-        }
-        running = current.rest.hasNext() ? current : null;
+        current.run.advance(node.tuning.sliceTransactions());
+        running = current.run.isDone() ? null : current;
         yielding = true;
         host.clock().after(0, () -> {
             yielding = false;
@@ -138,12 +134,7 @@ final class Replica {
         if (!node.supply.isFull()) {
             node.follower.resume();
         }
-        return block == null
-                ? null
-                : new Running(
-                        block,
-                        ledger.begin(block.header()),
-                        block.transactions().iterator());
+        return block == null ? null : new Running(block, ledger.begin(block.header(), block.batches()));
     }
 
     private void finish(ReadyBlock source, RanBlock block) {
@@ -163,7 +154,7 @@ final class Replica {
                 ledger.window().size());
         checkpointer.ran(block, source.finalization());
         host.monitor().count("results", block.record().results());
-        if (!source.transactions().isEmpty()) {
+        if (!source.batches().isEmpty()) {
             host.monitor().time("execute", host.clock().steadyMillis() - source.arrivedMillis());
         }
         node.attestor.judge(block.height());

@@ -26,7 +26,7 @@ public final class Checkpointer {
     /** How many checkpoints' worth of work may pile up behind one that is being written. */
     private static final int MOST_OVERDUE = 4;
 
-    /** A checkpoint is due after this many blocks, or this many results. */
+    /** A checkpoint is due after this many blocks, or this many results, give or take a quarter. */
     public record Period(int blocks, int results) {}
 
     private final Archive archive;
@@ -39,6 +39,10 @@ public final class Checkpointer {
     private long unindexedResults;
     private Deltas deltas;
     private @Nullable VoteCertificate finalization;
+
+    /** Executors run the same blocks, and with equal periods would all load their disks, and be late, at the same moments. */
+    private int duePercent;
+
     private boolean writing;
     private boolean closed;
 
@@ -49,6 +53,7 @@ public final class Checkpointer {
         this.written = written;
         ledger = from.ledger();
         deltas = from.checkpoint().deltas();
+        duePercent = host.random().nextInt(25, 126);
     }
 
     public void ran(RanBlock block, @Nullable VoteCertificate itsFinalization) {
@@ -64,7 +69,7 @@ public final class Checkpointer {
 
     /** Whether the disk is so slow that no further block should start. */
     public boolean isOverdue() {
-        return hasPiledUp(MOST_OVERDUE);
+        return hasPiledUp(100 * MOST_OVERDUE);
     }
 
     /** It writes nothing more, because its ledger is being replaced. */
@@ -72,15 +77,16 @@ public final class Checkpointer {
         closed = true;
     }
 
-    private boolean hasPiledUp(int periods) {
-        return unindexed.size() >= periods * period.blocks || unindexedResults >= (long) periods * period.results;
+    private boolean hasPiledUp(long percent) {
+        return 100L * unindexed.size() >= percent * period.blocks || 100 * unindexedResults >= percent * period.results;
     }
 
     private void writeIfDue() {
-        if (writing || !hasPiledUp(1) || !ledger.accounts().isCommitted()) {
+        if (writing || !hasPiledUp(duePercent)) {
             return;
         }
         writing = true;
+        duePercent = host.random().nextInt(75, 126);
         var writes = new Writes();
         if (!changed.isEmpty()) {
             putAccounts(writes);

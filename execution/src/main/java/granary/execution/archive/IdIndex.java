@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -46,17 +47,15 @@ public final class IdIndex {
 
     /** Indexes all the results of some consecutive blocks. */
     public void put(Writes writes, List<PackedResults> consecutive) {
-        var runs = new TreeMap<Long, Writer>();
+        var runs = new Runs();
         for (PackedResults results : consecutive) {
             results.forEach((result, place) -> {
                 // As in the window: many strangers' bodies under one id must not share a fingerprint.
                 long hash = result.outcome().usesId() ? scatter.ofId(result.key()) : scatter.ofBody(result.key());
-                runs.computeIfAbsent(bin(result.key(), hash), _ -> new Writer())
-                        .i32((int) hash)
-                        .i64(place.pack());
+                runs.of(bin(result.key(), hash)).i32((int) hash).i64(place.pack());
             });
         }
-        runs.forEach((bin, run) -> writes.put(
+        runs.byBin.forEach((bin, run) -> writes.put(
                 Table.INDEX.key(
                         bin,
                         consecutive.getFirst().height(),
@@ -124,5 +123,23 @@ public final class IdIndex {
 
     private static long bin(TransactionKey key, long hash) {
         return (key.id().timeMillis() / BIN_MILLIS) << SHARD_BITS | hash >>> (Long.SIZE - SHARD_BITS);
+    }
+
+    /** Runs as they are being filled. Results come nearly in the order of their ids, so few need the map. */
+    private static final class Runs {
+        private static final int REMEMBERED = 4 << SHARD_BITS;
+
+        private final SortedMap<Long, Writer> byBin = new TreeMap<>();
+        private final long[] latestBins = new long[REMEMBERED];
+        private final Writer[] latestRuns = new Writer[REMEMBERED];
+
+        Writer of(long bin) {
+            int slot = (int) bin & (REMEMBERED - 1);
+            if (latestRuns[slot] == null || latestBins[slot] != bin) {
+                latestBins[slot] = bin;
+                latestRuns[slot] = byBin.computeIfAbsent(bin, _ -> new Writer());
+            }
+            return latestRuns[slot];
+        }
     }
 }

@@ -98,10 +98,7 @@ public final class Teacher {
     }
 
     private boolean canStartTask() {
-        return !closed
-                && tasks < MAX_TASKS
-                && budgetBytes > 0
-                && ledger.accounts().isCommitted();
+        return !closed && tasks < MAX_TASKS && budgetBytes > 0;
     }
 
     private void start(NodeId learner, ChunkRequest request) {

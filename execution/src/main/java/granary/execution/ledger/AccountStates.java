@@ -42,7 +42,7 @@ public record AccountStates(Bytes packed) {
     }
 
     /** The first item whose account is not below that number. */
-    int firstFrom(int number) {
+    private int firstFrom(int number) {
         int low = 0;
         int high = count();
         while (low < high) {
@@ -56,9 +56,15 @@ public record AccountStates(Bytes packed) {
         return low;
     }
 
-    /** Puts one item's state into the page that holds its account. */
-    void copyTo(int item, byte[] page) {
-        int source = item * ITEM_BYTES + Integer.BYTES;
-        System.arraycopy(packed.array(), source, page, Accounts.stateOffset(number(item)), STATE_BYTES);
+    /** Puts the states that it has for them into neighbouring accounts of one page, which begin with that number. */
+    void layOver(int first, byte[] accounts) {
+        int end = firstFrom(first + accounts.length / Account.BYTES);
+        for (int item = firstFrom(first); item < end; item++) {
+            copyTo(item, accounts, Accounts.stateOffset(number(item) - first));
+        }
+    }
+
+    void copyTo(int item, byte[] target, int targetOffset) {
+        System.arraycopy(packed.array(), item * ITEM_BYTES + Integer.BYTES, target, targetOffset, STATE_BYTES);
     }
 }

@@ -4,7 +4,6 @@ import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Reader;
-import granary.protocol.crypto.Domain;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.crypto.PublicKey;
@@ -12,6 +11,7 @@ import granary.protocol.genesis.OpeningAccounts;
 import granary.protocol.state.Account;
 import granary.protocol.state.AccountRange;
 import granary.protocol.state.ProvenAccounts;
+import granary.protocol.transaction.Operation;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -20,11 +20,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Every account, under the accounts tree. They lie in pages, in the very layout that a leaf hashes, so that millions of
  * them cost no objects. The tree is brought up to date once a block, along the changed paths only.
+ *
+ * <p>A running block changes only the balances that its own rules see. Pages and tree stay as the last block left them
+ * until it ends, so they can be proven, copied and stored at any moment.
  */
 public final class Accounts {
     /** A page is the largest range that can be proven at once. */
@@ -33,17 +35,23 @@ public final class Accounts {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int KEY_OFFSET = Long.BYTES + Short.BYTES;
     private static final int STATE_OFFSET = KEY_OFFSET + PublicKey.BYTES;
-    private static final int ENTRY_BYTES = Hash.BYTES + 8 + 8 + 4 + Hash.BYTES + 8 + 8;
+
+    /** What ending a block overwrote. */
+    record Replaced(Undo undo, EarlierNodes nodes) {}
 
     private final int count;
     private final byte[][] pages;
     private final FlatTree tree;
     private final BitSet everChanged = new BitSet();
     private final BitSet changedInBlock = new BitSet();
-    private final ByteBuffer entry = ByteBuffer.allocate(ENTRY_BYTES);
+    private final Postings postings = new Postings();
 
-    /** As {@link AccountStates}, but in the order in which the running block first changed each account. */
-    private ByteBuffer overwritten = ByteBuffer.allocate(16 * AccountStates.ITEM_BYTES);
+    /** With the running block's postings. */
+    private final long[] balances;
+
+    /** Never read. It keeps the compiler from leaving out {@link #prefetch}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetched;
 
     /** The opening accounts with these changes laid over them, the later over the earlier. */
     public Accounts(OpeningAccounts opening, Iterator<AccountStates> changes) {
@@ -51,9 +59,11 @@ public final class Accounts {
         pages = new byte[Math.ceilDiv(count, PAGE_SIZE)][];
         Arrays.setAll(pages, page -> openPage(opening, page));
         changes.forEachRemaining(this::layOver);
+        balances = new long[count];
+        Arrays.setAll(balances, number -> (long) LONGS.get(pageOf(number), stateOffset(number)));
         tree = new FlatTree(count);
-        for (int number = 0; number < count; number++) {
-            hashLeaf(number);
+        for (int page = 0; page < pages.length; page++) {
+            tree.setLeaves(page * PAGE_SIZE, pages[page], Account.BYTES);
         }
         tree.rehashAll();
     }
@@ -70,34 +80,37 @@ public final class Accounts {
         return number >= 0 && number < count;
     }
 
+    /** Unlike all else here, it includes what the running block has done so far. */
     public long balance(int number) {
-        return (long) LONGS.get(pageOf(number), stateOffset(number));
+        return balances[number];
     }
 
     public Account get(int number) {
-        return Account.read(
-                new Reader(Arrays.copyOfRange(pageOf(number), offset(number), offset(number) + Account.BYTES)));
-    }
-
-    /** False from a running block's first change until that block ends. Nothing can be proven meanwhile. */
-    public boolean isCommitted() {
-        return overwritten.position() == 0;
+        return Account.read(new Reader(pageOf(number), offset(number), Account.BYTES));
     }
 
     public ProvenAccounts prove(AccountRange range) {
-        requireCommitted();
+        return proveBefore(List.of(), range);
+    }
+
+    /** The accounts as they were before the latest blocks, of which the earliest comes first. */
+    public ProvenAccounts proveBefore(List<RanBlock> latest, AccountRange range) {
         int size = range.size(count);
         if (size == 0) {
             return new ProvenAccounts(range, List.of(), MerklePath.EMPTY);
         }
         int first = (int) range.first();
-        List<Account> accounts =
-                IntStream.range(first, first + size).mapToObj(this::get).toList();
-        return new ProvenAccounts(range, accounts, tree.path(range.level(), (int) range.index()));
+        byte[] copy = Arrays.copyOfRange(pageOf(first), offset(first), offset(first) + size * Account.BYTES);
+        for (RanBlock block : latest.reversed()) {
+            block.undo().states().layOver(first, copy);
+        }
+        List<EarlierNodes> updates = latest.stream().map(RanBlock::earlierNodes).toList();
+        return new ProvenAccounts(
+                range, new Reader(copy).each(size, Account::read), tree.pathBefore(updates, range.level(), (int)
+                        range.index()));
     }
 
     public PageCopy copyOfPage(int page) {
-        requireCommitted();
         return new PageCopy(page, pages[page].clone(), tree.copyOfLevel(AccountRange.MAX_LEVEL));
     }
 
@@ -108,7 +121,6 @@ public final class Accounts {
 
     /** The present states of these accounts, which come in rising order. */
     public AccountStates states(int[] numbers) {
-        requireCommitted();
         var out = ByteBuffer.allocate(numbers.length * AccountStates.ITEM_BYTES);
         for (int number : numbers) {
             putState(out, number);
@@ -117,7 +129,6 @@ public final class Accounts {
     }
 
     Hash root() {
-        requireCommitted();
         return tree.root();
     }
 
@@ -131,39 +142,43 @@ public final class Accounts {
         return false;
     }
 
-    /** Changes a balance, and chains an entry that says why. */
-    void post(int number, long signedAmount, BlockHeader block, int position, Hash bodyHash) {
-        keepForUndo(number);
-        byte[] page = pageOf(number);
-        long balance = Math.addExact(balance(number), signedAmount);
-        int headOffset = stateOffset(number) + Long.BYTES;
-        entry.clear().put(page, headOffset, Hash.BYTES);
-        entry.putLong(block.height()).putLong(block.timeMillis()).putInt(position);
-        entry.putLong(bodyHash.word0())
-                .putLong(bodyHash.word1())
-                .putLong(bodyHash.word2())
-                .putLong(bodyHash.word3());
-        entry.putLong(signedAmount).putLong(balance);
-        LONGS.set(page, stateOffset(number), balance);
-        Domain.ENTRY.hashInto(entry.array(), 0, ENTRY_BYTES, page, headOffset);
+    /** Touches what these will need. The rules would wait for memory at each step, and this loop waits for all at once. */
+    void prefetch(List<Instruction> instructions) {
+        long sum = 0;
+        for (Instruction instruction : instructions) {
+            if (instruction.operations().getFirst() instanceof Operation.Transfer transfer
+                    && exists(transfer.from())
+                    && exists(transfer.to())) {
+                int payer = (int) transfer.from();
+                sum += pageOf(payer)[offset(payer) + KEY_OFFSET] + pageOf(payer)[stateOffset(payer)];
+                sum += balances[payer] + balances[(int) transfer.to()];
+            }
+        }
+        prefetched += sum;
     }
 
-    /** Ends a block: rehashes what it changed, and returns what it overwrote. */
-    Undo commit() {
-        if (isCommitted()) {
-            return Undo.NOTHING;
+    /** Changes a balance, and notes an entry that says why. */
+    void post(int number, long signedAmount, int position, Hash bodyHash) {
+        balances[number] = Math.addExact(balances[number], signedAmount);
+        changedInBlock.set(number);
+        postings.add(number, position, bodyHash, signedAmount, balances[number]);
+    }
+
+    /** Ends a block: chains its entries, and rehashes what they changed. */
+    Replaced commit(BlockHeader block) {
+        if (postings.count() == 0) {
+            return new Replaced(Undo.NOTHING, EarlierNodes.NONE);
         }
-        var undo = new Undo(sortedOverwritten(), Bytes.wrap(tree.copyOfLevel(AccountRange.MAX_LEVEL)));
-        var changed = new int[undo.states().count()];
-        Arrays.setAll(changed, undo.states()::number);
-        for (int number : changed) {
-            hashLeaf(number);
-            everChanged.set(number);
+        int[] changed = changedInBlock.stream().toArray();
+        var undo = new Undo(states(changed), Bytes.wrap(tree.copyOfLevel(AccountRange.MAX_LEVEL)));
+        for (int posting = 0; posting < postings.count(); posting++) {
+            int number = postings.account(posting);
+            postings.enter(posting, block, pageOf(number), stateOffset(number));
         }
-        tree.rehashAbove(changed);
+        everChanged.or(changedInBlock);
         changedInBlock.clear();
-        overwritten.clear();
-        return undo;
+        postings.clear();
+        return new Replaced(undo, tree.update(changed, this::copyLeaf, Account.BYTES));
     }
 
     /** Where in its page an account's balance lies, with the head of its entries after it. */
@@ -191,47 +206,20 @@ public final class Accounts {
         for (int item = 0; item < states.count(); item++) {
             int number = states.number(item);
             MalformedException.require(exists(number), "a state is of an account that does not exist");
-            states.copyTo(item, pageOf(number));
+            states.copyTo(item, pageOf(number), stateOffset(number));
             everChanged.set(number);
         }
-    }
-
-    private void keepForUndo(int number) {
-        if (!changedInBlock.get(number)) {
-            changedInBlock.set(number);
-            if (!overwritten.hasRemaining()) {
-                overwritten = ByteBuffer.allocate(2 * overwritten.capacity()).put(overwritten.flip());
-            }
-            putState(overwritten, number);
-        }
-    }
-
-    private AccountStates sortedOverwritten() {
-        var numberThenItem = new long[overwritten.position() / AccountStates.ITEM_BYTES];
-        Arrays.setAll(numberThenItem, item -> (long) overwritten.getInt(item * AccountStates.ITEM_BYTES) << 32 | item);
-        Arrays.sort(numberThenItem);
-        var out = ByteBuffer.allocate(overwritten.position());
-        for (long pair : numberThenItem) {
-            out.put(overwritten.array(), (int) pair * AccountStates.ITEM_BYTES, AccountStates.ITEM_BYTES);
-        }
-        return new AccountStates(Bytes.wrap(out.array()));
     }
 
     private void putState(ByteBuffer out, int number) {
         out.putInt(number).put(pageOf(number), stateOffset(number), AccountStates.STATE_BYTES);
     }
 
-    private void hashLeaf(int number) {
-        tree.setLeaf(number, pageOf(number), offset(number), Account.BYTES);
+    private void copyLeaf(int number, byte[] target, int targetOffset) {
+        System.arraycopy(pageOf(number), offset(number), target, targetOffset, Account.BYTES);
     }
 
     private byte[] pageOf(int number) {
         return pages[number / PAGE_SIZE];
-    }
-
-    private void requireCommitted() {
-        if (!isCommitted()) {
-            throw new IllegalStateException("the accounts were asked for a state in the middle of a block");
-        }
     }
 }

@@ -7,6 +7,7 @@ import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every result whose id could still run. One that used its id is found by origin and id; any other only by its body's
@@ -26,12 +27,15 @@ public final class IdWindow {
     /** Any other row: the body's hash, the place. */
     private static final int OTHER_PLACE_COLUMN = 4;
 
-    private record Bucket(WordTable used, WordTable others) {}
+    private record Bucket(long number, WordTable used, WordTable others) {}
 
     private final Timing timing;
     private final Scatter scatter;
     private final NavigableMap<Long, Bucket> buckets = new TreeMap<>();
     private long firstBucket;
+
+    /** The one that was added to last, which is nearly always the next to be wanted. */
+    private @Nullable Bucket latest;
 
     /** An empty window. The caller adds the results of every block since {@link #earliestBlockMillis}. */
     public IdWindow(Timing timing, Scatter scatter, long ledgerMillis) {
@@ -51,7 +55,7 @@ public final class IdWindow {
     }
 
     public Trace trace(TransactionKey key) {
-        Bucket bucket = buckets.get(bucketOf(key.id()));
+        Bucket bucket = find(bucketOf(key.id()));
         if (bucket == null) {
             return Trace.NONE;
         }
@@ -76,7 +80,11 @@ public final class IdWindow {
         if (!covers(key.id())) {
             return;
         }
-        Bucket bucket = buckets.computeIfAbsent(bucketOf(key.id()), _ -> newBucket());
+        Bucket bucket = find(bucketOf(key.id()));
+        if (bucket == null) {
+            bucket = buckets.computeIfAbsent(bucketOf(key.id()), this::newBucket);
+        }
+        latest = bucket;
         Hash body = key.bodyHash();
         if (result.outcome().usesId()) {
             bucket.used.add(
@@ -96,6 +104,7 @@ public final class IdWindow {
     public void forgetClosedAt(long ledgerMillis) {
         firstBucket = Math.max(firstBucket, firstOpenBucket(timing, ledgerMillis));
         buckets.headMap(firstBucket).clear();
+        latest = null;
     }
 
     public long size() {
@@ -104,9 +113,15 @@ public final class IdWindow {
                 .sum();
     }
 
-    private Bucket newBucket() {
+    private @Nullable Bucket find(long number) {
+        return latest != null && latest.number == number ? latest : buckets.get(number);
+    }
+
+    private Bucket newBucket(long number) {
         return new Bucket(
-                new WordTable(scatter, 2, USED_PLACE_COLUMN + 1), new WordTable(scatter, 4, OTHER_PLACE_COLUMN + 1));
+                number,
+                new WordTable(scatter, 2, USED_PLACE_COLUMN + 1),
+                new WordTable(scatter, 4, OTHER_PLACE_COLUMN + 1));
     }
 
     private static long firstOpenBucket(Timing timing, long ledgerMillis) {

@@ -50,22 +50,27 @@ public final class Ledger {
 
     /** Runs the next block whole, and forgets the ids that have closed. */
     public RanBlock apply(BlockHeader header, List<Transaction> transactions) {
-        BlockRun run = begin(header);
-        transactions.forEach(run::apply);
+        return applyPacked(header, List.of(Instructions.of(transactions)));
+    }
+
+    /** The same, for a caller that has had each batch packed on another thread. */
+    public RanBlock applyPacked(BlockHeader header, List<Instructions> batches) {
+        BlockRun run = begin(header, batches);
+        run.advance(Integer.MAX_VALUE);
         window.forgetClosedAt(header.timeMillis());
         return finish(run);
     }
 
     /** For a caller that runs a block in slices, and tells the {@link #window} itself when to forget. */
-    public BlockRun begin(BlockHeader header) {
+    public BlockRun begin(BlockHeader header, List<Instructions> batches) {
         requireNext(header);
-        return new BlockRun(header, timing, accounts, window);
+        return new BlockRun(header, batches, timing, accounts, window);
     }
 
     public RanBlock finish(BlockRun run) {
         BlockHeader header = run.header();
         requireNext(header);
-        Undo undo = accounts.commit();
+        Accounts.Replaced replaced = accounts.commit(header);
         var tree = new ResultTree(run.results());
         var record = new BlockRecord(
                 header.height(),
@@ -75,7 +80,7 @@ public final class Ledger {
                 tree.root());
         Frontier.Grown history = head.history().append(record);
         head = new Head(header, summary(accounts, history.frontier()), tree.root(), history.frontier());
-        return new RanBlock(head, record, tree, history.completed(), undo);
+        return new RanBlock(head, record, tree, history.completed(), replaced.undo(), replaced.nodes());
     }
 
     /** As of the last block that was finished. */

@@ -3,13 +3,16 @@ package granary.execution.ledger;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Reader;
+import granary.protocol.crypto.Hash;
 import granary.protocol.state.Result;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 
 /** One block's results, back to back, as they are hashed, stored and sent to learners. */
 public record PackedResults(long height, Bytes bytes) {
+    /** After the origin and the id. */
+    private static final int BODY_HASH_OFFSET = 3 * Long.BYTES;
+
     public PackedResults {
         MalformedException.require(bytes.length() % Result.BYTES == 0, "the results are cut short");
     }
@@ -20,7 +23,11 @@ public record PackedResults(long height, Bytes bytes) {
 
     public Result get(int position) {
         int offset = Objects.checkIndex(position, count()) * Result.BYTES;
-        return Result.read(new Reader(Arrays.copyOfRange(bytes.array(), offset, offset + Result.BYTES)));
+        return Result.read(new Reader(bytes.array(), offset, Result.BYTES));
+    }
+
+    public Hash bodyHash(int position) {
+        return Hash.at(bytes.array(), position * Result.BYTES + BODY_HASH_OFFSET);
     }
 
     public void forEach(BiConsumer<Result, Place> action) {

@@ -23,10 +23,7 @@ public final class PageCopy {
     /** Takes back the latest block that is still in the copy. */
     public void undo(Undo undo) {
         AccountStates states = undo.states();
-        int end = states.firstFrom((index + 1) * Accounts.PAGE_SIZE);
-        for (int item = states.firstFrom(index * Accounts.PAGE_SIZE); item < end; item++) {
-            states.copyTo(item, page);
-        }
+        states.layOver(index * Accounts.PAGE_SIZE, page);
         if (states.count() > 0) {
             pageRoots = undo.pageRoots().array();
         }

@@ -9,8 +9,10 @@ import java.util.List;
  * All that came of running one block.
  *
  * @param completed the subtrees of history that this block's record completed, by level
+ * @param earlierNodes of the accounts tree. With the undo record, they prove accounts as they were before this block
  */
-public record RanBlock(Head head, BlockRecord record, ResultTree tree, List<Hash> completed, Undo undo) {
+public record RanBlock(
+        Head head, BlockRecord record, ResultTree tree, List<Hash> completed, Undo undo, EarlierNodes earlierNodes) {
     public long height() {
         return head.height();
     }

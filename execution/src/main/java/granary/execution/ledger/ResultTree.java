@@ -12,9 +12,7 @@ public final class ResultTree {
     public ResultTree(PackedResults results) {
         this.results = results;
         tree = new FlatTree(results.count());
-        for (int position = 0; position < results.count(); position++) {
-            tree.setLeaf(position, results.bytes().array(), position * Result.BYTES, Result.BYTES);
-        }
+        tree.setLeaves(0, results.bytes().array(), Result.BYTES);
         tree.rehashAll();
     }
 

@@ -17,7 +17,10 @@ final class WordTable {
     private final int rowWords;
     private final List<long[]> pages = new ArrayList<>();
 
-    /** Each holds a row's number plus one, or zero. */
+    /**
+     * Each is zero, or holds a row's number plus one in its low bits. The bits that are left hold more of the key's hash,
+     * so that a search seldom has to look at a row that is not the one it wants.
+     */
     private int[] slots = new int[8];
 
     private int rows;
@@ -33,9 +36,11 @@ final class WordTable {
         if (rows == 0) {
             return ABSENT;
         }
-        for (int slot = home(a, b, c, d); slots[slot] != 0; slot = next(slot)) {
-            int row = slots[slot] - 1;
-            if (word(row, 0) == a && word(row, 1) == b && (!longKeys || (word(row, 2) == c && word(row, 3) == d))) {
+        int hash = (int) scatter.of(a, b, c, d);
+        int mask = slots.length - 1;
+        for (int slot = hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
+            int row = (slots[slot] & mask) - 1;
+            if (((slots[slot] ^ hash) & ~mask) == 0 && hasKey(row, a, b, c, d)) {
                 return row;
             }
         }
@@ -65,19 +70,18 @@ final class WordTable {
         return rows;
     }
 
+    private boolean hasKey(int row, long a, long b, long c, long d) {
+        return word(row, 0) == a && word(row, 1) == b && (!longKeys || (word(row, 2) == c && word(row, 3) == d));
+    }
+
     private void point(int row) {
-        int slot = home(word(row, 0), word(row, 1), longKeys ? word(row, 2) : 0, longKeys ? word(row, 3) : 0);
+        int hash =
+                (int) scatter.of(word(row, 0), word(row, 1), longKeys ? word(row, 2) : 0, longKeys ? word(row, 3) : 0);
+        int mask = slots.length - 1;
+        int slot = hash & mask;
         while (slots[slot] != 0) {
-            slot = next(slot);
+            slot = (slot + 1) & mask;
         }
-        slots[slot] = row + 1;
-    }
-
-    private int home(long a, long b, long c, long d) {
-        return (int) scatter.of(a, b, c, d) & (slots.length - 1);
-    }
-
-    private int next(int slot) {
-        return (slot + 1) & (slots.length - 1);
+        slots[slot] = (hash & ~mask) | (row + 1);
     }
 }

@@ -15,8 +15,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Answers reads. The ledger does not wait for seals, so a read is proven at the present height and held until that
- * height is sealed. If the seals pass it by, it is proven again.
+ * Answers reads: at once under the latest seal, if that is high enough for the reader and close behind the ledger.
+ * Otherwise a read is proven at the present height and held until that height is sealed, since the ledger does not wait
+ * for seals. If the seals pass it by, it is proven again.
  */
 final class Reads {
     private static final int READS_PER_MEMBER = 2048;
@@ -97,29 +98,36 @@ final class Reads {
             reads.charge(member, -1);
             return;
         }
-        if (!canProve(pending) || !accountsPerTick.spend(member, pending.weight())) {
-            waiting.add(pending);
-            return;
-        }
-        long height = vantage.ledger().head().height();
-        ProvenAccounts proven = vantage.ledger().accounts().prove(pending.read.range());
         SealedHead sealed = vantage.sealed();
-        if (sealed != null && sealed.height() == height) {
-            answer(pending, sealed, proven);
-        } else {
+        if (sealed != null
+                && reachesFloor(sealed.height(), pending)
+                && vantage.canProveAccounts(sealed)
+                && takesTurn(pending)) {
+            answer(pending, sealed, vantage.proveAccounts(pending.read.range(), sealed));
+        } else if (canHold(pending) && takesTurn(pending)) {
+            Ledger ledger = vantage.ledger();
             heldAccounts.charge(member, pending.weight());
-            held.add(new Held(pending, height, proven));
+            held.add(new Held(pending, ledger.head().height(), ledger.accounts().prove(pending.read.range())));
+        } else {
+            waiting.add(pending);
         }
     }
 
-    private boolean canProve(Pending pending) {
+    private boolean canHold(Pending pending) {
         Ledger ledger = vantage.ledger();
+        return vantage.isSealable()
+                && reachesFloor(ledger.head().height(), pending)
+                && heldAccounts.admits(pending.client.member(), pending.weight());
+    }
+
+    private static boolean reachesFloor(long height, Pending pending) {
+        return height >= pending.read.floorHeight();
+    }
+
+    private boolean takesTurn(Pending pending) {
         return vantage.isOpen()
-                && vantage.isSealable()
-                && ledger.accounts().isCommitted()
-                && ledger.head().height() >= pending.read.floorHeight()
-                && heldAccounts.admits(pending.client.member(), pending.weight())
-                && host.network().hasRoom(pending.client);
+                && host.network().hasRoom(pending.client)
+                && accountsPerTick.spend(pending.client.member(), pending.weight());
     }
 
     private void answer(Pending pending, SealedHead sealed, ProvenAccounts proven) {

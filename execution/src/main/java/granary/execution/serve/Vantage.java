@@ -10,8 +10,11 @@ import granary.execution.ledger.SealedHead;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.message.ClientMessage;
+import granary.protocol.state.AccountRange;
 import granary.protocol.state.BlockRecord;
+import granary.protocol.state.ProvenAccounts;
 import granary.protocol.state.ProvenBlock;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -21,11 +24,15 @@ import org.jspecify.annotations.Nullable;
 final class Vantage {
     private static final int MAX_RECENT_RESULTS = 400_000;
 
+    /** Reads are answered under a seal that is up to this many blocks behind the ledger. */
+    private static final int MAX_UNSEALED_BLOCKS = 3;
+
     private record Recent(BlockRecord record, ResultTree tree, Frontier before, List<Hash> completed) {}
 
     private final Ledger ledger;
     private final int maxRecentBlocks;
     private final NavigableMap<Long, Recent> recent = new TreeMap<>();
+    private final List<RanBlock> latest = new ArrayList<>();
     private long recentResults;
     private Frontier history;
     private boolean sealable;
@@ -68,12 +75,26 @@ final class Vantage {
 
     void ran(RanBlock block, boolean finalizedItself) {
         sealable = finalizedItself;
+        latest.add(block);
+        if (latest.size() > MAX_UNSEALED_BLOCKS) {
+            latest.removeFirst();
+        }
         recent.put(block.height(), new Recent(block.record(), block.tree(), history, block.completed()));
         recentResults += block.record().results();
         history = block.head().history();
         while (recent.size() > maxRecentBlocks || recentResults > MAX_RECENT_RESULTS) {
             recentResults -= recent.pollFirstEntry().getValue().record.results();
         }
+    }
+
+    /** Whether the ledger has not yet run too far past this seal for {@link #proveAccounts}. */
+    boolean canProveAccounts(SealedHead under) {
+        return history.size() - under.height() <= latest.size();
+    }
+
+    ProvenAccounts proveAccounts(AccountRange range, SealedHead under) {
+        int since = Math.toIntExact(history.size() - under.height());
+        return ledger.accounts().proveBefore(latest.subList(latest.size() - since, latest.size()), range);
     }
 
     /** Blocks from this height on can be proven from memory. */

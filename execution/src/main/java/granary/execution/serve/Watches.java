@@ -17,8 +17,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /** Tells clients what becomes, or became, of the transactions that they name. */
 final class Watches {
@@ -31,7 +29,7 @@ final class Watches {
     private final Quota quota;
     private final Allowance keysPerTick;
     private final LinkedHashMap<ClientId, Watcher> watchers = new LinkedHashMap<>();
-    private final NavigableMap<TransactionKey, List<Watcher>> open = new TreeMap<>(Watcher.BY_CLOSING);
+    private final OpenWatches open = new OpenWatches();
 
     /** A member has one errand out at a time, however many connections it opens. */
     private final BitSet membersOnErrands = new BitSet();
@@ -60,19 +58,14 @@ final class Watches {
     void disconnected(ClientId client) {
         Watcher watcher = watchers.remove(client);
         if (watcher != null) {
-            for (TransactionKey key : watcher.open) {
-                open.computeIfPresent(key, (_, others) -> {
-                    others.remove(watcher);
-                    return others.isEmpty() ? null : others;
-                });
-            }
+            watcher.open.forEach(key -> open.remove(key, watcher));
             quota.charge(client.member(), -watcher.charged);
         }
     }
 
     void ran(RanBlock block) {
         if (!open.isEmpty()) {
-            block.results().forEach((result, _) -> refile(result.key()));
+            open.candidatesAmong(block.results()).forEach(this::refile);
         }
         while (!open.isEmpty() && isClosed(open.firstKey())) {
             refile(open.firstKey());
@@ -99,17 +92,14 @@ final class Watches {
         if (trace instanceof Trace.Ran || isClosed(key)) {
             watcher.conclude(key, trace);
         } else if (watcher.open.add(key)) {
-            open.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(watcher);
+            open.add(key, watcher);
         }
     }
 
     private void refile(TransactionKey key) {
-        List<Watcher> waiting = open.remove(key);
-        if (waiting != null) {
-            for (Watcher watcher : waiting) {
-                watcher.open.remove(key);
-                file(watcher, key);
-            }
+        for (Watcher watcher : open.removeAll(key)) {
+            watcher.open.remove(key);
+            file(watcher, key);
         }
     }
 

@@ -2,6 +2,7 @@ package granary.execution.supply;
 
 import static java.util.Objects.requireNonNull;
 
+import granary.execution.ledger.Instructions;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.Segment;
@@ -10,7 +11,6 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.locker.EvidenceLocker;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
-import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
@@ -99,14 +99,14 @@ public final class BlockSupply {
         startedBatches -= next.deliveries.size();
         startMore();
         Waiting source = next.source;
-        var transactions = new ArrayList<Transaction>();
+        var batches = new ArrayList<Instructions>();
         for (Delivery delivery : next.deliveries) {
             if (delivery.fault != null) {
                 alarm(source.block, delivery.fault.explanation());
             }
-            transactions.addAll(requireNonNull(delivery.transactions));
+            batches.add(requireNonNull(delivery.transactions));
         }
-        return new ReadyBlock(source.block.header(), source.finalization, transactions, source.arrivedMillis);
+        return new ReadyBlock(source.block.header(), source.finalization, batches, source.arrivedMillis);
     }
 
     /** Whether the caller should stop adding blocks for now. */

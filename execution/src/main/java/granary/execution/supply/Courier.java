@@ -1,5 +1,6 @@
 package granary.execution.supply;
 
+import granary.execution.ledger.Instructions;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.SignedHeader;
@@ -25,7 +26,7 @@ import java.util.function.Consumer;
 final class Courier {
     private sealed interface Checked {}
 
-    private record Sound(List<Transaction> transactions) implements Checked {}
+    private record Sound(Instructions transactions) implements Checked {}
 
     private record Voided(Fault fault, Verified<Evidence> evidence) implements Checked {}
 
@@ -59,7 +60,7 @@ final class Courier {
         host.workers().run(() -> verifier.storage().certificate(certificate), verdict -> {
             if (verdict instanceof Rejected<AvailabilityCertificate>(Fault fault)) {
                 delivery.fault = fault;
-                complete(delivery, List.of());
+                complete(delivery, Instructions.NONE);
             } else if (!delivery.abandoned) {
                 fetch(delivery);
             }
@@ -103,7 +104,7 @@ final class Courier {
     /** Runs as a task. */
     private Checked check(SignedHeader signed, List<Verified<Piece>> pieces) {
         return switch (verifier.batches().batch(signed.header(), pieces)) {
-            case Verified<List<Transaction>> sound -> new Sound(sound.value());
+            case Verified<List<Transaction>> sound -> new Sound(Instructions.of(sound.value()));
             case Rejected<List<Transaction>>(Fault fault) -> {
                 var evidence = new Evidence.VoidBatch(
                         signed, pieces.stream().map(Verified::value).toList());
@@ -113,14 +114,14 @@ final class Courier {
     }
 
     private void onChecked(Hash batch, Checked checked) {
-        List<Transaction> transactions = switch (checked) {
+        Instructions transactions = switch (checked) {
             case Sound sound -> sound.transactions();
             case Voided(Fault fault, Verified<Evidence> evidence) -> {
                 host.monitor().count("void_batches", 1);
                 host.monitor().blame(evidence.value().accused(), fault);
                 locker.keep(evidence);
                 voided.accept(evidence.value().accused());
-                yield List.of();
+                yield Instructions.NONE;
             }
         };
         fetcher.cancel(batch);
@@ -130,7 +131,7 @@ final class Courier {
         }
     }
 
-    private void complete(Delivery delivery, List<Transaction> transactions) {
+    private void complete(Delivery delivery, Instructions transactions) {
         delivery.transactions = transactions;
         delivered.accept(delivery);
     }

@@ -1,10 +1,9 @@
 package granary.execution.supply;
 
+import granary.execution.ledger.Instructions;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.crypto.Hash;
-import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Fault;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One certificate on its way to becoming transactions. */
@@ -14,7 +13,7 @@ final class Delivery {
 
     /** Null until the verdict. Empty if the certificate is invalid or the batch void. */
     @Nullable
-    List<Transaction> transactions;
+    Instructions transactions;
 
     /** What was wrong with the certificate itself. */
     @Nullable

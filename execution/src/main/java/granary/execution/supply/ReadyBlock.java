@@ -1,8 +1,8 @@
 package granary.execution.supply;
 
+import granary.execution.ledger.Instructions;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.VoteCertificate;
-import granary.protocol.transaction.Transaction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +13,4 @@ import org.jspecify.annotations.Nullable;
  * @param arrivedMillis when we learnt that it was final, by the steady clock
  */
 public record ReadyBlock(
-        BlockHeader header,
-        @Nullable VoteCertificate finalization,
-        List<Transaction> transactions,
-        long arrivedMillis) {}
+        BlockHeader header, @Nullable VoteCertificate finalization, List<Instructions> batches, long arrivedMillis) {}

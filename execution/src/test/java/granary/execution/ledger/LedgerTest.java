@@ -92,7 +92,8 @@ class LedgerTest {
     void blockThatDoesNotFollowStopsTheLedger() {
         BlockHeader first = Fixture.after(ledger.head().header(), NOW);
 
-        assertThatThrownBy(() -> ledger.begin(Fixture.after(first, NOW + 1))).isInstanceOf(IllegalStateException.class);
+        assertThatThrownBy(() -> ledger.begin(Fixture.after(first, NOW + 1), List.of()))
+                .isInstanceOf(IllegalStateException.class);
     }
 
     private List<Outcome> run(long timeMillis, Transaction... transactions) {

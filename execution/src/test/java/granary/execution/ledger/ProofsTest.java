@@ -2,6 +2,7 @@ package granary.execution.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Domain;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerkleTree;
@@ -50,19 +51,18 @@ class ProofsTest {
 
     @Test
     void flatTreeHasThePlainShapeAtEverySize() {
-        for (int size = 0; size <= 40; size++) {
+        for (int size = 0; size <= 600; size++) {
             var values = new byte[size];
             random.nextBytes(values);
             var flat = new FlatTree(size);
-            IntStream.range(0, size).forEach(leaf -> flat.setLeaf(leaf, values, leaf, 1));
+            flat.setLeaves(0, values, 1);
             flat.rehashAll();
             int[] changed =
                     IntStream.range(0, size).filter(_ -> random.nextInt(4) == 0).toArray();
             for (int leaf : changed) {
                 values[leaf]++;
-                flat.setLeaf(leaf, values, leaf, 1);
             }
-            flat.rehashAbove(changed);
+            flat.update(changed, (leaf, target, offset) -> target[offset] = values[leaf], 1);
 
             var plain = new MerkleTree(IntStream.range(0, size)
                     .mapToObj(leaf -> Domain.LEAF.hash(values, leaf, 1))
@@ -70,6 +70,36 @@ class ProofsTest {
             assertThat(flat.root()).isEqualTo(plain.root());
             IntStream.range(0, size)
                     .forEach(leaf -> assertThat(flat.path(0, leaf)).isEqualTo(plain.path(leaf)));
+        }
+    }
+
+    @Test
+    void accountsAreProvenAsTheyWereBeforeTheLatestBlocksEvenWhileAnotherRuns() {
+        int count = Accounts.PAGE_SIZE + 37;
+        var fixture = new Fixture(Collections.nCopies(count, 1000L));
+        Ledger ledger = fixture.open(1);
+        List<AccountRange> ranges = Stream.of(0, 1, 5, AccountRange.MAX_LEVEL)
+                .flatMap(level -> Stream.of(0, 700, count - 1).map(number -> new AccountRange(level, number >> level)))
+                .toList();
+        var blocks = new ArrayList<RanBlock>();
+        var proofs = new ArrayList<List<ProvenAccounts>>();
+        for (int block = 0; block < 6; block++) {
+            proofs.add(ranges.stream().map(ledger.accounts()::prove).toList());
+            BlockHeader next =
+                    Fixture.after(ledger.head().header(), ledger.head().timeMillis() + 1);
+            List<Transaction> transfers = Stream.generate(() -> fixture.transfer(
+                            fixture.idAt(next.timeMillis()), random.nextInt(count), random.nextInt(count), 1))
+                    .limit(block % 3 * 1000)
+                    .toList();
+            BlockRun run = ledger.begin(next, List.of(Instructions.of(transfers)));
+            run.advance(transfers.size());
+
+            for (int earlier = 0; earlier <= block; earlier++) {
+                List<RanBlock> since = blocks.subList(earlier, block);
+                assertThat(ranges.stream().map(range -> ledger.accounts().proveBefore(since, range)))
+                        .isEqualTo(proofs.get(earlier));
+            }
+            blocks.add(ledger.finish(run));
         }
     }
 

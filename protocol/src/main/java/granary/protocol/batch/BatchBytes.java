@@ -26,7 +26,8 @@ public final class BatchBytes {
         var in = new Reader(batch);
         var transactions = new ArrayList<Transaction>();
         while (in.remaining() > 0) {
-            transactions.add(Transaction.parse(Bytes.wrap(in.raw(in.u16()))));
+            int length = in.u16();
+            transactions.add(Transaction.parse(batch, in.skip(length), length));
         }
         return transactions;
     }

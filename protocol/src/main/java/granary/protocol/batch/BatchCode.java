@@ -29,7 +29,12 @@ public final class BatchCode {
 
     /** Puts pieces under a root, whether or not they are the coding of anything. */
     public static Coded commit(byte[] batch, byte[][] pieces) {
-        var tree = new MerkleTree(Arrays.stream(pieces).map(Domain.LEAF::hash).toList());
+        return commit(
+                batch, pieces, Arrays.stream(pieces).map(Domain.LEAF::hash).toList());
+    }
+
+    private static Coded commit(byte[] batch, byte[][] pieces, List<Hash> leaves) {
+        var tree = new MerkleTree(leaves);
         List<Piece> withPaths = IntStream.range(0, pieces.length)
                 .mapToObj(index -> new Piece(index, Bytes.wrap(pieces[index]), tree.path(index)))
                 .toList();
@@ -49,8 +54,23 @@ public final class BatchCode {
     public Optional<Coded> rebuild(BatchHeader header, List<Piece> pieces) {
         int[] indexes = pieces.stream().mapToInt(Piece::index).toArray();
         byte[][] data = pieces.stream().map(piece -> piece.data().array()).toArray(byte[][]::new);
-        Coded again = encode(code.decode(indexes, data, header.length()));
+        byte[] batch = code.decode(indexes, data, header.length());
+        byte[][] recoded = code.encode(batch);
+        Coded again = commit(batch, recoded, leavesOf(recoded, pieces));
         return again.root().equals(header.root()) ? Optional.of(again) : Optional.empty();
+    }
+
+    /** A piece that belongs has been hashed once already, and if its neighbour belongs too, that one's path begins with the hash. */
+    private List<Hash> leavesOf(byte[][] recoded, List<Piece> belonging) {
+        var held = new Piece[total + 1];
+        belonging.forEach(piece -> held[piece.index()] = piece);
+        return IntStream.range(0, total)
+                .mapToObj(index -> held[index] != null
+                                && held[index ^ 1] != null
+                                && Arrays.equals(held[index].data().array(), recoded[index])
+                        ? held[index ^ 1].path().siblings().getFirst()
+                        : Domain.LEAF.hash(recoded[index]))
+                .toList();
     }
 
     public boolean belongs(BatchHeader header, Piece piece) {

@@ -1,16 +1,33 @@
 package granary.protocol.codec;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 
 /** Reads a fixed layout from untrusted bytes. It throws only {@link MalformedException}, and believes no length. */
 public final class Reader {
-    private final ByteBuffer buffer;
+    private static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    private final byte[] bytes;
+    private final int end;
+    private int position;
 
     public Reader(byte[] bytes) {
-        buffer = ByteBuffer.wrap(bytes);
+        this(bytes, 0, bytes.length);
+    }
+
+    /** Reads a part of an array in place. */
+    public Reader(byte[] bytes, int offset, int length) {
+        this.bytes = bytes;
+        position = Objects.checkFromIndexSize(offset, length, bytes.length);
+        end = offset + length;
     }
 
     /** Reads one value that must fill the bytes exactly. */
@@ -22,26 +39,24 @@ public final class Reader {
     }
 
     public int u8() {
-        return Byte.toUnsignedInt(need(1).get());
+        return Byte.toUnsignedInt(bytes[skip(Byte.BYTES)]);
     }
 
     public int u16() {
-        return Short.toUnsignedInt(need(2).getShort());
+        return Short.toUnsignedInt((short) SHORTS.get(bytes, skip(Short.BYTES)));
     }
 
     public int i32() {
-        return need(4).getInt();
+        return (int) INTS.get(bytes, skip(Integer.BYTES));
     }
 
     public long i64() {
-        return need(8).getLong();
+        return (long) LONGS.get(bytes, skip(Long.BYTES));
     }
 
     public byte[] raw(int length) {
-        ByteBuffer source = need(length);
-        var bytes = new byte[length];
-        source.get(bytes);
-        return bytes;
+        int start = skip(length);
+        return Arrays.copyOfRange(bytes, start, start + length);
     }
 
     public byte[] sized() {
@@ -51,6 +66,9 @@ public final class Reader {
     /** Every value takes at least one byte, which bounds what a false count can make us allocate. */
     public <T> List<T> each(int count, Function<Reader, T> read) {
         need(count);
+        if (count == 1) {
+            return List.of(read.apply(this));
+        }
         var values = new ArrayList<T>(Math.min(count, 1024));
         for (int i = 0; i < count; i++) {
             values.add(read.apply(this));
@@ -58,16 +76,24 @@ public final class Reader {
         return List.copyOf(values);
     }
 
+    /** Passes over some bytes, and returns where in the array they start. */
+    public int skip(int length) {
+        need(length);
+        int start = position;
+        position += length;
+        return start;
+    }
+
+    /** In the whole array. */
     public int position() {
-        return buffer.position();
+        return position;
     }
 
     public int remaining() {
-        return buffer.remaining();
+        return end - position;
     }
 
-    private ByteBuffer need(int bytes) {
-        MalformedException.require(bytes >= 0 && bytes <= buffer.remaining(), "the bytes end too early");
-        return buffer;
+    private void need(int length) {
+        MalformedException.require(length >= 0 && length <= remaining(), "the bytes end too early");
     }
 }

@@ -54,6 +54,13 @@ public enum Domain {
         }
     }
 
+    /** Hashes inputs of one length that lie back to back, and lays their hashes back to back in another array. */
+    public void hashEach(int count, byte[] source, int offset, int length, byte[] target, int targetOffset) {
+        for (int i = 0; i < count; i++) {
+            hashInto(source, offset + i * length, length, target, targetOffset + i * Hash.BYTES);
+        }
+    }
+
     private static MessageDigest newSha256() {
         try {
             return MessageDigest.getInstance("SHA-256", "SUN");

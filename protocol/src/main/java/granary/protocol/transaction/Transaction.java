@@ -8,6 +8,7 @@ import granary.protocol.crypto.Domain;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,13 +16,20 @@ import org.jspecify.annotations.Nullable;
 public final class Transaction {
     public static final int MAX_BYTES = 8192;
 
-    private final Bytes bytes;
+    /** Where its bytes lie, which may be in the middle of a batch. */
+    private final byte[] array;
+
+    private final int offset;
+    private final int length;
     private final Body body;
     private final TransactionKey key;
     private final List<Authorisation> authorisations;
 
-    private Transaction(Bytes bytes, Body body, Hash bodyHash, List<Authorisation> authorisations) {
-        this.bytes = bytes;
+    private Transaction(
+            byte[] array, int offset, int length, Body body, Hash bodyHash, List<Authorisation> authorisations) {
+        this.array = array;
+        this.offset = offset;
+        this.length = length;
         this.body = body;
         this.key = new TransactionKey(body.origin(), body.id(), bodyHash);
         this.authorisations = authorisations;
@@ -36,18 +44,24 @@ public final class Transaction {
         return of(body, Authorisation.sign(genesis, signer, List.of(body.hash())));
     }
 
-    /** Whether a transaction is malformed is decided here, by its bytes alone. */
     public static Transaction parse(Bytes bytes) {
-        MalformedException.require(bytes.length() <= MAX_BYTES, "a transaction has at most 8192 bytes");
-        return Reader.decode(bytes.array(), in -> {
-            Body body = Body.read(in);
-            Hash bodyHash = Domain.LEAF.hash(bytes.array(), 0, in.position());
-            return new Transaction(bytes, body, bodyHash, in.each(body.signers().size(), Authorisation::read));
-        });
+        return parse(bytes.array(), 0, bytes.length());
+    }
+
+    /** Whether a transaction is malformed is decided here, by its bytes alone. It keeps hold of the whole array. */
+    public static Transaction parse(byte[] array, int offset, int length) {
+        MalformedException.require(length <= MAX_BYTES, "a transaction has at most 8192 bytes");
+        var in = new Reader(array, offset, length);
+        Body body = Body.read(in);
+        Hash bodyHash = Domain.LEAF.hash(array, offset, in.position() - offset);
+        List<Authorisation> authorisations = in.each(body.signers().size(), Authorisation::read);
+        MalformedException.require(in.remaining() == 0, "bytes are left over");
+        return new Transaction(array, offset, length, body, bodyHash, authorisations);
     }
 
     public Bytes bytes() {
-        return bytes;
+        boolean whole = length == array.length;
+        return Bytes.wrap(whole ? array : Arrays.copyOfRange(array, offset, offset + length));
     }
 
     public Body body() {
@@ -64,7 +78,7 @@ public final class Transaction {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Transaction that && bytes.equals(that.bytes);
+        return other instanceof Transaction that && bytes().equals(that.bytes());
     }
 
     @Override

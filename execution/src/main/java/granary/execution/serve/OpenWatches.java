@@ -1,0 +1,67 @@
+package granary.execution.serve;
+
+import granary.execution.ledger.PackedResults;
+import granary.protocol.transaction.TransactionKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Who is waiting for each transaction that has not run. Most results are watched at another executor, so a table of counts
+ * rules them out before the map is asked. A member that fills the table only brings back the cost of asking.
+ */
+final class OpenWatches {
+    private static final int SLOTS = 1 << 15;
+
+    private final NavigableMap<TransactionKey, List<Watcher>> byKey = new TreeMap<>(Watcher.BY_CLOSING);
+    private final int[] keysInSlot = new int[SLOTS];
+
+    boolean isEmpty() {
+        return byKey.isEmpty();
+    }
+
+    /** The one that closes first. */
+    TransactionKey firstKey() {
+        return byKey.firstKey();
+    }
+
+    void add(TransactionKey key, Watcher watcher) {
+        List<Watcher> watchers = byKey.computeIfAbsent(key, _ -> new ArrayList<>(1));
+        if (watchers.isEmpty()) {
+            keysInSlot[slotOf(key.bodyHash().word0())]++;
+        }
+        watchers.add(watcher);
+    }
+
+    void remove(TransactionKey key, Watcher watcher) {
+        List<Watcher> watchers = byKey.get(key);
+        if (watchers != null && watchers.remove(watcher) && watchers.isEmpty()) {
+            removeAll(key);
+        }
+    }
+
+    List<Watcher> removeAll(TransactionKey key) {
+        List<Watcher> watchers = byKey.remove(key);
+        if (watchers == null) {
+            return List.of();
+        }
+        keysInSlot[slotOf(key.bodyHash().word0())]--;
+        return watchers;
+    }
+
+    /** Every key among these results that is watched, and a few that are not. */
+    List<TransactionKey> candidatesAmong(PackedResults results) {
+        var candidates = new ArrayList<TransactionKey>();
+        for (int position = 0; position < results.count(); position++) {
+            if (keysInSlot[slotOf(results.bodyHash(position).word0())] > 0) {
+                candidates.add(results.get(position).key());
+            }
+        }
+        return candidates;
+    }
+
+    private static int slotOf(long hashWord) {
+        return (int) hashWord & (SLOTS - 1);
+    }
+}
