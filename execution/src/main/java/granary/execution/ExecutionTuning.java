@@ -22,7 +22,7 @@ public record ExecutionTuning(
             4096,
             256,
             128,
-            new Checkpointer.Period(64, 200_000),
+            new Checkpointer.Period(64, 180_000),
             new Learner.Limits(512, 15_000),
             Appetite.Limits.STANDARD);
 

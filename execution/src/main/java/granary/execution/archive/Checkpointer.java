@@ -26,7 +26,7 @@ public final class Checkpointer {
     /** How many checkpoints' worth of work may pile up behind one that is being written. */
     private static final int MOST_OVERDUE = 4;
 
-    /** A checkpoint is due after this many blocks, or this many results, give or take a quarter. */
+    /** A checkpoint is due after this many blocks, or this many results, and up to half as many again. */
     public record Period(int blocks, int results) {}
 
     private final Archive archive;
@@ -53,7 +53,7 @@ public final class Checkpointer {
         this.written = written;
         ledger = from.ledger();
         deltas = from.checkpoint().deltas();
-        duePercent = host.random().nextInt(25, 126);
+        duePercent = host.random().nextInt(100, 200);
     }
 
     public void ran(RanBlock block, @Nullable VoteCertificate itsFinalization) {
@@ -86,7 +86,7 @@ public final class Checkpointer {
             return;
         }
         writing = true;
-        duePercent = host.random().nextInt(75, 126);
+        duePercent = host.random().nextInt(100, 150);
         var writes = new Writes();
         if (!changed.isEmpty()) {
             putAccounts(writes);

@@ -5,16 +5,19 @@ import granary.execution.ledger.RanBlock;
 import granary.execution.ledger.SealedHead;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.message.ClientMessage;
+import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
 
 /** Watches and reads on one ledger. It takes requests at any time, and answers them only while it is open. */
 public final class ClientDesk {
+    private final Clock clock;
     private final Vantage vantage;
     private final Watches watches;
     private final Reads reads;
 
     public ClientDesk(Identity identity, Host host, Archive archive, Archive.Restored restored, int recentBlocks) {
+        clock = host.clock();
         vantage = new Vantage(restored.ledger(), restored.checkpoint().finalization() != null, recentBlocks);
         watches = new Watches(identity, host, archive, vantage);
         reads = new Reads(identity.genesis(), host, vantage);
@@ -37,7 +40,7 @@ public final class ClientDesk {
     }
 
     public void ran(RanBlock block, boolean finalizedItself) {
-        vantage.ran(block, finalizedItself);
+        vantage.ran(block, finalizedItself, clock.steadyMillis());
         watches.ran(block);
         reads.advanceWaiting();
     }

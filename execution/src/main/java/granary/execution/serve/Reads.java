@@ -101,7 +101,7 @@ final class Reads {
         SealedHead sealed = vantage.sealed();
         if (sealed != null
                 && reachesFloor(sealed.height(), pending)
-                && vantage.canProveAccounts(sealed)
+                && vantage.canProveAccounts(sealed, host.clock().steadyMillis())
                 && takesTurn(pending)) {
             answer(pending, sealed, vantage.proveAccounts(pending.read.range(), sealed));
         } else if (canHold(pending) && takesTurn(pending)) {

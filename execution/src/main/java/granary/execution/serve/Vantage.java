@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What answers are made from: the ledger, its latest seal, and its last few blocks. */
@@ -27,12 +28,17 @@ final class Vantage {
     /** Reads are answered under a seal that is up to this many blocks behind the ledger. */
     private static final int MAX_UNSEALED_BLOCKS = 3;
 
+    /** And only while the next seal is not overdue, so that an answer is never much older than what we know. */
+    private static final long MAX_UNSEALED_MILLIS = 250;
+
+    private record Ran(RanBlock block, long atMillis) {}
+
     private record Recent(BlockRecord record, ResultTree tree, Frontier before, List<Hash> completed) {}
 
     private final Ledger ledger;
     private final int maxRecentBlocks;
     private final NavigableMap<Long, Recent> recent = new TreeMap<>();
-    private final List<RanBlock> latest = new ArrayList<>();
+    private final List<Ran> latest = new ArrayList<>();
     private long recentResults;
     private Frontier history;
     private boolean sealable;
@@ -73,9 +79,9 @@ final class Vantage {
         this.sealed = sealed;
     }
 
-    void ran(RanBlock block, boolean finalizedItself) {
+    void ran(RanBlock block, boolean finalizedItself, long nowMillis) {
         sealable = finalizedItself;
-        latest.add(block);
+        latest.add(new Ran(block, nowMillis));
         if (latest.size() > MAX_UNSEALED_BLOCKS) {
             latest.removeFirst();
         }
@@ -88,13 +94,17 @@ final class Vantage {
     }
 
     /** Whether the ledger has not yet run too far past this seal for {@link #proveAccounts}. */
-    boolean canProveAccounts(SealedHead under) {
-        return history.size() - under.height() <= latest.size();
+    boolean canProveAccounts(SealedHead under, long nowMillis) {
+        return history.size() - under.height() <= latest.size()
+                && ranSince(under).allMatch(ran -> nowMillis - ran.atMillis <= MAX_UNSEALED_MILLIS);
     }
 
     ProvenAccounts proveAccounts(AccountRange range, SealedHead under) {
-        int since = Math.toIntExact(history.size() - under.height());
-        return ledger.accounts().proveBefore(latest.subList(latest.size() - since, latest.size()), range);
+        return ledger.accounts().proveBefore(ranSince(under).map(Ran::block).toList(), range);
+    }
+
+    private Stream<Ran> ranSince(SealedHead seal) {
+        return latest.stream().filter(ran -> ran.block.height() > seal.height());
     }
 
     /** Blocks from this height on can be proven from memory. */

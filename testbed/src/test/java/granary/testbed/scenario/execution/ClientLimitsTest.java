@@ -64,6 +64,24 @@ class ClientLimitsTest {
     }
 
     @Test
+    void readDoesNotWaitForTheSealOfABlockThatItHasNotSeen() {
+        world.runUntil(() -> executor.monitor().figure("sealed_height") > 0, ExecutionLayer.DEADLINE_MILLIS);
+        layer.setOrdering(false);
+        world.runFor(1000);
+        long sealedHeight = layer.chain.tip().height();
+        world.links().hold(envelope -> envelope.carries(ExecutionMessage.Attested.class));
+        layer.order(layer.transfer(1, 2, 500));
+        world.runUntil(() -> executor.status().height() > sealedHeight, ExecutionLayer.DEADLINE_MILLIS);
+
+        long request = client.sendRead(executor, AccountRange.of(2), sealedHeight);
+        world.runUntil(() -> client.answerTo(request).isPresent(), ExecutionLayer.DEADLINE_MILLIS);
+
+        ClientMessage.Accounts answer = client.answerTo(request).orElseThrow();
+        assertThat(answer.seal().height()).isEqualTo(sealedHeight);
+        assertThat(answer.accounts().accounts().getFirst().balance()).isEqualTo(TestGenesis.OPENING_BALANCE);
+    }
+
+    @Test
     void readOfAnAccountThatDoesNotExistIsAnsweredWithNone() {
         long request = client.sendRead(executor, AccountRange.of(Long.MAX_VALUE), 0);
 
