@@ -1,5 +1,6 @@
 package granary.runtime;
 
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
@@ -44,6 +45,9 @@ public final class NodeProcess {
             Runtime.getRuntime().halt(0);
         }));
         SignatureWarmUp.start();
+        if (self.layer() == Layer.EXECUTION) {
+            HashWarmUp.start();
+        }
         LOG.info(
                 "{} is listening on {}:{}, as process {}",
                 self,

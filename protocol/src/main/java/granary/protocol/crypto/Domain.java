@@ -21,6 +21,9 @@ public enum Domain {
 
     private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Domain::newSha256);
 
+    /** Set by a {@link HashRehearsal}. It changes no hash. */
+    private static volatile boolean lanesApproved;
+
     private final byte tag;
 
     Domain(int tag) {
@@ -56,8 +59,33 @@ public enum Domain {
 
     /** Hashes inputs of one length that lie back to back, and lays their hashes back to back in another array. */
     public void hashEach(int count, byte[] source, int offset, int length, byte[] target, int targetOffset) {
+        if (lanesApproved && length >= Integer.BYTES) {
+            hashInLanes(count, source, offset, length, target, targetOffset);
+        } else {
+            hashOneByOne(count, source, offset, length, target, targetOffset);
+        }
+    }
+
+    static void approveLanes() {
+        lanesApproved = true;
+    }
+
+    void hashOneByOne(int count, byte[] source, int offset, int length, byte[] target, int targetOffset) {
         for (int i = 0; i < count; i++) {
             hashInto(source, offset + i * length, length, target, targetOffset + i * Hash.BYTES);
+        }
+    }
+
+    /** A vector costs the same however few of its lanes are used, so a short tail is left to the JDK. */
+    void hashInLanes(int count, byte[] source, int offset, int length, byte[] target, int targetOffset) {
+        Sha256Lanes lanes = Sha256Lanes.OF_THREAD.get();
+        for (int done = 0; done < count; done += Sha256Lanes.LANES) {
+            int some = Math.min(Sha256Lanes.LANES, count - done);
+            if (2 * some > Sha256Lanes.LANES) {
+                lanes.hash(tag, some, source, offset + done * length, length, target, targetOffset + done * Hash.BYTES);
+            } else {
+                hashOneByOne(some, source, offset + done * length, length, target, targetOffset + done * Hash.BYTES);
+            }
         }
     }
 

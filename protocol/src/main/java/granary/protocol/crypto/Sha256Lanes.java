@@ -1,0 +1,184 @@
+package granary.protocol.crypto;
+
+import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.ROR;
+import static jdk.incubator.vector.VectorOperators.XOR;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.invoke.VarHandle;
+import java.math.BigInteger;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * SHA-256 (FIPS 180-4) of several tagged inputs of one length at once, one in each lane of a vector. The arrays of words
+ * hold word 0 of every lane, then word 1, and so on. For one thread at a time.
+ */
+final class Sha256Lanes {
+    private static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED;
+    static final int LANES = SPECIES.length();
+
+    static final ThreadLocal<Sha256Lanes> OF_THREAD = ThreadLocal.withInitial(Sha256Lanes::new);
+
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final int BLOCK_WORDS = 16;
+    private static final int STATE_WORDS = 8;
+    private static final int ROUNDS = 64;
+    private static final int[] FIRST_STATE = fractionsOfRoots(2, STATE_WORDS);
+    private static final int[] ROUND_CONSTANTS = fractionsOfRoots(3, ROUNDS);
+
+    /**
+     * Called through handles that are not constants, so that each is compiled by itself. Inlined into a caller they exceed
+     * the compiler's budget, and the vectors that it then leaves as objects make them several times slower.
+     */
+    private final MethodHandle[] kernels = {kernel("expand"), kernel("compress"), kernel("accumulate")};
+
+    private final int[] working = new int[STATE_WORDS * LANES];
+    private final int[] state = new int[STATE_WORDS * LANES];
+    private final int[] schedule = new int[ROUNDS * LANES];
+
+    /** As {@link Domain#hashEach}, for at most {@link #LANES} inputs of at least four bytes. */
+    void hash(byte tag, int count, byte[] source, int offset, int length, byte[] target, int targetOffset) {
+        for (int word = 0; word < STATE_WORDS; word++) {
+            fill(state, word, FIRST_STATE[word]);
+        }
+        // The tag, the input, a byte that marks the end, and the length.
+        int blocks = Math.ceilDiv(1 + length + 1 + Long.BYTES, BLOCK_WORDS * Integer.BYTES);
+        for (int block = 0; block < blocks; block++) {
+            for (int word = 0; word < BLOCK_WORDS; word++) {
+                load(word, (block * BLOCK_WORDS + word) * Integer.BYTES - 1, tag, count, source, offset, length);
+            }
+            if (block == blocks - 1) {
+                fill(schedule, BLOCK_WORDS - 1, Math.multiplyExact(1 + length, Byte.SIZE));
+            }
+            runKernels();
+        }
+        for (int lane = 0; lane < count; lane++) {
+            for (int word = 0; word < STATE_WORDS; word++) {
+                INTS.set(target, targetOffset + lane * Hash.BYTES + word * Integer.BYTES, state[word * LANES + lane]);
+            }
+        }
+    }
+
+    /** One word of each lane's padded message. It starts at that byte of the input, and the tag is byte -1. */
+    private void load(int word, int start, byte tag, int count, byte[] source, int offset, int length) {
+        if (start > length) {
+            fill(schedule, word, 0);
+            return;
+        }
+        // A word that overhangs either end is read from just inside it, and shifted.
+        int inside = Math.clamp(start, 0, length - Integer.BYTES);
+        int shift = (1 + start - inside) * Byte.SIZE;
+        int extra = start < 0 ? tag << 24 : start > inside ? 0x80 << (start - inside - 1) * Byte.SIZE : 0;
+        for (int lane = 0; lane < count; lane++) {
+            long bytes = Integer.toUnsignedLong((int) INTS.get(source, offset + lane * length + inside));
+            schedule[word * LANES + lane] = (int) (bytes << shift >>> Byte.SIZE) | extra;
+        }
+    }
+
+    private void runKernels() {
+        try {
+            for (MethodHandle kernel : kernels) {
+                kernel.invokeExact(this);
+            }
+        } catch (Throwable e) {
+            throw new IllegalStateException("a kernel of SHA-256 failed", e);
+        }
+    }
+
+    void expand() {
+        for (int t = BLOCK_WORDS; t < ROUNDS; t++) {
+            IntVector far = at(schedule, t - 15);
+            IntVector near = at(schedule, t - 2);
+            IntVector sigma0 = xor(far.lanewise(ROR, 7), far.lanewise(ROR, 18), far.lanewise(LSHR, 3));
+            IntVector sigma1 = xor(near.lanewise(ROR, 17), near.lanewise(ROR, 19), near.lanewise(LSHR, 10));
+            sigma0.add(at(schedule, t - 16))
+                    .add(at(schedule, t - 7))
+                    .add(sigma1)
+                    .intoArray(schedule, t * LANES);
+        }
+    }
+
+    void compress() {
+        IntVector a = at(state, 0);
+        IntVector b = at(state, 1);
+        IntVector c = at(state, 2);
+        IntVector d = at(state, 3);
+        IntVector e = at(state, 4);
+        IntVector f = at(state, 5);
+        IntVector g = at(state, 6);
+        IntVector h = at(state, 7);
+        for (int t = 0; t < ROUNDS; t++) {
+            IntVector choice = f.lanewise(XOR, g).and(e).lanewise(XOR, g);
+            IntVector majority = a.and(b).or(c.and(a.or(b)));
+            IntVector sum0 = xor(a.lanewise(ROR, 2), a.lanewise(ROR, 13), a.lanewise(ROR, 22));
+            IntVector sum1 = xor(e.lanewise(ROR, 6), e.lanewise(ROR, 11), e.lanewise(ROR, 25));
+            IntVector mixed =
+                    at(schedule, t).add(ROUND_CONSTANTS[t]).add(h).add(choice).add(sum1);
+            h = g;
+            g = f;
+            f = e;
+            e = d.add(mixed);
+            d = c;
+            c = b;
+            b = a;
+            a = mixed.add(sum0.add(majority));
+        }
+        a.intoArray(working, 0);
+        b.intoArray(working, LANES);
+        c.intoArray(working, 2 * LANES);
+        d.intoArray(working, 3 * LANES);
+        e.intoArray(working, 4 * LANES);
+        f.intoArray(working, 5 * LANES);
+        g.intoArray(working, 6 * LANES);
+        h.intoArray(working, 7 * LANES);
+    }
+
+    void accumulate() {
+        for (int word = 0; word < STATE_WORDS; word++) {
+            at(state, word).add(at(working, word)).intoArray(state, word * LANES);
+        }
+    }
+
+    private static MethodHandle kernel(String name) {
+        try {
+            return MethodHandles.lookup().findVirtual(Sha256Lanes.class, name, MethodType.methodType(void.class));
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("there is no kernel named " + name, e);
+        }
+    }
+
+    private static IntVector xor(IntVector x, IntVector y, IntVector z) {
+        return x.lanewise(XOR, y).lanewise(XOR, z);
+    }
+
+    private static IntVector at(int[] words, int word) {
+        return IntVector.fromArray(SPECIES, words, word * LANES);
+    }
+
+    private static void fill(int[] words, int word, int value) {
+        Arrays.fill(words, word * LANES, (word + 1) * LANES, value);
+    }
+
+    /** The standard's constants: the first 32 bits after the point, of the square or cube roots of the first primes. */
+    private static int[] fractionsOfRoots(int degree, int count) {
+        return IntStream.iterate(2, number -> number + 1)
+                .filter(number -> IntStream.range(2, number).allMatch(factor -> number % factor != 0))
+                .limit(count)
+                .map(prime -> (int) rootOf(BigInteger.valueOf(prime).shiftLeft(degree * Integer.SIZE), degree))
+                .toArray();
+    }
+
+    private static long rootOf(BigInteger power, int degree) {
+        long root = 0;
+        for (long bit = 1L << 40; bit > 0; bit /= 2) {
+            root |= BigInteger.valueOf(root | bit).pow(degree).compareTo(power) <= 0 ? bit : 0;
+        }
+        return root;
+    }
+}

@@ -1,0 +1,40 @@
+package granary.protocol.crypto;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class Sha256LanesTest {
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @Test
+    void agreesWithTheJdkAtEveryLengthUpToFourBlocks() {
+        for (int length = Integer.BYTES; length <= 256; length++) {
+            assertAgrees(Sha256Lanes.LANES, length);
+        }
+    }
+
+    /** So many that the later ones meet the compiled kernel. */
+    @Test
+    void agreesWithTheJdkAtEveryCount() {
+        for (int round = 0; round < 5000; round++) {
+            assertAgrees(round % 70, 54 + random.nextInt(50));
+        }
+    }
+
+    /** The inputs end where their array does, so reading past them would throw. */
+    private void assertAgrees(int count, int length) {
+        Domain domain = Domain.values()[random.nextInt(Domain.values().length)];
+        int offset = random.nextInt(3);
+        var source = new byte[offset + count * length];
+        random.nextBytes(source);
+        var expected = new byte[count * Hash.BYTES + 2];
+        var actual = new byte[expected.length];
+
+        domain.hashOneByOne(count, source, offset, length, expected, 1);
+        domain.hashInLanes(count, source, offset, length, actual, 1);
+
+        assertThat(actual).isEqualTo(expected);
+    }
+}

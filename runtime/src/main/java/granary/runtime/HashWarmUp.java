@@ -1,0 +1,53 @@
+package granary.runtime;
+
+import granary.protocol.crypto.HashRehearsal;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Rehearses hashing in vectors in the background, and turns it on once it has been seen to beat the JDK. */
+public final class HashWarmUp {
+    private static final Logger LOG = LoggerFactory.getLogger(HashWarmUp.class);
+
+    /** Several times what it takes to have both ways compiled, and then about a second of one core in all. */
+    private static final int ROUNDS = 4000;
+
+    /** Until then the JDK's side is not compiled either, and anything would beat it. */
+    private static final int LEAST_ROUNDS = 200;
+
+    private static final int REST_PER_WORK = 5;
+    private static final Duration MAX_REST = Duration.ofMillis(200);
+
+    private HashWarmUp() {}
+
+    /** For a process that runs the ledger. */
+    public static void start() {
+        Thread.ofPlatform()
+                .name("hash-warm-up")
+                .daemon()
+                .start(() -> HashRehearsal.begin().ifPresent(HashWarmUp::rehearse));
+    }
+
+    /** A busy machine can only lengthen a round, and the JDK is judged by its best, so noise cannot fake a win. */
+    private static void rehearse(HashRehearsal rehearsal) {
+        long jdkNanos = Long.MAX_VALUE;
+        for (int round = 1; round <= ROUNDS; round++) {
+            jdkNanos = Math.min(jdkNanos, nanosFor(rehearsal::hashOneByOne));
+            long lanesNanos = nanosFor(rehearsal::hashTogether);
+            if (round > LEAST_ROUNDS && 5 * lanesNanos < 4 * jdkNanos) {
+                rehearsal.approve();
+                LOG.info("Trees are hashed in vectors, after {} rehearsals", round);
+                return;
+            }
+            LockSupport.parkNanos(Math.min(REST_PER_WORK * lanesNanos, MAX_REST.toNanos()));
+        }
+        LOG.info("Trees will be hashed node by node: vectors are not faster here");
+    }
+
+    private static long nanosFor(Runnable work) {
+        long startNanos = System.nanoTime();
+        work.run();
+        return System.nanoTime() - startNanos;
+    }
+}
