@@ -50,6 +50,13 @@ public final class JvmOptions {
             "-XX:Tier4CompileThreshold=2000",
             "-XX:Tier4BackEdgeThreshold=15000");
 
+    /**
+     * What outlives two collections of an executor is ids and results, which stay for minutes and should not be copied
+     * again. Regions are large enough for a whole batch to be an ordinary young object.
+     */
+    private static final List<String> EXECUTOR_COLLECTOR_FLAGS =
+            List.of("-XX:+UseG1GC", "-XX:MaxTenuringThreshold=1", "-XX:G1HeapRegionSize=8m");
+
     private final List<String> nativeFlags;
     private final Path compilerDirectives;
 
@@ -72,18 +79,19 @@ public final class JvmOptions {
             flags.addAll(FRUGAL_COMPILER_FLAGS);
             flags.add("-XX:CompilerDirectivesFile=" + compilerDirectives);
         }
-        return completed(flags);
+        return completed(layer, flags);
     }
 
     /** Sized for this machine's memory, or its container's. The JVM takes as many threads as it sees fit. */
     public List<String> onOwnMachine(Layer layer, int accounts) {
         long machineMib =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-        return completed(ownMemoryFlags(layer, accounts, machineMib));
+        return completed(layer, ownMemoryFlags(layer, accounts, machineMib));
     }
 
-    private List<String> completed(List<String> flags) {
-        return Stream.of(COMMON_FLAGS, flags, nativeFlags, extraFlags())
+    private List<String> completed(Layer layer, List<String> flags) {
+        List<String> collector = layer == Layer.EXECUTION ? EXECUTOR_COLLECTOR_FLAGS : List.of();
+        return Stream.of(COMMON_FLAGS, collector, flags, nativeFlags, extraFlags())
                 .flatMap(List::stream)
                 .toList();
     }
@@ -105,7 +113,6 @@ public final class JvmOptions {
                 List.of("-XX:+UseSerialGC", "-Xms64m", "-Xmn24m", "-Xmx256m", "-XX:MaxDirectMemorySize=64m");
             case EXECUTION ->
                 List.of(
-                        "-XX:+UseG1GC",
                         "-XX:ParallelGCThreads="
                                 + Math.min(4, Runtime.getRuntime().availableProcessors()),
                         "-XX:ConcGCThreads=1",
@@ -122,11 +129,7 @@ public final class JvmOptions {
                 List.of("-XX:+UseSerialGC", "-Xms256m", "-Xmn96m", "-Xmx1g", "-XX:MaxDirectMemorySize=256m");
             case EXECUTION -> {
                 long heapMib = Math.max(leastExecutorHeapMib(accounts), Math.min(machineMib / 2, MOST_HEAP_MIB));
-                yield List.of(
-                        "-XX:+UseG1GC",
-                        "-Xmn" + heapMib / 12 + "m",
-                        "-Xms" + heapMib / 2 + "m",
-                        "-Xmx" + heapMib + "m");
+                yield List.of("-Xmn" + heapMib / 12 + "m", "-Xms" + heapMib / 2 + "m", "-Xmx" + heapMib + "m");
             }
         };
     }

@@ -74,7 +74,7 @@ final class Sha256Lanes {
         // A word that overhangs either end is read from just inside it, and shifted.
         int inside = Math.clamp(start, 0, length - Integer.BYTES);
         int shift = (1 + start - inside) * Byte.SIZE;
-        int extra = start < 0 ? tag << 24 : start > inside ? 0x80 << (start - inside - 1) * Byte.SIZE : 0;
+        int extra = start < 0 ? tag << 24 : start > inside ? 0x80 << ((start - inside - 1) * Byte.SIZE) : 0;
         for (int lane = 0; lane < count; lane++) {
             long bytes = Integer.toUnsignedLong((int) INTS.get(source, offset + lane * length + inside));
             schedule[word * LANES + lane] = (int) (bytes << shift >>> Byte.SIZE) | extra;
