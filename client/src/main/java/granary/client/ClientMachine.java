@@ -33,6 +33,7 @@ public final class ClientMachine implements Machine {
     private final int networkTag;
     private final Floor floor = new Floor();
     private final Links links;
+    private final DisperserChoice dispersers;
     private final Dispersal dispersal;
     private final Watching watching;
     private final Outbox outbox;
@@ -47,9 +48,11 @@ public final class ClientMachine implements Machine {
         links = new Links(host);
         var ledger = new LedgerClock(host.clock());
         var checks = new Checks(verifier, host, links, ledger);
-        dispersal = new Dispersal(genesis, host, ledger, new DisperserChoice(genesis, member, links));
+        dispersers = new DisperserChoice(genesis, member, host.clock(), links);
+        dispersal = new Dispersal(genesis, host, ledger, dispersers);
         watching = new Watching(host, new ExecutorChoice(genesis, member, links, now));
-        outbox = new Outbox(host.clock(), dispersal, watching);
+        var oversight = new Oversight(genesis, host.clock(), ledger, dispersers, dispersal, watching);
+        outbox = new Outbox(host.clock(), dispersal, watching, oversight);
         judge = new Judge(verifier, checks, links, ledger, floor, outbox, watching);
         reads = new Reads(verifier, host, checks, links, floor, new ExecutorChoice(genesis, member, links, now));
     }
@@ -96,6 +99,7 @@ public final class ClientMachine implements Machine {
     @Override
     public void connected(Peer peer) {
         if (peer instanceof NodeId node && node.layer() == Layer.STORAGE) {
+            dispersers.connected(node);
             offerAgain(node);
         } else if (peer instanceof NodeId node && node.layer() == Layer.EXECUTION) {
             outbox.launched().forEach(parcel -> watching.connected(parcel, node));
@@ -108,6 +112,7 @@ public final class ClientMachine implements Machine {
         if (peer instanceof NodeId node) {
             links.disconnected(node);
             if (node.layer() == Layer.STORAGE) {
+                dispersers.lost(node);
                 offerAgain(node);
             } else {
                 outbox.launched().forEach(parcel -> watching.disconnected(parcel, node));
@@ -141,6 +146,7 @@ public final class ClientMachine implements Machine {
         if (pending != null && FAULTS_OF_THE_BYTES.contains(invalid.fault())) {
             judge.complaint(disperser, pending, () -> {
                 links.caught(disperser, Fault.UNEXPECTED_MESSAGE);
+                dispersers.lost(disperser);
                 offerAgain(disperser);
             });
         }

@@ -2,7 +2,7 @@ package granary.client;
 
 /** Bounds the copies sent beyond the one that a parcel needs: enough to ride out a failure, too few for a storm. */
 final class CopyBudget {
-    private static final long BURST_BYTES = 512 << 10;
+    private static final long BURST_BYTES = 128 << 10;
     private static final long BYTES_PER_MILLI = 16;
 
     private long bytes = BURST_BYTES;

@@ -2,46 +2,60 @@ package granary.client;
 
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
-import java.util.ArrayDeque;
+import granary.protocol.port.Clock;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which dispersers to use. Members share the top few of the ranking, and all fall back in much the same order, so that
  * batches stay few and fat. This is only a habit: no answer depends on it.
+ *
+ * <p>A disperser is trusted for what the ledger has shown of it, never for what it says. Parcels go to the first that is
+ * trusted, which is home. Without one they are dealt out among several candidates. That is a search: it sends nothing
+ * twice, and since each parcel has been in one pair of hands, the first receipt names a disperser that works.
  */
 final class DisperserChoice {
     /** A failed trial delays one transfer. One in this many keeps that out of the 99th percentile. */
     private static final int TRANSFERS_PER_TRIAL = 200;
 
+    /** By the wall clock, so that all members' comparisons share their batches. */
     private static final long COMPARE_EVERY_MILLIS = 5000;
 
+    /** Whatever struck the home may have struck the others, so only proof this fresh outlives it. */
+    private static final long FRESH_MILLIS = 1500;
+
+    private final Clock clock;
     private final Links links;
     private final List<Standing> order;
+    private final int lanes;
+    private final int faults;
     private long transfersSinceTrial;
-    private long comparedMillis = LedgerClock.NEVER;
+    private long comparedPeriod;
+    private int dealt;
+    private int struckInSearch;
+    private long foundMillis = LedgerClock.NEVER;
 
-    DisperserChoice(Genesis genesis, int member, Links links) {
+    DisperserChoice(Genesis genesis, int member, Clock clock, Links links) {
+        this.clock = clock;
         this.links = links;
-        order = order(genesis, member).stream().map(Standing::new).toList();
+        List<NodeId> nodes = order(genesis, member);
+        order = nodes.stream()
+                .map(node -> new Standing(node, node.equals(nodes.getFirst())))
+                .toList();
+        lanes = genesis.preferredDispersers();
+        faults = genesis.storage().faults();
     }
 
-    /**
-     * A member's own preferred disperser, then the first fall-backs, the other preferred ones, and the rest. Whatever
-     * struck the first may have struck the whole top of the ranking, so fall-backs begin far from there.
-     */
+    /** A member's own preferred disperser, then the stand-ins, the other preferred ones, and the rest. */
     static List<NodeId> order(Genesis genesis, int member) {
-        List<NodeId> ranking = genesis.disperserRanking();
         int lanes = genesis.preferredDispersers();
-        int topThird = Math.max(lanes, genesis.storage().faults());
-        var fallBacks = new ArrayList<>(spread(ranking.subList(topThird, ranking.size())));
-        fallBacks.addAll(spread(ranking.subList(lanes, topThird)));
-
-        var order = new ArrayList<>(ranking.subList(0, lanes));
+        var fallBacks = new ArrayList<>(genesis.fallBackDispersers());
+        var order = new ArrayList<>(genesis.disperserRanking().subList(0, lanes));
         Collections.rotate(order, -(member % lanes));
         Collections.rotate(fallBacks.subList(0, lanes), -(member % lanes));
         order.addAll(1, fallBacks.subList(0, lanes));
@@ -49,65 +63,134 @@ final class DisperserChoice {
         return order;
     }
 
-    /** The middle one, then the middles of the two halves, and so on. */
-    private static List<NodeId> spread(List<NodeId> nodes) {
-        var spread = new ArrayList<NodeId>();
-        var spans = new ArrayDeque<List<NodeId>>(List.of(nodes));
-        while (!spans.isEmpty()) {
-            List<NodeId> span = spans.removeFirst();
-            if (!span.isEmpty()) {
-                int middle = span.size() / 2;
-                spread.add(span.get(middle));
-                spans.add(span.subList(0, middle));
-                spans.add(span.subList(middle + 1, span.size()));
-            }
-        }
-        return spread;
-    }
-
-    /** Where new parcels go. Null while no disperser can be reached. */
+    /** Null during a search. */
     @Nullable
-    Standing home(long nowMillis) {
+    Standing home() {
         for (Standing standing : order) {
-            if (!standing.isLeft(nowMillis) && links.isUsable(standing.node)) {
+            if (standing.isTrusted() && links.isUsable(standing.node)) {
                 return standing;
             }
         }
-        return best(nowMillis).findFirst().orElse(null);
+        return null;
+    }
+
+    /** Where the next parcel goes. Null while nobody has room for it. */
+    @Nullable
+    Standing next() {
+        long now = clock.steadyMillis();
+        Standing home = home();
+        if (home != null) {
+            return home.hasRoom(now) ? home : null;
+        }
+        int width = Math.min(faults + 1, lanes << Math.min(fruitlessRounds(), 4));
+        List<Standing> candidates =
+                best().limit(width).filter(candidate -> candidate.hasRoom(now)).toList();
+        return candidates.isEmpty() ? null : candidates.get(Math.floorMod(dealt++, candidates.size()));
     }
 
     /** All that can be reached, best first. Those that were left come last, in the order in which they failed. */
-    Stream<Standing> best(long nowMillis) {
+    Stream<Standing> best() {
+        long now = clock.steadyMillis();
         return order.stream()
                 .filter(standing -> links.isUsable(standing.node))
                 .sorted(Comparator.comparingLong(
-                        standing -> standing.isLeft(nowMillis) ? standing.struckMillis() : LedgerClock.NEVER));
+                        standing -> standing.isLeft(now) ? standing.struckMillis() : LedgerClock.NEVER));
+    }
+
+    boolean isCutOff() {
+        return home() == null && order.stream().noneMatch(standing -> links.isUsable(standing.node));
+    }
+
+    /** How many sets of candidates, each twice the last, this search has been through. When it is nobody's fault, it gets ever slower. */
+    int fruitlessRounds() {
+        return Integer.SIZE - 1 - Integer.numberOfLeadingZeros(1 + struckInSearch / lanes);
+    }
+
+    /** When the last search ended. */
+    long foundMillis() {
+        return foundMillis;
     }
 
     /**
-     * A disperser to try with the next transfer alone, if one is due: one that we left and would rather use, or a rival
+     * A disperser to try with the next transfer alone, if one is due: one that we would rather use than home, or a rival
      * if saving is slow. Sending a mere copy would prove nothing, because a censor also says that it dispersed.
      */
     @Nullable
-    Standing trial(long nowMillis, boolean slow) {
-        if (++transfersSinceTrial >= TRANSFERS_PER_TRIAL) {
+    Standing trial(boolean slow) {
+        if (++transfersSinceTrial >= TRANSFERS_PER_TRIAL && home() != null) {
             transfersSinceTrial = 0;
-            for (Standing standing : order) {
-                if (!links.isUsable(standing.node)) {
-                    continue;
-                }
-                if (standing.deservesTrial(nowMillis)) {
-                    return standing;
-                }
-                if (!standing.isLeft(nowMillis)) {
-                    break;
-                }
+            Optional<Standing> due = order.stream()
+                    .filter(standing -> links.isUsable(standing.node))
+                    .takeWhile(standing -> !standing.isTrusted())
+                    .filter(standing -> standing.deservesTrial(clock.steadyMillis()))
+                    .findFirst();
+            if (due.isPresent()) {
+                return due.get();
             }
         }
-        if (slow && nowMillis - comparedMillis >= COMPARE_EVERY_MILLIS) {
-            comparedMillis = nowMillis;
-            return best(nowMillis).skip(1).findFirst().orElse(null);
+        if (slow && comparedPeriod != clock.wallMillis() / COMPARE_EVERY_MILLIS) {
+            comparedPeriod = clock.wallMillis() / COMPARE_EVERY_MILLIS;
+            Standing home = home();
+            return home == null
+                    ? null
+                    : best().filter(rival -> !rival.equals(home)).findFirst().orElse(null);
         }
         return null;
+    }
+
+    void served(Standing disperser, long sentMillis, boolean trial) {
+        boolean searching = home() == null;
+        disperser.served(sentMillis, trial);
+        if (searching && disperser.isTrusted()) {
+            foundMillis = clock.steadyMillis();
+            // More cannot be faulty, so it was the ledger that failed. Members would otherwise stay scattered.
+            if (struckInSearch > faults) {
+                order.forEach(Standing::pardon);
+            }
+            struckInSearch = 0;
+        }
+    }
+
+    void strike(Standing disperser) {
+        Standing home = home();
+        if (home == null) {
+            struckInSearch++;
+        } else if (home.equals(disperser)) {
+            doubtStaleProofs();
+        }
+        disperser.strike(clock.steadyMillis());
+    }
+
+    /** Its link broke, or it was caught lying. */
+    void lost(NodeId node) {
+        for (Standing standing : order) {
+            if (standing.node.equals(node)) {
+                if (standing.isTrusted() && isAheadOfHome(standing)) {
+                    doubtStaleProofs();
+                }
+                standing.bench(clock.steadyMillis());
+            }
+        }
+    }
+
+    /** One that we have done without is not rushed the moment that it is back. */
+    void connected(NodeId node) {
+        if (foundMillis != LedgerClock.NEVER) {
+            order.stream()
+                    .filter(standing -> standing.node.equals(node))
+                    .forEach(back -> back.bench(clock.steadyMillis()));
+        }
+    }
+
+    private boolean isAheadOfHome(Standing standing) {
+        Standing home = home();
+        return home == null || order.indexOf(standing) < order.indexOf(home);
+    }
+
+    private void doubtStaleProofs() {
+        long now = clock.steadyMillis();
+        order.stream()
+                .filter(standing -> now - standing.servedThroughMillis() > FRESH_MILLIS)
+                .forEach(standing -> standing.doubt(now));
     }
 }

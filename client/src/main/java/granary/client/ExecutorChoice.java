@@ -18,12 +18,14 @@ final class ExecutorChoice {
 
     private final Links links;
     private final List<NodeId> order;
+    private final int quorum;
     private int current;
     private long racedMillis;
 
     ExecutorChoice(Genesis genesis, int member, Links links, long nowMillis) {
         this.links = links;
         order = order(genesis, member);
+        quorum = genesis.execution().quorum();
         racedMillis = nowMillis;
     }
 
@@ -46,6 +48,14 @@ final class ExecutorChoice {
 
     int size() {
         return order.size();
+    }
+
+    boolean isUsable(NodeId executor) {
+        return links.isUsable(executor);
+    }
+
+    int quorum() {
+        return quorum;
     }
 
     /** The best few that are usable. */
@@ -74,12 +84,16 @@ final class ExecutorChoice {
         return slow ? first(2) : best;
     }
 
-    /** Returns whether that changed the choice. */
-    boolean won(NodeId winner, Collection<NodeId> asked) {
-        int before = current;
+    void won(NodeId winner, Collection<NodeId> asked) {
         if (asked.contains(winner) && asked.containsAll(first(1))) {
             current = order.indexOf(winner);
         }
-        return current != before;
+    }
+
+    /** For one that wins races, but answers only when it has rivals. */
+    void leave(NodeId executor) {
+        if (order.get(current).equals(executor)) {
+            current = (current + 1) % order.size();
+        }
     }
 }

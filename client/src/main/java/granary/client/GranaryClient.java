@@ -29,7 +29,7 @@ public final class GranaryClient implements AutoCloseable {
     private final HostedClient<ClientMachine> hosted;
     private final AtomicLong floor = new AtomicLong();
 
-    /** How to end each future that is still open, should the machine end first. */
+    /** How to end each call that is still open, should the machine end first. */
     private final Set<Runnable> endings = ConcurrentHashMap.newKeySet();
 
     private GranaryClient(HostedClient<ClientMachine> hosted) {
@@ -46,7 +46,7 @@ public final class GranaryClient implements AutoCloseable {
             ClientRuntime runtime, Verifier verifier, int member, Signer clientKey, Predicate<NodeId> dialed) {
         var client = new GranaryClient(
                 runtime.host(verifier.genesis(), clientKey, dialed, host -> new ClientMachine(verifier, member, host)));
-        var _ = client.hosted.ended().whenComplete((_, _) -> client.endings.forEach(Thread::startVirtualThread));
+        var _ = client.hosted.ended().whenComplete((_, _) -> client.endings.forEach(client::end));
         return client;
     }
 
@@ -63,13 +63,21 @@ public final class GranaryClient implements AutoCloseable {
      */
     public CompletableFuture<Answer> submit(Transaction transaction, Duration timeout) {
         var future = new CompletableFuture<Answer>();
+        submit(transaction, timeout, answer -> Thread.startVirtualThread(() -> future.complete(answer)));
+        return future;
+    }
+
+    /**
+     * The same without a thread for each answer, for those who send thousands a second. The listener is called once,
+     * mostly on the client's own thread, so it must neither block nor throw.
+     */
+    public void submit(Transaction transaction, Duration timeout, Consumer<Answer> listener) {
         long timeoutMillis = TimeUnit.MILLISECONDS.convert(timeout);
-        Runnable unknown = () -> future.complete(new Answer.Unknown(transaction.key()));
+        Runnable unknown = () -> listener.accept(new Answer.Unknown(transaction.key()));
         ask(
                 unknown,
                 machine -> machine.submit(
-                        transaction, timeoutMillis, answer -> finish(machine, unknown, () -> future.complete(answer))));
-        return future;
+                        transaction, timeoutMillis, answer -> finish(machine, unknown, () -> listener.accept(answer))));
     }
 
     /** As {@link #read(AccountRange, Duration)}, for one account, whose number is not negative. */
@@ -89,7 +97,10 @@ public final class GranaryClient implements AutoCloseable {
                         range,
                         timeoutMillis,
                         reading -> finish(
-                                machine, unanswered, () -> reading.ifPresentOrElse(future::complete, unanswered))));
+                                machine,
+                                unanswered,
+                                () -> Thread.startVirtualThread(
+                                        () -> reading.ifPresentOrElse(future::complete, unanswered)))));
         return future;
     }
 
@@ -127,14 +138,20 @@ public final class GranaryClient implements AutoCloseable {
         endings.add(ending);
         hosted.post(question);
         if (hosted.ended().isDone()) {
-            endings.remove(ending);
-            ending.run();
+            end(ending);
+        }
+    }
+
+    private void end(Runnable ending) {
+        if (endings.remove(ending)) {
+            Thread.startVirtualThread(ending);
         }
     }
 
     private void finish(ClientMachine machine, Runnable ending, Runnable completion) {
         floor.accumulateAndGet(machine.floor(), Math::max);
-        endings.remove(ending);
-        Thread.startVirtualThread(completion);
+        if (endings.remove(ending)) {
+            completion.run();
+        }
     }
 }

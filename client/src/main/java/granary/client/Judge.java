@@ -4,6 +4,7 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
+import granary.protocol.genesis.Timing;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ClientMessage.BlockResults;
 import granary.protocol.state.Absence;
@@ -23,6 +24,8 @@ import java.util.List;
 
 /** Turns what nodes claim about our transactions into answers, once it is proven. Nothing else decides an outcome. */
 final class Judge {
+    private static final long FOLLOW_UP_MILLIS = 2000;
+
     private final Verifier verifier;
     private final Checks checks;
     private final Links links;
@@ -30,6 +33,7 @@ final class Judge {
     private final Floor floor;
     private final Outbox outbox;
     private final Watching watching;
+    private long followedUpMillis = LedgerClock.NEVER;
 
     Judge(
             Verifier verifier,
@@ -151,6 +155,7 @@ final class Judge {
         Pending pending = outbox.find(receipt.key());
         if (pending != null) {
             floor.raise(receipt.height());
+            pending.deniers().forEach(liar -> links.caught(liar, Fault.FALSE_ROOT));
             Answer.Saved answer = receipt.outcome() == Outcome.SETTLED
                     ? new Answer.Settled(receipt)
                     : new Answer.Refused(receipt.key(), receipt.outcome(), receipt);
@@ -184,6 +189,21 @@ final class Judge {
             floor.raise(rival.height());
             outbox.answer(pending, new Answer.Refused(pending.key(), Outcome.CONFLICT, rival));
         } else if (pending.isOpen()) {
+            askAllIfClosing(pending);
+        }
+    }
+
+    /**
+     * One liar, saying that every window has closed, must not have everything watched everywhere. But our idea of the
+     * ledger's time may be wrong, so now and then even an unlikely word is followed up.
+     */
+    private void askAllIfClosing(Pending pending) {
+        Timing timing = verifier.genesis().timing();
+        long ledgerMillis = ledger.estimateMillis();
+        if (pending.key().id().closesMillis(timing) <= ledgerMillis + timing.idSkewMillis()) {
+            watching.askAll(pending.parcel);
+        } else if (Math.abs(ledgerMillis - followedUpMillis) >= FOLLOW_UP_MILLIS) {
+            followedUpMillis = ledgerMillis;
             watching.askAll(pending.parcel);
         }
     }
@@ -194,7 +214,7 @@ final class Judge {
                     .expiry(absence.value().statement(), pending.absent(absence))
                     .ifPresentOrElse(
                             executors -> outbox.answer(pending, new Answer.Expired(pending.key(), executors)),
-                            () -> watching.askAll(pending.parcel));
+                            () -> askAllIfClosing(pending));
         }
     }
 }

@@ -72,6 +72,10 @@ final class LedgerClock {
         return clock.steadyMillis() - seenThroughMillis() <= STALL_MILLIS;
     }
 
+    long estimateMillis() {
+        return ledgerMillisAt(clock.steadyMillis());
+    }
+
     /** An estimate of the ledger's time at that steady time. */
     long ledgerMillisAt(long steadyMillis) {
         return height < 0 ? clock.wallMillis() - clock.steadyMillis() + steadyMillis : steadyMillis - offsetMillis;

@@ -71,7 +71,7 @@ final class Offers {
     void make(Parcel parcel, List<Pending> contents, Standing disperser) {
         var offer = new Offer(
                 nextRequest++, parcel, disperser, contents, host.clock().steadyMillis());
-        List<Offer> offers = parcel.dispersal.offers;
+        List<Offer> offers = parcel.journey.offers;
         if (offers.size() == KEPT_PER_PARCEL) {
             forget(offers.removeFirst());
         }

@@ -23,8 +23,6 @@ final class Outbox {
     private static final long LINGER_MILLIS = 20;
     private static final long TICK_MILLIS = 50;
     private static final long OVERSLEPT_MILLIS = 200;
-    private static final int WINDOW_BYTES = 8 << 20;
-    private static final int WINDOW_TRANSACTIONS = 16_384;
 
     /** The pace at which a member's own backlog is expected to drain, for stretching the timers of what is behind it. */
     private static final int BYTES_PER_MILLI = 8 << 10;
@@ -38,20 +36,21 @@ final class Outbox {
     private final Clock clock;
     private final Dispersal dispersal;
     private final Watching watching;
+    private final Oversight oversight;
+    private final Window window = new Window();
     private final Map<UseOfId, List<Pending>> byId = new HashMap<>();
     private final TreeMap<Long, Parcel> parcels = new TreeMap<>();
     private @Nullable Parcel filling;
     private long nextParcel;
     private long sentMillis = LedgerClock.NEVER;
-    private int launchedBytes;
-    private int launchedCount;
     private boolean lingering;
     private boolean ticking;
 
-    Outbox(Clock clock, Dispersal dispersal, Watching watching) {
+    Outbox(Clock clock, Dispersal dispersal, Watching watching, Oversight oversight) {
         this.clock = clock;
         this.dispersal = dispersal;
         this.watching = watching;
+        this.oversight = oversight;
     }
 
     void submit(Caller caller) {
@@ -87,9 +86,14 @@ final class Outbox {
     }
 
     void saved(Pending pending, Answer.Saved answer, NodeId executor) {
-        if (pending.parcel.openCount() == 1 && pending.parcel.isLaunched()) {
-            dispersal.saved(pending.parcel);
-            watching.saved(pending.parcel, executor);
+        Parcel parcel = pending.parcel;
+        watching.delivered(parcel, executor);
+        if (parcel.openCount() == 1 && parcel.isLaunched()) {
+            dispersal.saved(parcel);
+            watching.saved(parcel, executor);
+            if (parcel.journey.failures == 0 && parcel.journey.trial == null) {
+                window.saved(parcel.size(), parcel.ahead(), clock.steadyMillis() - parcel.launchedMillis());
+            }
         }
         answer(pending, answer);
     }
@@ -117,10 +121,10 @@ final class Outbox {
     void send() {
         for (Parcel parcel = dispersal.next(); parcel != null; parcel = dispersal.next()) {
             boolean isNew = !parcel.isLaunched();
-            if (isNew && (isWindowFull() || (lingering && parcel.equals(filling)))) {
+            if (isNew && (window.isFull() || (lingering && parcel.equals(filling)))) {
                 return;
             }
-            long queueMillis = launchedBytes / BYTES_PER_MILLI;
+            long queueMillis = window.bytes() / BYTES_PER_MILLI;
             if (!dispersal.send(parcel, queueMillis)) {
                 return;
             }
@@ -130,14 +134,10 @@ final class Outbox {
         }
     }
 
-    private boolean isWindowFull() {
-        return launchedBytes >= WINDOW_BYTES || launchedCount >= WINDOW_TRANSACTIONS;
-    }
-
     /** The answer to a retry needs no disperser, so while none can be reached, parcels are watched all the same. */
     private void watchUnsent() {
         for (Parcel parcel : parcels.values()) {
-            if (!parcel.isLaunched() && !isWindowFull()) {
+            if (!parcel.isLaunched() && !window.isFull()) {
                 launch(parcel, 0);
             }
         }
@@ -148,9 +148,8 @@ final class Outbox {
             filling = null;
         }
         sentMillis = clock.steadyMillis();
-        parcel.launch(sentMillis);
-        launchedBytes += parcel.openBytes();
-        launchedCount += parcel.openCount();
+        parcel.launch(sentMillis, window.transactions());
+        window.add(parcel.openCount(), parcel.openBytes());
         watching.begin(parcel, dispersal.isSlow(), queueMillis);
     }
 
@@ -190,8 +189,7 @@ final class Outbox {
         Parcel parcel = pending.parcel;
         parcel.answered(pending);
         if (parcel.isLaunched()) {
-            launchedBytes -= pending.transaction.bytes().length();
-            launchedCount--;
+            window.removeOne(pending.transaction.bytes().length());
         }
         if (parcel.openCount() == 0) {
             parcels.remove(parcel.number);
@@ -219,12 +217,9 @@ final class Outbox {
 
     private void tick() {
         List.copyOf(parcels.values()).forEach(this::keepDeadlines);
-        boolean oldest = true;
-        for (Parcel parcel : launched()) {
-            watching.tick(parcel, oldest);
-            dispersal.tick(parcel);
-            oldest = false;
-        }
+        List<Parcel> launched = launched();
+        watching.review(launched);
+        oversight.review(launched);
         send();
         if (dispersal.isCutOff()) {
             watchUnsent();

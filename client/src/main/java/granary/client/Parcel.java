@@ -2,6 +2,7 @@ package granary.client;
 
 import granary.protocol.message.ClientMessage;
 import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,12 +13,13 @@ final class Parcel {
     /** Its place in the queue, which it keeps when it has to be sent again. */
     final long number;
 
-    final Dispersal.Progress dispersal = new Dispersal.Progress();
+    final Journey journey = new Journey();
     final Watching.Progress watching = new Watching.Progress();
 
     private final List<Pending> contents = new ArrayList<>();
     private int openCount;
     private int openBytes;
+    private int ahead;
     private long deadlineMillis = Long.MAX_VALUE;
     private long launchedMillis = LedgerClock.NEVER;
 
@@ -44,6 +46,10 @@ final class Parcel {
         return contents.stream().filter(Pending::isOpen).toList();
     }
 
+    List<TransactionKey> openKeys() {
+        return contents.stream().filter(Pending::isOpen).map(Pending::key).toList();
+    }
+
     int openCount() {
         return openCount;
     }
@@ -52,8 +58,18 @@ final class Parcel {
         return openBytes;
     }
 
-    void launch(long nowMillis) {
+    void launch(long nowMillis, int transactionsOut) {
         launchedMillis = nowMillis;
+        ahead = transactionsOut;
+    }
+
+    /** How many transactions were out when it was first sent. */
+    int ahead() {
+        return ahead;
+    }
+
+    int size() {
+        return contents.size();
     }
 
     boolean isLaunched() {

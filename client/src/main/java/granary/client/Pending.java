@@ -62,6 +62,13 @@ final class Pending {
         return absences.values();
     }
 
+    /** The executors that have signed that it never ran. */
+    List<NodeId> deniers() {
+        return absences.isEmpty()
+                ? List.of()
+                : absences.keySet().stream().map(NodeId::execution).toList();
+    }
+
     int displacedWitnesses() {
         return displacedBy.size();
     }

@@ -5,10 +5,15 @@ import granary.protocol.genesis.NodeId;
 /** What this client has seen of one disperser. */
 final class Standing {
     private static final int MIN_WINDOW_BYTES = 64 << 10;
-    private static final int MAX_WINDOW_BYTES = 2 << 20;
+    private static final int MAX_WINDOW_BYTES = 3 << 20;
     private static final long MAX_PAUSE_MILLIS = 500;
-    private static final long FIRST_BENCH_MILLIS = 2000;
     private static final long FORGOTTEN_MILLIS = 300_000;
+
+    /** There is no hurry to go back, and a node that has just returned is cold and has much to catch up on. */
+    private static final long FIRST_BENCH_MILLIS = 8000;
+
+    /** More than one, since a liar may drop only a part of what it is given. */
+    private static final int TRIALS_AFTER_FAILURE = 3;
 
     final NodeId node;
 
@@ -19,11 +24,16 @@ final class Standing {
     private long dispersedMillis = LedgerClock.NEVER;
     private long struckMillis = LedgerClock.NEVER;
     private long passedOverMillis = LedgerClock.NEVER;
+    private long servedThroughMillis = LedgerClock.NEVER;
+    private long benchedUntilMillis = LedgerClock.NEVER;
+    private long doubtedMillis = LedgerClock.NEVER;
     private int strikes;
+    private int proofsOwed;
     private boolean left;
 
-    Standing(NodeId node) {
+    Standing(NodeId node, boolean trusted) {
         this.node = node;
+        proofsOwed = trusted ? 0 : 1;
     }
 
     /** Whether it may be offered more: it has not asked us to wait, and has answered enough of what it was offered. */
@@ -49,22 +59,45 @@ final class Standing {
         return dispersedMillis;
     }
 
-    /** Returns for how long it has been nothing but busy. */
+    /** Returns since when it has been nothing but busy. */
     long busy(long waitMillis, long nowMillis) {
         if (busySinceMillis == LedgerClock.NEVER || nowMillis - pausedUntilMillis > Patience.MAX_MILLIS) {
             busySinceMillis = nowMillis;
         }
         windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes / 2);
         pausedUntilMillis = nowMillis + Math.clamp(waitMillis, 10, MAX_PAUSE_MILLIS);
-        return nowMillis - busySinceMillis;
+        return busySinceMillis;
     }
 
-    /** It is left until it passes a trial. Each strike doubles the wait for that, so a repeat offender costs little. */
+    /** It is left until it passes its trials. Each strike doubles the wait for those, so a repeat offender costs little. */
     void strike(long nowMillis) {
         strikes = nowMillis - struckMillis > FORGOTTEN_MILLIS ? 1 : strikes + 1;
         struckMillis = nowMillis;
         busySinceMillis = LedgerClock.NEVER;
         left = true;
+        bench(nowMillis);
+    }
+
+    void bench(long nowMillis) {
+        doubtedMillis = nowMillis;
+        proofsOwed = TRIALS_AFTER_FAILURE;
+        benchedUntilMillis = nowMillis + (FIRST_BENCH_MILLIS << Math.clamp(strikes - 1L, 0, 3));
+    }
+
+    /** It must prove itself again, though nothing is held against it. */
+    void doubt(long nowMillis) {
+        if (isTrusted()) {
+            doubtedMillis = nowMillis;
+            proofsOwed = 1;
+        }
+    }
+
+    /** What was held against it was not its fault. */
+    void pardon() {
+        strikes = 0;
+        left = false;
+        benchedUntilMillis = LedgerClock.NEVER;
+        proofsOwed = Math.min(proofsOwed, 1);
     }
 
     long struckMillis() {
@@ -80,9 +113,25 @@ final class Standing {
         return passedOverMillis;
     }
 
-    /** A parcel that went to it alone was saved. */
-    void served(long sentMillis) {
-        left &= sentMillis <= struckMillis;
+    /** A parcel that went to it alone was saved. Only a trial is one of several proofs; any other is all that we ask. */
+    void served(long sentMillis, boolean trial) {
+        if (sentMillis >= doubtedMillis && proofsOwed > 0) {
+            proofsOwed = trial ? proofsOwed - 1 : 0;
+            left &= proofsOwed > 0;
+        }
+    }
+
+    /** A parcel that it called dispersed at that time was saved. */
+    void servedThrough(long saidMillis) {
+        servedThroughMillis = Math.max(servedThroughMillis, saidMillis);
+    }
+
+    long servedThroughMillis() {
+        return servedThroughMillis;
+    }
+
+    boolean isTrusted() {
+        return proofsOwed == 0;
     }
 
     boolean isLeft(long nowMillis) {
@@ -90,6 +139,6 @@ final class Standing {
     }
 
     boolean deservesTrial(long nowMillis) {
-        return isLeft(nowMillis) && nowMillis - struckMillis >= FIRST_BENCH_MILLIS << Math.min(strikes - 1, 5);
+        return !isTrusted() && nowMillis >= benchedUntilMillis;
     }
 }

@@ -3,7 +3,6 @@ package granary.client;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Host;
-import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,30 +12,27 @@ import java.util.Map;
 final class Watching {
     private static final long HAIR_MILLIS = 100;
 
+    /** At first, scouts are asked about only so much of a parcel. */
+    private static final int SAMPLE_KEYS = 32;
+
     /** Where one parcel is watched. */
     static final class Progress {
         private final List<NodeId> watchers = new ArrayList<>(1);
+        private List<NodeId> scouts = List.of();
+        private boolean widened;
         private int round;
         private long watchedMillis;
         private long patienceMillis;
-        private long widenedMillis = Long.MAX_VALUE;
         private long oldestSinceMillis = Long.MAX_VALUE;
-        private boolean followed;
         private boolean closing;
-
-        /** Since when more than its first executor has been asked. Until then, a missing result may be that one's doing. */
-        long widenedMillis() {
-            return widenedMillis;
-        }
     }
 
     private final Host host;
     private final ExecutorChoice executors;
     private final Patience saving = new Patience(400, 1000);
-    private final Map<NodeId, Long> deliveredMillis = new HashMap<>();
-    private boolean lastNeededHelp;
-    private long switchedMillis = LedgerClock.NEVER;
-    private long latestSavedSentMillis = LedgerClock.NEVER;
+
+    /** Since when an executor has delivered nothing that others were not asked for too. */
+    private final Map<NodeId, Long> suspectMillis = new HashMap<>();
 
     Watching(Host host, ExecutorChoice executors) {
         this.host = host;
@@ -50,32 +46,25 @@ final class Watching {
         watch(parcel, executors.toAskFirst(now, slow));
     }
 
-    /**
-     * Results that are merely queued must not be asked for again, or slowness feeds itself. So the oldest parcel scouts,
-     * and only once the results before it have stopped coming. Any other needs a sign of its own: we have found a better
-     * executor, or a parcel that left well after it has been saved.
-     */
-    void tick(Parcel parcel, boolean oldest) {
-        Progress progress = parcel.watching;
+    /** Takes the parcels oldest first. */
+    void review(List<Parcel> parcels) {
         long now = host.clock().steadyMillis();
-        if (oldest) {
-            progress.oldestSinceMillis = Math.min(progress.oldestSinceMillis, now);
+        List<NodeId> best = executors.first(1);
+        for (Parcel parcel : parcels) {
+            if (isStuck(parcel, parcel.equals(parcels.getFirst()), now)) {
+                parcel.watching.round++;
+                widen(parcel, Math.max(executors.quorum(), 2 * parcel.watching.watchers.size()));
+            } else if (shouldFollow(parcel.watching, best, now)) {
+                parcel.watching.watchedMillis = now;
+                watch(parcel, best);
+            }
         }
-        if (now - progress.watchedMillis < progress.patienceMillis) {
-            return;
-        }
-        long marginMillis = Math.max(progress.patienceMillis, saving.millis()) / 2;
-        boolean stuck = oldest && (lastNeededHelp || now - progress.oldestSinceMillis >= marginMillis);
-        boolean overtaken =
-                !parcel.dispersal.isWaiting() && latestSavedSentMillis - parcel.dispersal.sentMillis() >= marginMillis;
-        if (!stuck && shouldFollow(progress, now)) {
-            progress.followed = true;
-            watchAgain(parcel, executors.first(1));
-        } else if (stuck || overtaken) {
-            progress.round++;
-            host.monitor().count("client.watches_widened", 1);
-            // Those already asked are asked again, because a watch or its answer may have been dropped.
-            watchAgain(parcel, executors.first(2 * progress.watchers.size() + 1));
+    }
+
+    /** The ledger has gone on without the parcel, unless its executor hides the result. Of so many, one is honest. */
+    void askQuorum(Parcel parcel) {
+        if (!parcel.watching.widened) {
+            widen(parcel, executors.quorum());
         }
     }
 
@@ -103,38 +92,79 @@ final class Watching {
         }
     }
 
-    void saved(Parcel parcel, NodeId executor) {
-        long now = host.clock().steadyMillis();
-        saving.observe(now - parcel.dispersal.lastTryMillis(parcel));
-        latestSavedSentMillis = Math.max(latestSavedSentMillis, parcel.launchedMillis());
-        lastNeededHelp = parcel.watching.round > 0;
-        deliveredMillis.put(executor, now);
-        if (executors.won(executor, parcel.watching.watchers)) {
-            switchedMillis = now;
+    /** The first scout to show a result is asked for the rest of the parcel. */
+    void delivered(Parcel parcel, NodeId executor) {
+        Progress progress = parcel.watching;
+        if (progress.scouts.contains(executor)) {
+            progress.scouts = List.of();
+            if (!progress.watchers.contains(executor)) {
+                watch(parcel, List.of(executor));
+            }
         }
     }
 
-    /** Whether to ask the executor that we have switched to. Not if the old one lost only by a hair, and still delivers. */
-    private boolean shouldFollow(Progress progress, long nowMillis) {
-        return !progress.followed
-                && nowMillis - switchedMillis >= HAIR_MILLIS
-                && !progress.watchers.containsAll(executors.first(1))
-                && progress.watchers.stream()
-                        .allMatch(old -> deliveredMillis.getOrDefault(old, LedgerClock.NEVER) < switchedMillis);
+    void saved(Parcel parcel, NodeId executor) {
+        long now = host.clock().steadyMillis();
+        saving.observe(now - parcel.journey.lastTryMillis(parcel));
+        List<NodeId> watchers = parcel.watching.watchers;
+        executors.won(executor, watchers);
+        if (!parcel.watching.widened) {
+            suspectMillis.remove(executor);
+        }
+        if (!watchers.isEmpty()
+                && (parcel.watching.widened || !watchers.getFirst().equals(executor))) {
+            boolean again = suspectMillis.putIfAbsent(watchers.getFirst(), now) != null;
+            if (again && watchers.getFirst().equals(executor)) {
+                executors.leave(executor);
+            }
+        }
     }
 
-    private void watchAgain(Parcel parcel, List<NodeId> at) {
-        long now = host.clock().steadyMillis();
-        parcel.watching.watchedMillis = now;
-        parcel.watching.widenedMillis = Math.min(parcel.watching.widenedMillis, now);
-        parcel.watching.patienceMillis = saving.millisAfter(parcel.watching.round);
-        watch(parcel, at);
+    /**
+     * Results that are merely queued must not be asked for again, or slowness feeds itself. So only the oldest parcel
+     * scouts, and only once the results before it have stopped coming.
+     */
+    private boolean isStuck(Parcel parcel, boolean oldest, long nowMillis) {
+        Progress progress = parcel.watching;
+        if (!oldest) {
+            return false;
+        }
+        progress.oldestSinceMillis = Math.min(progress.oldestSinceMillis, nowMillis);
+        long marginMillis = Math.max(progress.patienceMillis, saving.millis()) / 2;
+        return nowMillis - progress.watchedMillis >= progress.patienceMillis
+                && nowMillis - progress.oldestSinceMillis >= marginMillis;
+    }
+
+    /** Whether to ask the executor that we have switched to. Not if the old one lost only by a hair, and still delivers. */
+    private boolean shouldFollow(Progress progress, List<NodeId> best, long nowMillis) {
+        long hairMillis = Math.max(HAIR_MILLIS, saving.leastMillis() / 4);
+        return !progress.watchers.containsAll(best)
+                && progress.watchers.stream()
+                        .allMatch(old -> !executors.isUsable(old)
+                                || nowMillis - suspectMillis.getOrDefault(old, nowMillis) >= hairMillis);
+    }
+
+    /** Those already asked are asked again, because a watch or its answer may have been dropped. */
+    private void widen(Parcel parcel, int count) {
+        host.monitor().count("client.watches_widened", 1);
+        Progress progress = parcel.watching;
+        progress.watchedMillis = host.clock().steadyMillis();
+        progress.patienceMillis = saving.millisAfter(progress.round);
+        if (progress.widened || parcel.openCount() <= SAMPLE_KEYS) {
+            watch(parcel, executors.first(count));
+        } else {
+            progress.scouts = executors.first(count);
+            host.network()
+                    .sendToAll(
+                            progress.scouts,
+                            new ClientMessage.Watch(parcel.openKeys().subList(0, SAMPLE_KEYS)));
+        }
+        progress.widened = true;
     }
 
     private void watch(Parcel parcel, List<NodeId> at) {
         List<NodeId> watchers = parcel.watching.watchers;
         at.stream().filter(executor -> !watchers.contains(executor)).forEach(watchers::add);
-        List<TransactionKey> keys = parcel.open().stream().map(Pending::key).toList();
-        host.network().sendToAll(at, new ClientMessage.Watch(keys));
+        host.network().sendToAll(at, new ClientMessage.Watch(parcel.openKeys()));
     }
 }

@@ -5,6 +5,7 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Clock;
 import java.util.Arrays;
+import java.util.List;
 
 /** What each disperser may add: batches a second, bytes a second, and an amount that is not yet ordered. */
 final class Quotas {
@@ -39,7 +40,8 @@ final class Quotas {
         this.clock = clock;
         this.shelf = shelf;
         this.pressure = pressure;
-        batches = new SharedBudget(genesis, clock, 1, MAX_BATCHES_PER_SECOND_EACH);
+        List<NodeId> standIns = genesis.fallBackDispersers().subList(0, genesis.preferredDispersers());
+        batches = new SharedBudget(genesis, standIns, clock, 1, MAX_BATCHES_PER_SECOND_EACH);
         bytes = new SharedBudget(genesis, clock, MIN_BYTES_PER_SECOND_EACH, MAX_BYTES_PER_SECOND_EACH);
         accusedUntilMillis =
                 new long[genesis.storage().size()][genesis.execution().size()];

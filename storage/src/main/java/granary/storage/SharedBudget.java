@@ -9,7 +9,8 @@ import java.util.List;
 /**
  * One rate that all dispersers share.
  *
- * <p>Each preferred disperser has a claim on one share, and one more share is for the rest. Claims that are not being
+ * <p>Each preferred disperser, and each stand-in that is named, has a claim on one share, and one more share is for the rest. Shares
+ * shrink only when more than the preferred number of claims are in use. Claims that are not being
  * used are split evenly among the other dispersers in use, and what nobody is using is split among those who want more. All of that is
  * worked out from the last second's batches, which every holder sees alike. A pool for whoever came first would admit
  * different batches at different holders, and certify none.
@@ -18,18 +19,24 @@ final class SharedBudget {
     private static final long WINDOW_MILLIS = 1000;
 
     private final Clock clock;
+    private final int leastClaims;
     private final long floorPerSecond;
     private final long ceilingPerSecond;
     private final List<Account> accounts = new ArrayList<>();
-    private final int shares;
 
     SharedBudget(Genesis genesis, Clock clock, long floorPerSecond, long ceilingPerSecond) {
+        this(genesis, List.of(), clock, floorPerSecond, ceilingPerSecond);
+    }
+
+    SharedBudget(Genesis genesis, List<NodeId> standIns, Clock clock, long floorPerSecond, long ceilingPerSecond) {
         this.clock = clock;
         this.floorPerSecond = floorPerSecond;
         this.ceilingPerSecond = ceilingPerSecond;
         List<NodeId> preferred = genesis.disperserRanking().subList(0, genesis.preferredDispersers());
-        genesis.storage().nodes().forEach(node -> accounts.add(new Account(preferred.contains(node))));
-        shares = preferred.size() + 1;
+        for (NodeId node : genesis.storage().nodes()) {
+            accounts.add(new Account(preferred.contains(node), standIns.contains(node)));
+        }
+        leastClaims = preferred.size();
     }
 
     /** Zero if the disperser may spend now. With a total of zero it still has the floor. */
@@ -49,8 +56,8 @@ final class SharedBudget {
     }
 
     private long rateOf(Account account, long totalPerSecond, long nowMillis) {
-        long claim = totalPerSecond / shares;
-        long ownClaim = account.preferred ? claim : 0;
+        long claim = totalPerSecond / (1 + claimsInUse(account, nowMillis));
+        long ownClaim = account.hasClaim() ? claim : 0;
         long unclaimed = totalPerSecond;
         long spare = totalPerSecond - ownClaim;
         int sharingUnclaimed = 1;
@@ -59,19 +66,31 @@ final class SharedBudget {
             boolean hungry = other.hungryUntilMillis > nowMillis;
             long used = other.usedPerSecond(nowMillis);
             if (!other.equals(account) && (hungry || used > 0)) {
-                long claimed = other.preferred ? (hungry ? claim : Math.min(used, claim)) : 0;
+                long claimed = other.hasClaim() ? (hungry ? claim : Math.min(used, claim)) : 0;
                 unclaimed -= claimed;
                 spare -= hungry ? claimed : used;
-                sharingUnclaimed += other.preferred ? 0 : 1;
+                sharingUnclaimed += other.preferred || (other.standIn && !hungry) ? 0 : 1;
                 sharingSpare += hungry ? 1 : 0;
             }
         }
-        long assured = account.preferred ? claim : unclaimed / sharingUnclaimed;
+        long assured = account.hasClaim() ? claim : unclaimed / sharingUnclaimed;
         return Math.clamp(Math.max(assured, ownClaim + spare / sharingSpare), floorPerSecond, ceilingPerSecond);
+    }
+
+    private int claimsInUse(Account asking, long nowMillis) {
+        int claims = 0;
+        for (Account account : accounts) {
+            boolean inUse = account.equals(asking)
+                    || account.hungryUntilMillis > nowMillis
+                    || account.usedPerSecond(nowMillis) > 0;
+            claims += account.hasClaim() && inUse ? 1 : 0;
+        }
+        return Math.max(leastClaims, claims);
     }
 
     private final class Account {
         private final boolean preferred;
+        private final boolean standIn;
         private final Allowance allowance = new Allowance(WINDOW_MILLIS, clock.steadyMillis());
         /** It has lately been made to wait, so it would use more than it does. */
         private long hungryUntilMillis = Long.MIN_VALUE;
@@ -80,8 +99,13 @@ final class SharedBudget {
         private long usedInWindow;
         private long usedInWindowBefore;
 
-        Account(boolean preferred) {
+        Account(boolean preferred, boolean standIn) {
             this.preferred = preferred;
+            this.standIn = standIn;
+        }
+
+        boolean hasClaim() {
+            return preferred || standIn;
         }
 
         void spend(long amount, long nowMillis) {

@@ -17,7 +17,6 @@ import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Deque;
@@ -32,22 +31,25 @@ import java.util.function.Consumer;
 /**
  * Gathers just enough pieces of a certified batch, and never gives up: the certificate promises that they exist.
  *
- * <p>It asks as many nodes as it needs pieces, starting with signers that have served well. Each refusal or bad piece
- * brings one more request at once. When some stay silent it asks more than it lacks, and in the end it asks everybody.
+ * <p>It asks as many signers as it needs pieces, and each refusal or bad piece brings one more request at once. A node that
+ * has let it down is not counted on again until it has served. When some stay silent it asks more than it lacks, and in the
+ * end it asks everybody.
  */
 public final class PieceFetcher {
     private static final long MIN_PATIENCE_MILLIS = 60;
+    private static final long MAX_FIRST_PATIENCE_MILLIS = 400;
     private static final long MAX_PATIENCE_MILLIS = 2000;
 
-    /** How long a node that let us down goes to the back of the queue. */
-    private static final long SHUN_MILLIS = 10_000;
+    /** About how often a node that let us down is asked as well as the others, to see whether it serves again. */
+    private static final long RETRY_MILLIS = 2000;
 
     private final Verifier verifier;
     private final Host host;
     private final BatchCode code;
     private final Committee storage;
     private final Map<Hash, Fetch> fetches = new HashMap<>();
-    private final long[] shunnedUntilMillis;
+    private final BitSet doubted = new BitSet();
+    private final long[] retryMillis;
 
     /** A moving average of the time that a first answer takes, in sixteenths of a millisecond. */
     private long answerSixteenths;
@@ -57,8 +59,7 @@ public final class PieceFetcher {
         this.host = host;
         code = verifier.batches().code();
         storage = verifier.genesis().storage();
-        shunnedUntilMillis = new long[storage.size()];
-        Arrays.fill(shunnedUntilMillis, Long.MIN_VALUE);
+        retryMillis = new long[storage.size()];
     }
 
     /** The caller has checked the certificate, and bounds how many fetches it has open. A second fetch replaces the first. */
@@ -81,7 +82,8 @@ public final class PieceFetcher {
         fetches.put(fetch.batch, fetch);
         fetch.lineUp();
         fetch.askMore(fetch.lacking());
-        fetch.waitFor(Math.clamp(3 * answerSixteenths / 16, MIN_PATIENCE_MILLIS, MAX_PATIENCE_MILLIS));
+        fetch.retryOneInDoubt();
+        fetch.waitFor(Math.clamp(3 * answerSixteenths / 16, MIN_PATIENCE_MILLIS, MAX_FIRST_PATIENCE_MILLIS));
     }
 
     public void cancel(Hash batch) {
@@ -103,10 +105,9 @@ public final class PieceFetcher {
         }
     }
 
-    private void shun(int node) {
-        // Spread out, so that nodes that failed together are not all tried again by the same fetch.
-        shunnedUntilMillis[node] =
-                host.clock().steadyMillis() + SHUN_MILLIS + host.random().nextLong(SHUN_MILLIS);
+    private void doubt(int node) {
+        doubted.set(node);
+        retryMillis[node] = host.clock().steadyMillis() + RETRY_MILLIS;
     }
 
     private final class Fetch {
@@ -136,29 +137,48 @@ public final class PieceFetcher {
 
         /** Low piece numbers come first among equals, because the plain pieces need no decoding. */
         void lineUp() {
-            long nowMillis = host.clock().steadyMillis();
             var byRank = new TreeMap<Integer, NodeId>();
             for (NodeId node : storage.nodes()) {
                 if (!served.get(node.index())) {
                     int doubt = (host.network().isConnected(node) ? 0 : 4)
-                            + (shunnedUntilMillis[node.index()] > nowMillis ? 2 : 0)
-                            + (signers.get(node.index()) ? 0 : 1);
+                            + (signers.get(node.index()) ? 0 : 2)
+                            + (doubted.get(node.index()) ? 1 : 0);
                     byRank.put(doubt * storage.size() + code.pieceOf(node.index(), batch), node);
                 }
             }
             unasked.addAll(byRank.values());
         }
 
+        /** Nodes in doubt are asked when their turn comes, but do not count. So the others are not kept waiting for them. */
         void askMore(int count) {
             var chosen = new ArrayList<NodeId>();
-            while (chosen.size() < count && !unasked.isEmpty()) {
+            for (int counted = 0; counted < count && !unasked.isEmpty(); ) {
                 NodeId node = unasked.remove();
-                awaited.set(node.index());
                 chosen.add(node);
+                counted += doubted.get(node.index()) ? 0 : 1;
             }
+            ask(chosen);
+        }
+
+        void retryOneInDoubt() {
+            long nowMillis = host.clock().steadyMillis();
+            unasked.stream()
+                    .filter(node -> doubted.get(node.index())
+                            && signers.get(node.index())
+                            && retryMillis[node.index()] <= nowMillis)
+                    .findFirst()
+                    .ifPresent(node -> {
+                        unasked.remove(node);
+                        doubt(node.index());
+                        ask(List.of(node));
+                    });
+        }
+
+        private void ask(List<NodeId> nodes) {
+            nodes.forEach(node -> awaited.set(node.index()));
             host.network()
                     .sendToAll(
-                            chosen, new PieceRequest(batch, certificate.header().expiryMillis()));
+                            nodes, new PieceRequest(batch, certificate.header().expiryMillis()));
         }
 
         void waitFor(long patienceMillis) {
@@ -175,14 +195,18 @@ public final class PieceFetcher {
 
         void onAnswer(NodeId sender, List<Piece> offered) {
             awaited.clear(sender.index());
-            if (firstRound) {
+            boolean countedOn = !doubted.get(sender.index());
+            if (firstRound && countedOn) {
                 answerSixteenths += (16 * (host.clock().steadyMillis() - startedMillis) - answerSixteenths) / 64;
             }
             int before = pieces.size();
             weigh(sender, offered);
+            if (served.get(sender.index())) {
+                doubted.clear(sender.index());
+            }
             if (lacking() == 0) {
                 finish();
-            } else if (pieces.size() == before) {
+            } else if (pieces.size() == before && countedOn) {
                 askMore(1);
             }
         }
@@ -191,7 +215,7 @@ public final class PieceFetcher {
             if (take(sender, offered)) {
                 served.set(sender.index());
             } else if (signers.get(sender.index()) || !offered.isEmpty()) {
-                shun(sender.index());
+                doubt(sender.index());
             }
         }
 
@@ -221,7 +245,7 @@ public final class PieceFetcher {
             cancel(batch);
             overdue.and(awaited);
             if (!overdue.isEmpty()) {
-                overdue.stream().forEach(PieceFetcher.this::shun);
+                overdue.stream().forEach(PieceFetcher.this::doubt);
                 host.monitor().count("pieces.overdue", overdue.cardinality());
             }
             done.accept(List.copyOf(pieces.values()));

@@ -6,6 +6,7 @@ import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Domain;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -129,6 +130,17 @@ public final class Genesis implements Encodable {
         return Math.min(4, storage().size() / 2);
     }
 
+    /**
+     * The other dispersers, in the order in which clients fall back on them. The first few are the preferred ones'
+     * <i>stand-ins</i>. Whatever struck those may have struck the whole top of the ranking, so these begin far from there.
+     */
+    public List<NodeId> fallBackDispersers() {
+        int topThird = Math.max(preferredDispersers(), storage().faults());
+        List<NodeId> fallBacks = spread(disperserRanking.subList(topThird, disperserRanking.size()));
+        fallBacks.addAll(spread(disperserRanking.subList(preferredDispersers(), topThird)));
+        return List.copyOf(fallBacks);
+    }
+
     /** The leader of a view. Every orderer leads once in each lap, and the order changes from lap to lap. */
     public List<NodeId> leadersOfLap(long lap) {
         return ordering().shuffled(network, lap);
@@ -192,5 +204,21 @@ public final class Genesis implements Encodable {
                     seat.member() >= 0 && seat.member() < members.size(), node + " belongs to no member");
             MalformedException.require(keys.add(seat.key()), "the key of " + node + " is used twice");
         }
+    }
+
+    /** The middle one, then the middles of the two halves, and so on. */
+    private static List<NodeId> spread(List<NodeId> nodes) {
+        var spread = new ArrayList<NodeId>();
+        var spans = new ArrayDeque<List<NodeId>>(List.of(nodes));
+        while (!spans.isEmpty()) {
+            List<NodeId> span = spans.removeFirst();
+            if (!span.isEmpty()) {
+                int middle = span.size() / 2;
+                spread.add(span.get(middle));
+                spans.add(span.subList(0, middle));
+                spans.add(span.subList(middle + 1, span.size()));
+            }
+        }
+        return spread;
     }
 }

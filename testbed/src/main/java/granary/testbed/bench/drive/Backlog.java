@@ -29,6 +29,13 @@ final class Backlog {
         startSending();
     }
 
+    /** Whether the caller may send a row itself, as nothing is ahead of it. If so, the row counts as under way. */
+    synchronized boolean admitAtOnce() {
+        boolean admitted = open && !sending && waiting.isEmpty() && underWay < window;
+        underWay += admitted ? 1 : 0;
+        return admitted;
+    }
+
     synchronized void oneEnded() {
         underWay--;
         startSending();

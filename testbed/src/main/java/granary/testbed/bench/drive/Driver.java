@@ -20,7 +20,7 @@ public final class Driver {
     static final int NO_ROW = -1;
 
     /** Rows that fall due close together share a wake-up. The delay counts as latency, like any other. */
-    private static final long MIN_SLEEP_MICROS = 500;
+    private static final long MIN_SLEEP_MICROS = 1000;
 
     /** It is for the run to give up on a transfer, never for the client. */
     private static final Duration CLIENT_TIMEOUT = Duration.ofDays(1);
@@ -120,7 +120,13 @@ public final class Driver {
 
     private void release(int row) {
         due.increment();
-        backlogs.get(load.member(row)).add(row);
+        Backlog backlog = backlogs.get(load.member(row));
+        // Waking another thread costs more than handing over a row, unless its account's key must first be prepared.
+        if (members.shareKeys() && backlog.admitAtOnce()) {
+            send(row);
+        } else {
+            backlog.add(row);
+        }
     }
 
     private void send(int row) {
@@ -128,25 +134,23 @@ public final class Driver {
         log.sent(row, sentMicros);
         var _ = CompletableFuture.completedFuture(row)
                 .thenCompose(transactions::of)
-                .thenCompose(transaction -> submit(row, transaction, sentMicros))
+                .thenAccept(transaction -> submit(row, transaction, sentMicros))
                 .exceptionally(cause -> {
                     failure.compareAndSet(null, cause);
                     return null;
                 });
     }
 
-    private CompletableFuture<Void> submit(int row, Transaction transaction, long sentMicros) {
+    private void submit(int row, Transaction transaction, long sentMicros) {
         signed.increment();
         signingMicros.add(clock.micros() - sentMicros);
         var key = transaction.key();
-        return members.client(load.member(row))
-                .submit(transaction, CLIENT_TIMEOUT)
-                .thenAccept(answer -> {
-                    if (answer instanceof Answer.Saved saved) {
-                        witness.seeReceipt(key, saved);
-                    }
-                    end(row, answer);
-                });
+        members.client(load.member(row)).submit(transaction, CLIENT_TIMEOUT, answer -> {
+            if (answer instanceof Answer.Saved saved) {
+                witness.seeReceipt(key, saved);
+            }
+            end(row, answer);
+        });
     }
 
     private void end(int row, Answer answer) {

@@ -82,6 +82,10 @@ public final class Members implements AutoCloseable {
         clients.forEach(client -> client.raiseFloor(floor));
     }
 
+    boolean shareKeys() {
+        return network.plan().signing() == NetworkPlan.Signing.SHARED;
+    }
+
     Executor threads() {
         return signingThreads;
     }
