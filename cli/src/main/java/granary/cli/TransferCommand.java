@@ -5,6 +5,8 @@ import granary.client.ReceiptFile;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.state.Outcome;
 import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Operation;
@@ -60,6 +62,13 @@ final class TransferCommand implements Callable<Integer> {
     @Nullable
     Path receiptFile;
 
+    @Option(
+            names = "--executor",
+            paramLabel = "INDEX",
+            description = "Take the receipt from this executor, and no other.")
+    @Nullable
+    Integer executor;
+
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "When to say \"unknown\" (default: 30).")
     double timeoutSeconds = 30;
 
@@ -71,8 +80,12 @@ final class TransferCommand implements Callable<Integer> {
                 : TransactionId.parse(givenId);
         requireReceiptWritable();
         try (Ledger network = Ledger.open(common.dir());
-                var visit = new Visit(network, network.memberFor(from))) {
+                var visit = new Visit(network, network.memberFor(from), this::mayAsk)) {
             Genesis genesis = network.genesis();
+            if (executor != null && !genesis.execution().has(executor)) {
+                throw new SetupException("--executor must be between 0 and "
+                        + (genesis.execution().size() - 1));
+            }
             if (id.opensMillis(genesis.timing()) > System.currentTimeMillis() + timeout.toMillis()) {
                 throw new SetupException("the id's time, %s, is in the future, so nothing was sent"
                         .formatted(Instant.ofEpochMilli(id.timeMillis())));
@@ -86,6 +99,10 @@ final class TransferCommand implements Callable<Integer> {
             common.progress("Sending transfer " + id);
             return report(network, transaction, visit.submit(transaction, timeout));
         }
+    }
+
+    private boolean mayAsk(NodeId node) {
+        return executor == null || node.layer() != Layer.EXECUTION || node.index() == executor;
     }
 
     private int report(Ledger network, Transaction transaction, Answer answer) {

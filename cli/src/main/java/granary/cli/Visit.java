@@ -29,11 +29,18 @@ final class Visit implements AutoCloseable {
     private final Ledger network;
     private final Verifier verifier;
     private final int member;
+    private final Predicate<NodeId> allowed;
     private final RememberedFloor floor;
     private final long floorHeight;
     private final ClientRuntime runtime;
 
     Visit(Ledger network, int member) {
+        this(network, member, _ -> true);
+    }
+
+    /** It never dials the other nodes. */
+    Visit(Ledger network, int member, Predicate<NodeId> allowed) {
+        this.allowed = allowed;
         this.network = network;
         this.member = member;
         verifier = new Verifier(network.genesis(), Ed25519.SCHEME);
@@ -98,7 +105,7 @@ final class Visit implements AutoCloseable {
     }
 
     private GranaryClient connect(Predicate<NodeId> dialed) {
-        var client = GranaryClient.connect(runtime, verifier, member, network.clientKey(member), dialed);
+        var client = GranaryClient.connect(runtime, verifier, member, network.clientKey(member), dialed.and(allowed));
         client.raiseFloor(floorHeight);
         return client;
     }

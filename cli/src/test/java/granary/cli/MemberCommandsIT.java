@@ -89,6 +89,9 @@ class MemberCommandsIT {
         assertThat(first.get("outcome").asString()).isEqualTo("settled");
         assertThat(transfer("--from 1 --to 2 --amount 300 --id " + id).json(ExitCode.DONE))
                 .isEqualTo(first);
+        assertThat(transfer("--from 1 --to 2 --amount 300 --executor 3 --id " + id)
+                        .json(ExitCode.DONE))
+                .isEqualTo(first);
         assertThat(outcome(transfer("--from 1 --to 2 --amount 301 --id " + id), ExitCode.REFUSED))
                 .isEqualTo("refused:conflict");
         JsonNode balance = granary("balance 2 --timeout 150").json(ExitCode.DONE);
