@@ -16,8 +16,11 @@ import java.util.Objects;
  */
 public final class NativeLibraries {
     private static final String ACCP = "/com/amazon/corretto/crypto/provider/libamazonCorrettoCryptoProvider.so";
-    private static final List<String> LINUX_X86_64 =
-            List.of("/librocksdbjni-linux64.so", "/META-INF/native/libnetty_transport_native_epoll_x86_64.so", ACCP);
+    private static final List<String> LINUX_X86_64 = List.of(
+            "/librocksdbjni-linux64.so",
+            "/META-INF/native/libnetty_transport_native_epoll_x86_64.so",
+            "/META-INF/native/libnetty_tcnative_linux_x86_64.so",
+            ACCP);
 
     private NativeLibraries() {}
 

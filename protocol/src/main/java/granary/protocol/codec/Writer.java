@@ -7,6 +7,9 @@ import java.util.List;
 
 /** Builds a fixed layout. A number that does not fit its field is malformed, never truncated. */
 public final class Writer {
+    /** Room for what follows a large field, such as a piece's path, which would otherwise double the buffer. */
+    private static final int TRAILER_BYTES = 256;
+
     private ByteBuffer buffer;
 
     public Writer() {
@@ -72,7 +75,7 @@ public final class Writer {
 
     private ByteBuffer room(int bytes) {
         if (buffer.remaining() < bytes) {
-            int capacity = Math.max(2 * buffer.capacity(), buffer.position() + bytes);
+            int capacity = Math.max(2 * buffer.capacity(), buffer.position() + bytes + TRAILER_BYTES);
             buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
         }
         return buffer;

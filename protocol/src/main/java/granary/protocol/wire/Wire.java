@@ -1,5 +1,7 @@
 package granary.protocol.wire;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ClientMessage;
@@ -33,7 +35,10 @@ public final class Wire {
         Envelope envelope;
         try {
             FieldLimit.check(frame, Envelope.getDescriptor());
-            envelope = Envelope.parseFrom(frame);
+            CodedInputStream in = UnsafeByteOperations.unsafeWrap(frame).newCodedInput();
+            // Every field is copied as it is unpacked, so Protobuf need not copy it first.
+            in.enableAliasing(true);
+            envelope = Envelope.parseFrom(in);
         } catch (IOException e) {
             throw new MalformedException("the frame is not a message");
         }

@@ -9,10 +9,13 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.security.cert.CertificateException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Holds a connection's place until its other end has proved who it is. */
 final class Handshake extends ChannelInboundHandlerAdapter {
+    private static final long LINGER_MILLIS = 500;
+
     private final Tls tls;
     private final SslHandler ssl;
     private final Consumer<Peer> proved;
@@ -28,7 +31,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     /** A connection that the other end merely closes is neither proved nor failed. */
     static void begin(Channel channel, Tls tls, boolean dialing, Consumer<Peer> proved, Consumer<String> failed) {
         Transport.tune(channel);
-        SslHandler ssl = tls.handler(dialing);
+        SslHandler ssl = tls.handler(dialing, channel.alloc());
         channel.pipeline().addLast(ssl, new Handshake(tls, ssl, proved, failed));
     }
 
@@ -52,9 +55,14 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     private void finish(ChannelHandlerContext context) {
         Peer peer;
         try {
-            peer = tls.peerOf(ssl.engine());
+            peer = tls.peerOf(ssl);
         } catch (IOException | CertificateException e) {
-            fail(context, e);
+            failed.accept(printable(String.valueOf(e.getMessage())));
+            // A dialer finishes first. It leaves the other end time to find out as much, and tell its own operator.
+            long lingerMillis = ssl.engine().getUseClientMode() ? LINGER_MILLIS : 0;
+            context.channel().config().setAutoRead(false);
+            var _ = context.executor()
+                    .schedule(() -> Link.abort(context.channel()), lingerMillis, TimeUnit.MILLISECONDS);
             return;
         }
         proved.accept(peer);
@@ -64,7 +72,8 @@ final class Handshake extends ChannelInboundHandlerAdapter {
         if (cause instanceof NotSslRecordException) {
             failed.accept("it sent bytes that are not TLS");
         } else if (cause instanceof javax.net.ssl.SSLException) {
-            failed.accept(printable(String.valueOf(cause.getMessage())));
+            Throwable reason = cause.getCause() instanceof CertificateException ours ? ours : cause;
+            failed.accept(printable(String.valueOf(reason.getMessage())));
         }
         Link.abort(context.channel());
     }

@@ -8,7 +8,8 @@ import java.util.Queue;
 
 /**
  * The frames waiting for one peer. Only one write is with the socket at a time: TLS takes a 16 KB buffer for even the
- * smallest, so a queue of writes to a peer that does not read would be a hundred times its nominal size.
+ * smallest, so a queue of writes to a peer that does not read would be a hundred times its nominal size. A large frame
+ * takes several writes, which keeps native memory small.
  */
 final class Outbox {
     private static final int FULL_BYTES = Network.MAX_MESSAGE_BYTES;
@@ -21,6 +22,7 @@ final class Outbox {
     private final Allowance allowance;
     private final Queue<byte[]> frames = new ArrayDeque<>();
     private long heldBytes;
+    private int takenOfFirst;
     private boolean writing;
 
     Outbox(Channel channel, Allowance allowance) {
@@ -47,17 +49,8 @@ final class Outbox {
         if (writing || frames.isEmpty()) {
             return;
         }
-        int count = 0;
-        int bytes = 0;
-        for (var waiting = frames.iterator(); waiting.hasNext() && bytes < WRITE_BYTES; count++) {
-            bytes += waiting.next().length;
-        }
-        ByteBuf buffer = channel.alloc().heapBuffer(bytes + count * Integer.BYTES);
-        for (int i = 0; i < count; i++) {
-            byte[] frame = frames.remove();
-            buffer.writeInt(frame.length).writeBytes(frame);
-        }
-        long held = bytes + (long) count * FRAME_OVERHEAD_BYTES;
+        ByteBuf buffer = channel.alloc().ioBuffer((int) Math.min(heldBytes, WRITE_BYTES));
+        long held = fill(buffer);
         writing = true;
         channel.writeAndFlush(buffer).addListener(write -> written(held, write.isSuccess()));
     }
@@ -65,6 +58,25 @@ final class Outbox {
     void clear() {
         frames.forEach(frame -> release(frame.length + FRAME_OVERHEAD_BYTES));
         frames.clear();
+    }
+
+    /** Returns what was held for the frames that it finished. */
+    private long fill(ByteBuf buffer) {
+        long held = 0;
+        while (!frames.isEmpty() && buffer.writableBytes() > Integer.BYTES) {
+            byte[] frame = frames.element();
+            if (takenOfFirst == 0) {
+                buffer.writeInt(frame.length);
+            }
+            int bytes = Math.min(frame.length - takenOfFirst, buffer.writableBytes());
+            buffer.writeBytes(frame, takenOfFirst, bytes);
+            takenOfFirst += bytes;
+            if (takenOfFirst == frame.length) {
+                held += frames.remove().length + FRAME_OVERHEAD_BYTES;
+                takenOfFirst = 0;
+            }
+        }
+        return held;
     }
 
     private void written(long bytes, boolean succeeded) {

@@ -13,7 +13,7 @@ import java.util.Map;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 
-/** Trusts the keys in genesis, and no authority, name or date. */
+/** Trusts what the keys in genesis have vouched for, and no authority, name or date. */
 final class PinnedKeys extends X509ExtendedTrustManager {
     private final Map<PublicKey, Peer> owners = new HashMap<>();
 
@@ -26,9 +26,16 @@ final class PinnedKeys extends X509ExtendedTrustManager {
 
     /** A client's connection is not numbered yet. */
     Peer ownerOf(Certificate[] chain) throws CertificateException {
-        return Certificates.rawKey(chain[0].getPublicKey())
-                .map(owners::get)
-                .orElseThrow(() -> new CertificateException("a stranger: its key is not in the genesis file"));
+        var certificate = (X509Certificate) chain[0];
+        PublicKey issuer = LinkKey.issuerOf(certificate);
+        Peer owner = owners.get(issuer);
+        if (owner == null) {
+            throw new CertificateException("a stranger: its key is not in the genesis file");
+        }
+        if (!LinkKey.isSignedBy(issuer, certificate)) {
+            throw new CertificateException("an impostor: " + owner + " has not signed its certificate");
+        }
+        return owner;
     }
 
     @Override

@@ -3,26 +3,28 @@ package granary.runtime.link;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Peer;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.util.concurrent.Executor;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.TrustManager;
 
-/** Mutual TLS 1.3 for one key in one network, with a single choice of everything. */
+/** Mutual TLS 1.3 for one key in one network: BoringSSL's where it loads, and the JDK's elsewhere. */
 final class Tls {
     private static final long HANDSHAKE_MILLIS = 20_000;
 
-    static {
-        HandshakeProvider.install();
-    }
-
-    private final SSLContext context;
+    private final SslContext dialing;
+    private final SslContext listening;
     private final PinnedKeys pinned;
     private final String protocol;
     private final Executor handshakes;
@@ -32,40 +34,41 @@ final class Tls {
         pinned = new PinnedKeys(genesis);
         protocol = "granary/" + Genesis.PROTOCOL_VERSION + "/" + genesis.network();
         try {
-            context = SSLContext.getInstance("TLSv1.3");
-            context.init(new KeyManager[] {new OwnKey(signer)}, new TrustManager[] {pinned}, null);
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("this Java cannot speak TLS 1.3 with Ed25519", e);
+            LinkKey key = LinkKey.vouchedForBy(signer);
+            dialing = finish(SslContextBuilder.forClient().keyManager(key.secret(), key.certificate()));
+            listening = finish(SslContextBuilder.forServer(key.secret(), key.certificate()));
+        } catch (GeneralSecurityException | SSLException e) {
+            throw new IllegalStateException("this Java cannot speak TLS 1.3", e);
         }
-        // No session is ever resumed, and TLS issues no ticket that would outlast a week.
-        context.getServerSessionContext().setSessionTimeout(Integer.MAX_VALUE);
-        context.getServerSessionContext().setSessionCacheSize(1);
-        context.getClientSessionContext().setSessionCacheSize(1);
     }
 
-    SslHandler handler(boolean dialing) {
-        SSLEngine engine = context.createSSLEngine();
-        engine.setUseClientMode(dialing);
-        engine.setSSLParameters(parameters());
-        var handler = new SslHandler(engine, handshakes);
+    /** It is not told the peer's address, so it never offers to resume a session. */
+    SslHandler handler(boolean dials, ByteBufAllocator buffers) {
+        SslHandler handler = (dials ? dialing : listening).newHandler(buffers, handshakes);
         handler.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
         return handler;
     }
 
     /** Whose key the finished handshake proved. */
-    Peer peerOf(SSLEngine engine) throws SSLPeerUnverifiedException, CertificateException {
-        if (!protocol.equals(engine.getApplicationProtocol())) {
+    Peer peerOf(SslHandler handler) throws SSLPeerUnverifiedException, CertificateException {
+        if (!protocol.equals(handler.applicationProtocol())) {
             throw new SSLPeerUnverifiedException("it did not name this network");
         }
-        return pinned.ownerOf(engine.getSession().getPeerCertificates());
+        return pinned.ownerOf(handler.engine().getSession().getPeerCertificates());
     }
 
-    private SSLParameters parameters() {
-        var parameters = new SSLParameters(new String[] {"TLS_AES_128_GCM_SHA256"}, new String[] {"TLSv1.3"});
-        parameters.setNeedClientAuth(true);
-        parameters.setSignatureSchemes(new String[] {"ed25519"});
-        parameters.setNamedGroups(new String[] {HandshakeProvider.GROUP});
-        parameters.setApplicationProtocols(new String[] {protocol});
-        return parameters;
+    private SslContext finish(SslContextBuilder builder) throws SSLException {
+        return builder.sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
+                .protocols("TLSv1.3")
+                .clientAuth(ClientAuth.REQUIRE)
+                .trustManager(pinned)
+                .endpointIdentificationAlgorithm(null)
+                .sessionCacheSize(1)
+                .applicationProtocolConfig(new ApplicationProtocolConfig(
+                        ApplicationProtocolConfig.Protocol.ALPN,
+                        SelectorFailureBehavior.NO_ADVERTISE,
+                        SelectedListenerFailureBehavior.ACCEPT,
+                        protocol))
+                .build();
     }
 }

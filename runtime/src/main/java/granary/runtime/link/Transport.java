@@ -2,6 +2,7 @@ package granary.runtime.link;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
@@ -66,6 +67,8 @@ public final class Transport {
     /** The kernel looks for dead links, so that an idle one never wakes the process. */
     static void tune(Channel channel) {
         ChannelConfig config = channel.config();
+        // Netty's default costs a fifth more for each message, in a node that runs mostly unoptimised code.
+        config.setAllocator(PooledByteBufAllocator.DEFAULT);
         config.setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(READS_PER_TURN));
         config.setOption(ChannelOption.TCP_NODELAY, true);
         config.setOption(ChannelOption.SO_KEEPALIVE, true);

@@ -1,7 +1,7 @@
 /**
  * Authenticated links: one TCP connection for each pair of nodes, and one from each client to each node that it uses.
  *
- * <p>Both ends prove a key that genesis pins, in TLS 1.3, and name the network as their application protocol. After that,
+ * <p>Both ends prove, in TLS 1.3, a key that a key in genesis has vouched for, and name the network as their application protocol. After that,
  * each message is a frame: four bytes of length, then its wire encoding.
  *
  * <p>No peer is trusted to be polite. Handshakes, connections, frames and queues are all bounded, and peers take turns on

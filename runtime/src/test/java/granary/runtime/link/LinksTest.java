@@ -2,6 +2,7 @@ package granary.runtime.link;
 
 import static granary.runtime.Loopback.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.Writer;
@@ -23,6 +24,10 @@ import granary.runtime.Loopback;
 import granary.runtime.Probe;
 import granary.runtime.Probe.Received;
 import granary.runtime.monitor.Figures;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -35,11 +40,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
-import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
-import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,7 +59,6 @@ class LinksTest {
     @BeforeEach
     void create(@TempDir Path dir) {
         net = new Loopback(dir);
-        HandshakeProvider.install();
     }
 
     @AfterEach
@@ -165,6 +167,21 @@ class LinksTest {
                     }
                 },
                 STORE);
+        assertRefused(store);
+    }
+
+    @Test
+    void replayingTheCertificateThatAMemberShowedIsRefused() throws Exception {
+        Probe store = net.start(STORE).nextLife();
+        var replay = new LinkKey(
+                LinkKey.vouchedForBy(Loopback.key("thief")).secret(),
+                LinkKey.vouchedForBy(Loopback.member(0)).certificate());
+
+        assertThatIOException().isThrownBy(() -> {
+            try (SSLSocket socket = bareLink(replay)) {
+                var _ = new DataInputStream(socket.getInputStream()).readByte();
+            }
+        });
         assertRefused(store);
     }
 
@@ -315,8 +332,16 @@ class LinksTest {
     }
 
     private SSLSocket bareLink(Signer key) throws Exception {
-        SSLContext context = SSLContext.getInstance("TLSv1.3");
-        context.init(new KeyManager[] {new OwnKey(key)}, new TrustManager[] {new PinnedKeys(net.genesis)}, null);
+        return bareLink(LinkKey.vouchedForBy(key));
+    }
+
+    private SSLSocket bareLink(LinkKey key) throws Exception {
+        var built = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .keyManager(key.secret(), key.certificate())
+                .trustManager(new PinnedKeys(net.genesis))
+                .build();
+        SSLContext context = ((JdkSslContext) built).context();
         var socket = (SSLSocket) context.getSocketFactory().createSocket(net.socketTo(STORE), null, 0, true);
         SSLParameters parameters = socket.getSSLParameters();
         parameters.setApplicationProtocols(new String[] {"granary/1/" + net.genesis.network()});
