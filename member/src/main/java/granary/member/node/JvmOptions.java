@@ -36,6 +36,7 @@ public final class JvmOptions {
             // The JVM's counters live in a mapped file, and a busy disk can stall a collection that updates them.
             "-XX:-UsePerfData",
             "-XX:+UseTransparentHugePages",
+            "-Dio.netty.jfr.enabled=false",
             "-Dio.netty.leakDetection.level=disabled");
 
     /**
@@ -110,7 +111,13 @@ public final class JvmOptions {
     private static List<String> sharedMemoryFlags(Layer layer, int accounts) {
         return switch (layer) {
             case ORDERING, STORAGE ->
-                List.of("-XX:+UseSerialGC", "-Xms64m", "-Xmn24m", "-Xmx256m", "-XX:MaxDirectMemorySize=64m");
+                List.of(
+                        "-XX:+UseSerialGC",
+                        "-Xms72m",
+                        "-Xmn32m",
+                        "-XX:SurvivorRatio=4",
+                        "-Xmx224m",
+                        "-XX:MaxDirectMemorySize=64m");
             case EXECUTION ->
                 List.of(
                         "-XX:ParallelGCThreads="

@@ -3,12 +3,14 @@ package granary.testbed.local;
 import granary.member.node.JvmOptions;
 import granary.member.node.NodeConfig;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -16,46 +18,61 @@ import java.util.stream.Stream;
 final class JavaCommand {
     private static final Path SETSID = Path.of("/usr/bin/setsid");
 
+    /** Making it takes about as long as a small network takes to start. */
+    private static final int NODES_WORTH_A_CACHE = 32;
+
     private final Layout layout;
     private final int accounts;
     private final JvmOptions options;
+    private final List<String> cacheFlags;
 
     JavaCommand(Layout layout, Genesis genesis) throws IOException {
         this.layout = layout;
         accounts = genesis.accounts().count();
         options = JvmOptions.preparedIn(layout.jvmFiles());
+        var cache = new ClassCache(classPath());
+        if (genesis.nodes().size() >= NODES_WORTH_A_CACHE) {
+            cache.makeIfMissing(java(List.of(), options.onSharedMachine(Layer.STORAGE, accounts)));
+        }
+        cacheFlags = cache.flags();
     }
 
     ProcessBuilder of(NodeId node, Launcher launcher) {
-        var words = new ArrayList<String>();
         // In a session of its own, the node does not hear the terminal's Ctrl-C or hang-up. A test's nodes end with
         // the test, and stay in its session: Linux shares a busy machine equally between sessions, which would leave
         // all the clients of a benchmark together with the share of one node.
-        if ((launcher == Launcher.PRODUCTION || layout.isTrial()) && Files.isExecutable(SETSID)) {
-            words.add(SETSID.toString());
-        }
-        words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        boolean detached = (launcher == Launcher.PRODUCTION || layout.isTrial()) && Files.isExecutable(SETSID);
         boolean alone =
                 layout.isTrial() && !NodeConfig.read(layout.config(node)).sharedMachine();
+        var words = new ArrayList<>(cacheFlags);
         words.addAll(
                 alone ? options.onOwnMachine(node.layer(), accounts) : options.onSharedMachine(node.layer(), accounts));
         words.addAll(layout.isTrial() ? launcher.program(layout.config(node)) : launcher.program(layout.files(node)));
-        var builder = new ProcessBuilder(words)
+        return java(detached ? List.of(SETSID.toString()) : List.of(), words)
                 .directory(layout.home(node).toFile())
-                .redirectInput(new File("/dev/null"))
-                .redirectErrorStream(true)
                 .redirectOutput(
                         ProcessBuilder.Redirect.appendTo(layout.log(node).toFile()));
+    }
+
+    private static ProcessBuilder java(List<String> wrapper, List<String> arguments) {
+        var words = new ArrayList<>(wrapper);
+        words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        words.addAll(arguments);
+        var builder =
+                new ProcessBuilder(words).redirectInput(new File("/dev/null")).redirectErrorStream(true);
         // Not on the command line, where it would hide from ps which node this is.
-        builder.environment().put("CLASSPATH", classPath());
+        builder.environment()
+                .put(
+                        "CLASSPATH",
+                        classPath().stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator)));
         builder.environment().putAll(JvmOptions.ENVIRONMENT);
         return builder;
     }
 
-    private static String classPath() {
+    private static List<Path> classPath() {
         return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
                 .filter(entry -> !entry.isEmpty())
-                .map(entry -> Path.of(entry).toAbsolutePath().toString())
-                .collect(Collectors.joining(File.pathSeparator));
+                .map(entry -> Path.of(entry).toAbsolutePath())
+                .toList();
     }
 }

@@ -33,7 +33,7 @@ public final class TestbedNode {
         }
     }
 
-    private static BiFunction<Host, Disk, NodeMachine> machine(Identity identity, NodeFiles files) {
+    static BiFunction<Host, Disk, NodeMachine> machine(Identity identity, NodeFiles files) {
         BiFunction<Host, Disk, NodeMachine> honest = ProductionNode.machine(identity, files);
         var plots = new PlotFile(files.dataDir());
         return (host, disk) -> new Turncoat(identity, host, plots, Vigour.REAL, tapped -> honest.apply(tapped, disk));

@@ -1,0 +1,83 @@
+package granary.testbed.local;
+
+import granary.runtime.disk.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The classes that a node uses, parsed and verified once for each build. Nodes then start sooner, and those on one
+ * machine share the memory. It is only a saving: a JVM that finds the cache missing or stale goes on without it.
+ */
+final class ClassCache {
+    private static final Logger LOG = LoggerFactory.getLogger(ClassCache.class);
+    private static final long PATIENCE_SECONDS = 120;
+
+    private final List<Path> classPath;
+    private final Path cache;
+
+    ClassCache(List<Path> classPath) {
+        this.classPath = classPath;
+        cache = classPath.getFirst().resolveSibling("nodes-" + Runtime.version() + ".aot");
+    }
+
+    List<String> flags() throws IOException {
+        if (Files.notExists(cache) || Files.size(cache) == 0) {
+            return List.of();
+        }
+        // Mapped at a random address, as it is by default, every page is rewritten and none is shared.
+        return List.of(
+                "-XX:AOTCache=" + cache,
+                "-Xlog:aot=off",
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:ArchiveRelocationMode=0");
+    }
+
+    /** The builder starts a JVM as a node's would be, and lacks only the program. */
+    void makeIfMissing(ProcessBuilder java) throws IOException {
+        // The JVM caches only what comes from jars, and Maven's tests run from folders.
+        if (Files.notExists(cache)
+                && Files.isWritable(cache.getParent())
+                && classPath.stream().allMatch(Files::isRegularFile)) {
+            make(java);
+        }
+    }
+
+    /** A failure leaves an empty file, so that no later start waits for another. */
+    private void make(ProcessBuilder java) throws IOException {
+        System.err.println("Preparing the nodes' classes, once for this build");
+        Path folder = Files.createTempDirectory(cache.getParent(), "rehearsal");
+        try {
+            Path draft = folder.resolve("draft.aot");
+            var words = new ArrayList<>(java.command());
+            words.addAll(List.of(
+                    "-XX:AOTCacheOutput=" + draft,
+                    Rehearsal.class.getName(),
+                    folder.resolve("network").toString()));
+            if (!succeeds(java.command(words).redirectOutput(ProcessBuilder.Redirect.DISCARD))
+                    || Files.notExists(draft)) {
+                LOG.warn("the rehearsal failed, so nodes will start more slowly. Delete {} to try again", cache);
+                draft = Files.createFile(folder.resolve("empty"));
+            }
+            Folders.sync(draft);
+            Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Folders.delete(folder);
+        }
+    }
+
+    private static boolean succeeds(ProcessBuilder program) throws IOException {
+        Process process = program.start();
+        process.onExit()
+                .completeOnTimeout(process, PATIENCE_SECONDS, TimeUnit.SECONDS)
+                .join();
+        process.descendants().forEach(ProcessHandle::destroyForcibly);
+        return process.destroyForcibly().onExit().join().exitValue() == 0;
+    }
+}
