@@ -1,59 +1,70 @@
 package granary.protocol.crypto;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.List;
 
-/** The parts of the signature rule that the bytes alone decide. Numbers here are big-endian, so that they compare. */
+/** The parts of the signature rule that the bytes alone decide. A number here is four words, the highest first. */
 final class Ed25519Encoding {
     private static final int BYTES = 32;
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private static final byte[] FIELD_PRIME = hex("7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffed");
-    private static final byte[] GROUP_ORDER = hex("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed");
+    private static final long[] FIELD_PRIME = hex("7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffed");
+    private static final long[] GROUP_ORDER = hex("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed");
 
     /**
      * The y of the points of order 1, 2, 4, 8 and 8. The first two are also the only points with x = 0, so refusing
      * them whatever their sign bit refuses the non-canonical "negative zero" too.
      */
-    private static final List<byte[]> SMALL_ORDER_YS = List.of(
-            hex("0000000000000000000000000000000000000000000000000000000000000001"),
-            hex("7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffec"),
-            hex("0000000000000000000000000000000000000000000000000000000000000000"),
-            hex("05fc536d880238b13933c6d305acdfd5f098eff289f4c345b027b2c28f95e826"),
-            hex("7a03ac9277fdc74ec6cc392cfa53202a0f67100d760b3cba4fd84d3d706a17c7"));
+    private static final long[][] SMALL_ORDER_YS = {
+        hex("0000000000000000000000000000000000000000000000000000000000000001"),
+        hex("7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffec"),
+        hex("0000000000000000000000000000000000000000000000000000000000000000"),
+        hex("05fc536d880238b13933c6d305acdfd5f098eff289f4c345b027b2c28f95e826"),
+        hex("7a03ac9277fdc74ec6cc392cfa53202a0f67100d760b3cba4fd84d3d706a17c7")
+    };
 
     private Ed25519Encoding() {}
 
     static boolean isAcceptable(byte[] key, byte[] signature) {
         return startsWithAcceptablePoint(key)
                 && startsWithAcceptablePoint(signature)
-                && isBelow(number(signature, BYTES), GROUP_ORDER);
+                && compare(number(signature, BYTES), GROUP_ORDER) < 0;
     }
 
     private static boolean startsWithAcceptablePoint(byte[] encoding) {
-        byte[] y = number(encoding, 0);
-        y[0] &= 0x7f; // The top bit is the sign of x.
-        for (byte[] smallOrderY : SMALL_ORDER_YS) {
-            if (Arrays.equals(y, smallOrderY)) {
+        long[] y = number(encoding, 0);
+        y[0] &= Long.MAX_VALUE; // The top bit is the sign of x.
+        for (long[] smallOrderY : SMALL_ORDER_YS) {
+            if (compare(y, smallOrderY) == 0) {
                 return false;
             }
         }
-        return isBelow(y, FIELD_PRIME);
+        return compare(y, FIELD_PRIME) < 0;
     }
 
-    private static byte[] number(byte[] littleEndian, int offset) {
-        byte[] number = new byte[BYTES];
-        for (int i = 0; i < BYTES; i++) {
-            number[i] = littleEndian[offset + BYTES - 1 - i];
+    private static long[] number(byte[] littleEndian, int offset) {
+        return new long[] {
+            (long) WORDS.get(littleEndian, offset + 24),
+            (long) WORDS.get(littleEndian, offset + 16),
+            (long) WORDS.get(littleEndian, offset + 8),
+            (long) WORDS.get(littleEndian, offset)
+        };
+    }
+
+    private static int compare(long[] left, long[] right) {
+        int word = 0;
+        while (word < left.length - 1 && left[word] == right[word]) {
+            word++;
         }
-        return number;
+        return Long.compareUnsigned(left[word], right[word]);
     }
 
-    private static boolean isBelow(byte[] number, byte[] limit) {
-        return Arrays.compareUnsigned(number, limit) < 0;
-    }
-
-    private static byte[] hex(String digits) {
-        return HexFormat.of().parseHex(digits);
+    private static long[] hex(String digits) {
+        var words = new long[BYTES / Long.BYTES];
+        Arrays.setAll(words, word -> HexFormat.fromHexDigitsToLong(digits, 16 * word, 16 * (word + 1)));
+        return words;
     }
 }

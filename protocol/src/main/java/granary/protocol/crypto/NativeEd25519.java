@@ -10,6 +10,8 @@ import java.security.Signature;
 import java.security.SignatureException;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +30,6 @@ final class NativeEd25519 {
 
     private static final ThreadLocal<Signature> VERIFYING = ThreadLocal.withInitial(NativeEd25519::newEngine);
 
-    /** Apart from the verifying engine, so that a node's own key stays loaded between its signatures. */
     private static final ThreadLocal<Signature> SIGNING = ThreadLocal.withInitial(NativeEd25519::newEngine);
 
     private NativeEd25519() {}
@@ -64,11 +65,16 @@ final class NativeEd25519 {
     }
 
     byte[] sign(Secret secret, byte[] message) {
-        Signature engine = SIGNING.get();
+        Signature own = secret.borrowEngine();
+        Signature engine = own != null ? own : SIGNING.get();
         try {
-            engine.initSign(secret);
+            engine.initSign(secret.key);
             engine.update(message);
-            return engine.sign();
+            byte[] signature = engine.sign();
+            if (own != null) {
+                secret.idleEngine.set(own);
+            }
+            return signature;
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("any 32 bytes are an Ed25519 seed", e);
         }
@@ -105,8 +111,30 @@ final class NativeEd25519 {
         }
     }
 
+    /**
+     * Loading a key costs nearly as much as signing, and an engine keeps only its last. So a key that signs again and
+     * again gets an engine of its own, and the many that sign once or twice share their thread's.
+     */
+    static final class Secret {
+        private static final int USES_FOR_AN_ENGINE = 3;
+
+        private final Private key;
+        private final AtomicInteger uses = new AtomicInteger();
+        private final AtomicReference<@Nullable Signature> idleEngine = new AtomicReference<>();
+
+        Secret(byte[] seed) {
+            key = new Private(seed);
+        }
+
+        /** Null if it has none yet, or another thread is using it. */
+        private @Nullable Signature borrowEngine() {
+            boolean earned = uses.get() < USES_FOR_AN_ENGINE && uses.incrementAndGet() == USES_FOR_AN_ENGINE;
+            return earned ? newEngine() : idleEngine.getAndSet(null);
+        }
+    }
+
     /** The provider recognises the key it last used by identity, so a signer keeps one of these. */
-    record Secret(byte[] seed) implements PrivateKey {
+    private record Private(byte[] seed) implements PrivateKey {
         @Override
         public String getAlgorithm() {
             return "EdDSA";

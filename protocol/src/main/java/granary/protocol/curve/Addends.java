@@ -1,18 +1,18 @@
 package granary.protocol.curve;
 
-import static granary.protocol.curve.Field.LIMBS;
+import static granary.protocol.curve.Field.LANES;
 
 /** One point in each lane, in the form that is cheapest to add to {@link Points}: (y+x)/2, (y-x)/2 and dxy. */
 final class Addends {
     /** The length of one saved point, which has -dxy too. Its negation is then the same numbers in another order. */
-    static final int INTS = 4 * LIMBS;
+    static final int WORDS = 4 * Lane.WORDS;
 
-    final long[] halfSum = Curve.HALF.clone();
-    final long[] halfDifference = Curve.HALF.clone();
+    final long[] halfSum = Field.zero();
+    final long[] halfDifference = Field.zero();
     final long[] dxy = Field.zero();
     private final long[] minusDxy = Field.zero();
 
-    /** The points must have z = 1. Until this is called, every lane is the identity. */
+    /** The points must have z = 1. */
     void set(Points points) {
         Field.addAndSubtract(halfSum, halfDifference, points.y, points.x);
         Field.multiply(dxy, points.t, Curve.D);
@@ -21,20 +21,25 @@ final class Addends {
         Field.multiply(halfDifference, halfDifference, Curve.HALF);
     }
 
-    void save(int lane, int[] table, int entry) {
-        int start = entry * INTS;
+    void save(int lane, long[] table, int entry) {
+        int start = entry * WORDS;
         Lane.save(halfSum, lane, table, start);
-        Lane.save(halfDifference, lane, table, start + LIMBS);
-        Lane.save(dxy, lane, table, start + 2 * LIMBS);
-        Lane.save(minusDxy, lane, table, start + 3 * LIMBS);
+        Lane.save(halfDifference, lane, table, start + Lane.WORDS);
+        Lane.save(dxy, lane, table, start + 2 * Lane.WORDS);
+        Lane.save(minusDxy, lane, table, start + 3 * Lane.WORDS);
     }
 
-    /** Loads entry {@code choice / 2}, negated if the choice is odd. Signs are random, so nothing branches on one. */
-    void load(int lane, int[] table, int choice) {
-        int start = (choice >> 1) * INTS;
-        int swap = (choice & 1) * LIMBS;
-        Lane.load(halfSum, lane, table, start + swap);
-        Lane.load(halfDifference, lane, table, start + LIMBS - swap);
-        Lane.load(dxy, lane, table, start + 2 * LIMBS + swap);
+    /** Each lane gets entry {@code choice / 2}, negated if its choice is odd. Signs are random, so nothing branches on one. */
+    void load(long[] table, int[] choices) {
+        for (int lane = 0; lane < LANES; lane++) {
+            int start = (choices[lane] >> 1) * WORDS;
+            int swap = (choices[lane] & 1) * Lane.WORDS;
+            Lane.load(halfSum, lane, table, start + swap);
+            Lane.load(halfDifference, lane, table, start + Lane.WORDS - swap);
+            Lane.load(dxy, lane, table, start + 2 * Lane.WORDS + swap);
+        }
+        Field.unpack(halfSum);
+        Field.unpack(halfDifference);
+        Field.unpack(dxy);
     }
 }

@@ -20,7 +20,7 @@ public final class BatchEquation {
 
     private record KeyShare(byte[] key, Scalar weight) {}
 
-    private final Terms terms;
+    private final Workspace workspace;
     private final Coefficients coefficients;
     private final Scalar baseWeight = new Scalar();
     private final List<KeyShare> shares = new ArrayList<>();
@@ -29,7 +29,7 @@ public final class BatchEquation {
     private final KeyShare[] recent;
 
     private BatchEquation(List<Equation> equations) {
-        terms = new Terms(3 * equations.size() + 2);
+        workspace = Workspace.withRoomFor(3 * equations.size() + 3);
         coefficients = new Coefficients(equations);
         recent = new KeyShare[8 * Integer.highestOneBit(equations.size())];
     }
@@ -52,12 +52,14 @@ public final class BatchEquation {
     private void add(Equation equation) {
         Weight z = coefficients.next();
         long[] limbs = Scalar.limbs(z);
-        terms.add(equation.signature(), z);
+        workspace.terms().add(equation.signature(), z);
         weightOf(equation.key()).addProduct(limbs, equation.k());
         baseWeight.addProduct(limbs, equation.s());
     }
 
     private boolean balances(KnownKeys known) {
+        Terms terms = workspace.terms();
+        terms.add(MINUS_BASE, baseWeight.reduced());
         for (KeyShare share : shares) {
             KnownPoint point = known.find(share.key());
             if (point == null) {
@@ -66,8 +68,7 @@ public final class BatchEquation {
                 terms.add(point, share.weight().reduced());
             }
         }
-        terms.add(MINUS_BASE, baseWeight.reduced());
-        return terms.finish() && new WeightedSum(terms, WeightedSum.cheapestWidth(terms)).vanishes();
+        return workspace.vanishes();
     }
 
     private Scalar weightOf(byte[] key) {

@@ -50,6 +50,15 @@ final class Field {
         System.arraycopy(a, 0, target, 0, LIMBS * LANES);
     }
 
+    /** Finishes {@link Lane#load} for all lanes at once: the high half of each even limb becomes the next limb. */
+    static void unpack(long[] element) {
+        for (int at = 0; at < (LIMBS - 1) * LANES; at += 2 * LANES) {
+            LongVector pair = LongVector.fromArray(SPECIES, element, at);
+            pair.and(LOW_32).intoArray(element, at);
+            pair.lanewise(LSHR, Integer.SIZE).intoArray(element, at + LANES);
+        }
+    }
+
     /** Nearly every formula wants both, and each method here is one more that must be compiled before use. */
     static void addAndSubtract(long[] sum, long[] difference, long[] a, long[] b) {
         LongVector carry = LongVector.fromArray(SPECIES, LARGE_ZERO, (LIMBS - 1) * LANES)
@@ -126,9 +135,10 @@ final class Field {
         h6 = h6.add(h5.lanewise(LSHR, LIMB_BITS));
         h7 = h7.add(h6.lanewise(LSHR, LIMB_BITS));
         h8 = h8.add(h7.lanewise(LSHR, LIMB_BITS));
-        h0 = h0.and(mask).add(h8.lanewise(LSHR, LIMB_BITS).mul(wrap));
+        h0 = h0.and(mask).add(h8.lanewise(LSHR, LIMB_BITS).and(mask).mul(wrap));
+        h1 = h1.and(mask).add(h8.lanewise(LSHR, 2 * LIMB_BITS).mul(wrap));
         h0.and(mask).intoArray(target, 0);
-        h1.and(mask).add(h0.lanewise(LSHR, LIMB_BITS)).intoArray(target, LANES);
+        h1.add(h0.lanewise(LSHR, LIMB_BITS)).intoArray(target, LANES);
         h2.and(mask).intoArray(target, 2 * LANES);
         h3.and(mask).intoArray(target, 3 * LANES);
         h4.and(mask).intoArray(target, 4 * LANES);
@@ -141,6 +151,7 @@ final class Field {
     /**
      * The magnitude must not pass 2. It takes 45 products where a multiplication takes 81, and two thirds of the time.
      * Columns 0 to 8 are {@code low} in turn, and columns 9 to 16 are {@code high}, which wraps round into them.
+     * Column 16 is a single square, so its carry fits 32 bits.
      */
     static void square(long[] target, long[] a) {
         LongVector low32 = LongVector.broadcast(SPECIES, LOW_32);
@@ -222,13 +233,14 @@ final class Field {
                 .add(a3.mul(a5))
                 .lanewise(LSHL, 1)
                 .add(a4.mul(a4))
-                .add(high.lanewise(LSHR, LIMB_BITS).mul(wrap))
+                .add(high.lanewise(LSHR, LIMB_BITS).and(low32).mul(wrap))
                 .add(low.lanewise(LSHR, LIMB_BITS));
         low.and(mask).intoArray(target, 8 * LANES);
 
-        h0 = h0.and(mask).add(low.lanewise(LSHR, LIMB_BITS).mul(wrap));
+        h0 = h0.and(mask).add(low.lanewise(LSHR, LIMB_BITS).and(mask).mul(wrap));
+        h1 = h1.and(mask).add(low.lanewise(LSHR, 2 * LIMB_BITS).mul(wrap));
         h0.and(mask).intoArray(target, 0);
-        h1.and(mask).add(h0.lanewise(LSHR, LIMB_BITS)).intoArray(target, LANES);
+        h1.add(h0.lanewise(LSHR, LIMB_BITS)).intoArray(target, LANES);
     }
 
     private static long[] element(long firstLimb, long otherLimbs) {

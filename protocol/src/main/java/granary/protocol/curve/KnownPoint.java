@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param addends the two points, as {@link Addends} saves them
  */
-record KnownPoint(int[] addends) {
+record KnownPoint(long[] addends) {
     /** Null if the encoding is not on the curve. */
     static @Nullable KnownPoint of(byte[] encoding) {
         var encodings = new byte[Field.LANES][];
@@ -18,7 +18,7 @@ record KnownPoint(int[] addends) {
         if (!new Decoder().decode(points, encodings)) {
             return null;
         }
-        var saved = new int[2 * Addends.INTS];
+        var saved = new long[2 * Addends.WORDS];
         var addends = new Addends();
         addends.set(points);
         addends.save(0, saved, 0);

@@ -11,6 +11,9 @@ import java.math.BigInteger;
 final class Lane {
     static final BigInteger PRIME = BigInteger.TWO.pow(255).subtract(BigInteger.valueOf(19));
 
+    /** The length of a saved number. */
+    static final int WORDS = 5;
+
     /** How many of the 255 bits the last limb holds. */
     private static final int TOP_BITS = 255 - (LIMBS - 1) * LIMB_BITS;
 
@@ -42,73 +45,50 @@ final class Lane {
         }
     }
 
-    /** Packs a number of magnitude 1 into nine ints. Written out, since a loop this short costs more than its body. */
-    static void save(long[] element, int lane, int[] target, int start) {
-        target[start] = (int) element[lane];
-        target[start + 1] = (int) element[lane + LANES];
-        target[start + 2] = (int) element[lane + 2 * LANES];
-        target[start + 3] = (int) element[lane + 3 * LANES];
-        target[start + 4] = (int) element[lane + 4 * LANES];
-        target[start + 5] = (int) element[lane + 5 * LANES];
-        target[start + 6] = (int) element[lane + 6 * LANES];
-        target[start + 7] = (int) element[lane + 7 * LANES];
-        target[start + 8] = (int) element[lane + 8 * LANES];
+    /** Packs the limbs two to a word. Written out, since a loop this short costs more than its body. */
+    static void save(long[] element, int lane, long[] target, int start) {
+        target[start] = element[lane] | element[lane + LANES] << Integer.SIZE;
+        target[start + 1] = element[lane + 2 * LANES] | element[lane + 3 * LANES] << Integer.SIZE;
+        target[start + 2] = element[lane + 4 * LANES] | element[lane + 5 * LANES] << Integer.SIZE;
+        target[start + 3] = element[lane + 6 * LANES] | element[lane + 7 * LANES] << Integer.SIZE;
+        target[start + 4] = element[lane + 8 * LANES];
     }
 
-    static void load(long[] element, int lane, int[] source, int start) {
+    /** Leaves the limbs packed. Every lane must be loaded, and then the element must go to {@link Field#unpack}. */
+    static void load(long[] element, int lane, long[] source, int start) {
         element[lane] = source[start];
-        element[lane + LANES] = source[start + 1];
-        element[lane + 2 * LANES] = source[start + 2];
-        element[lane + 3 * LANES] = source[start + 3];
-        element[lane + 4 * LANES] = source[start + 4];
-        element[lane + 5 * LANES] = source[start + 5];
-        element[lane + 6 * LANES] = source[start + 6];
-        element[lane + 7 * LANES] = source[start + 7];
-        element[lane + 8 * LANES] = source[start + 8];
+        element[lane + 2 * LANES] = source[start + 1];
+        element[lane + 4 * LANES] = source[start + 2];
+        element[lane + 6 * LANES] = source[start + 3];
+        element[lane + 8 * LANES] = source[start + 4];
     }
 
     static boolean isZero(long[] element, int lane) {
+        long carry = 19 * primesIn(element, lane);
         long bits = 0;
-        for (long limb : canonical(element, lane)) {
-            bits |= limb;
+        for (int at = 0; at < (LIMBS - 1) * LANES; at += LANES) {
+            carry += element[at + lane];
+            bits |= carry & LIMB_MASK;
+            carry >>= LIMB_BITS;
         }
-        return bits == 0;
+        return (bits | ((carry + element[(LIMBS - 1) * LANES + lane]) & TOP_MASK)) == 0;
     }
 
+    /** Of the one equal number from 0 to the prime less one. */
     static boolean isOdd(long[] element, int lane) {
-        return (canonical(element, lane)[0] & 1) == 1;
+        return ((element[lane] + primesIn(element, lane)) & 1) == 1;
     }
 
-    /** The limbs of the one equal number from 0 to the prime less one. */
-    static long[] canonical(long[] element, int lane) {
-        var limbs = new long[LIMBS];
-        for (int limb = 0; limb < LIMBS; limb++) {
-            limbs[limb] = element[limb * LANES + lane];
+    /**
+     * How often the prime goes into the number. The last limb gives that or one less, call it q, and then adding
+     * 19 (q + 1) takes the number to the next multiple of 2^255 just if it is one more.
+     */
+    private static long primesIn(long[] element, int lane) {
+        long top = element[(LIMBS - 1) * LANES + lane];
+        long carry = 19 * ((top >> TOP_BITS) + 1);
+        for (int at = 0; at < (LIMBS - 1) * LANES; at += LANES) {
+            carry = (carry + element[at + lane]) >> LIMB_BITS;
         }
-        // The first fold leaves the number within a little of [0, 2^255), and the second inside it.
-        fold(limbs);
-        fold(limbs);
-        // With 19 more it overflows just if it was the prime or above, and the fold then gives those 19 back.
-        limbs[0] += 19;
-        fold(limbs);
-        limbs[0] -= 19;
-        overflow(limbs);
-        return limbs;
-    }
-
-    private static void fold(long[] limbs) {
-        long overflow = overflow(limbs);
-        limbs[0] += 19 * overflow;
-    }
-
-    /** Carries, then removes and returns the multiple of 2^255. */
-    private static long overflow(long[] limbs) {
-        for (int limb = 0; limb < LIMBS - 1; limb++) {
-            limbs[limb + 1] += limbs[limb] >> LIMB_BITS;
-            limbs[limb] &= LIMB_MASK;
-        }
-        long overflow = limbs[LIMBS - 1] >> TOP_BITS;
-        limbs[LIMBS - 1] &= TOP_MASK;
-        return overflow;
+        return (carry + top) >> TOP_BITS;
     }
 }

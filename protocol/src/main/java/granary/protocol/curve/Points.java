@@ -1,6 +1,6 @@
 package granary.protocol.curve;
 
-import static granary.protocol.curve.Field.LIMBS;
+import static granary.protocol.curve.Field.LANES;
 import static granary.protocol.curve.Field.addAndSubtract;
 import static granary.protocol.curve.Field.multiply;
 import static granary.protocol.curve.Field.square;
@@ -11,7 +11,7 @@ import static granary.protocol.curve.Field.square;
  */
 final class Points {
     /** The length of one saved point. */
-    static final int INTS = 4 * LIMBS;
+    static final int WORDS = 4 * Lane.WORDS;
 
     final long[] x = Field.zero();
     final long[] y = Curve.ONE.clone();
@@ -89,18 +89,26 @@ final class Points {
         return Lane.isZero(x, lane) && Lane.isZero(e, lane);
     }
 
-    void save(int lane, int[] target, int entry) {
-        Lane.save(x, lane, target, entry * INTS);
-        Lane.save(y, lane, target, entry * INTS + LIMBS);
-        Lane.save(z, lane, target, entry * INTS + 2 * LIMBS);
-        Lane.save(t, lane, target, entry * INTS + 3 * LIMBS);
+    void save(int lane, long[] target, int entry) {
+        Lane.save(x, lane, target, entry * WORDS);
+        Lane.save(y, lane, target, entry * WORDS + Lane.WORDS);
+        Lane.save(z, lane, target, entry * WORDS + 2 * Lane.WORDS);
+        Lane.save(t, lane, target, entry * WORDS + 3 * Lane.WORDS);
     }
 
-    void load(int lane, int[] source, int entry) {
-        Lane.load(x, lane, source, entry * INTS);
-        Lane.load(y, lane, source, entry * INTS + LIMBS);
-        Lane.load(z, lane, source, entry * INTS + 2 * LIMBS);
-        Lane.load(t, lane, source, entry * INTS + 3 * LIMBS);
+    /** Lane 0 gets this entry, and the other lanes those that follow it. */
+    void load(long[] source, int firstEntry) {
+        load(x, source, firstEntry * WORDS);
+        load(y, source, firstEntry * WORDS + Lane.WORDS);
+        load(z, source, firstEntry * WORDS + 2 * Lane.WORDS);
+        load(t, source, firstEntry * WORDS + 3 * Lane.WORDS);
+    }
+
+    private static void load(long[] coordinate, long[] source, int start) {
+        for (int lane = 0; lane < LANES; lane++) {
+            Lane.load(coordinate, lane, source, start + lane * WORDS);
+        }
+        Field.unpack(coordinate);
     }
 
     private void finish() {

@@ -72,9 +72,12 @@ final class Scalar {
     }
 
     private void carry(int top) {
+        long carry = 0;
         for (int i = 0; i < top; i++) {
-            limbs[i + 1] += limbs[i] >> LIMB_BITS;
-            limbs[i] &= LIMB_MASK;
+            carry += limbs[i];
+            limbs[i] = carry & LIMB_MASK;
+            carry >>= LIMB_BITS;
         }
+        limbs[top] += carry;
     }
 }

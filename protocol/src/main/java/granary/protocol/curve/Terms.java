@@ -9,9 +9,8 @@ final class Terms {
     /** The {@linkplain Addends#load choice} that adds nothing: the first term is always the identity. */
     static final int NOTHING = 0;
 
-    private final int[] table;
-    private final Weight[] weights;
-    private int count;
+    private final long[] table;
+    private final Weights weights;
 
     private final Decoder decoder = new Decoder();
     private final Points points = new Points();
@@ -19,29 +18,37 @@ final class Terms {
     private final byte[][] waiting = new byte[LANES][];
     private final int[] waitingTerms = new int[LANES];
     private int waitingCount;
-    private boolean onCurve = true;
+    private boolean onCurve;
 
-    /** A known point counts as two. */
+    /** The identity counts as one, and a known point as two. Must be cleared before use. */
     Terms(int capacity) {
-        table = new int[(capacity + 1) * Addends.INTS];
-        weights = new Weight[capacity + 1];
+        table = new long[capacity * Addends.WORDS];
+        weights = new Weights(capacity);
+        addends.set(new Points());
         addends.save(0, table, 0);
-        weights[count++] = Weight.of(0, 0);
     }
 
+    void clear() {
+        weights.clear();
+        weights.add(Weight.of(0, 0));
+        waitingCount = 0;
+        onCurve = true;
+    }
+
+    /** The sum is cheapest if the short weights come first. */
     void add(byte[] encoding, Weight weight) {
         waiting[waitingCount] = encoding;
-        waitingTerms[waitingCount++] = count;
-        weights[count++] = weight;
+        waitingTerms[waitingCount++] = weights.count();
+        weights.add(weight);
         if (waitingCount == LANES) {
             decodeWaiting();
         }
     }
 
     void add(KnownPoint point, Weight weight) {
-        System.arraycopy(point.addends(), 0, table, count * Addends.INTS, 2 * Addends.INTS);
-        weights[count++] = weight.lowHalf();
-        weights[count++] = weight.highHalf();
+        System.arraycopy(point.addends(), 0, table, weights.count() * Addends.WORDS, 2 * Addends.WORDS);
+        weights.add(weight.lowHalf());
+        weights.add(weight.highHalf());
     }
 
     /** Returns whether every point is on the curve. If not, the terms must not be used. */
@@ -53,24 +60,11 @@ final class Terms {
         return onCurve;
     }
 
-    int count() {
-        return count;
+    Weights weights() {
+        return weights;
     }
 
-    /** How many of the weights do not fit 128 bits. */
-    int longCount() {
-        int found = 0;
-        for (int term = 0; term < count; term++) {
-            found += weights[term].isShort() ? 0 : 1;
-        }
-        return found;
-    }
-
-    Weight weight(int term) {
-        return weights[term];
-    }
-
-    int[] table() {
+    long[] table() {
         return table;
     }
 

@@ -23,30 +23,4 @@ record Weight(long word0, long word1, long word2, long word3) {
         long low = word2 + borrowed;
         return of(low, low == 0 ? word3 + borrowed : word3);
     }
-
-    /**
-     * Booth's digit, from -2^(width-1) to 2^(width-1): the window read as a signed number, plus the bit below it. No
-     * carry passes between digits, and a short number's high digits are zero whatever its sign.
-     */
-    int digit(int window, int width) {
-        long bits = window == 0 ? word0 << 1 : bitsFrom(window * width - 1);
-        int unused = Long.SIZE - 1 - width;
-        long signed = (bits << unused) >> unused;
-        return (int) ((signed + 1) >> 1);
-    }
-
-    private long bitsFrom(int bit) {
-        int shift = bit & 63;
-        return (word(bit >> 6) >>> shift) | ((word((bit >> 6) + 1) << 1) << (63 - shift));
-    }
-
-    private long word(int index) {
-        return switch (index) {
-            case 0 -> word0;
-            case 1 -> word1;
-            case 2 -> word2;
-            case 3 -> word3;
-            default -> word3 >> 63;
-        };
-    }
 }

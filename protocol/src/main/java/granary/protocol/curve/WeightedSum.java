@@ -1,5 +1,6 @@
 package granary.protocol.curve;
 
+import static granary.protocol.curve.Buckets.MAX_WIDTH;
 import static granary.protocol.curve.Field.LANES;
 
 /**
@@ -11,71 +12,71 @@ import static granary.protocol.curve.Field.LANES;
  */
 final class WeightedSum {
     private static final int MIN_WIDTH = 3;
-    private static final int MAX_WIDTH = 8;
 
     /** What taking and adding a snapshot costs, in additions of a term. */
     private static final int SNAPSHOT_COST = 2;
 
     private final Terms terms;
-    private final int width;
-    private final int windows;
+    private final int[] digits;
     private final Buckets[] buckets = new Buckets[LANES];
     private final int[] nextSnapshot = new int[LANES];
-    private final int[] snapshots;
-    private final int[] shares;
+    private final int[] choices = new int[LANES];
+    private final long[] snapshots = new long[Buckets.largestDigit(MAX_WIDTH) * LANES * Points.WORDS];
+    private final long[] shares = new long[(2 * Weight.HALF_BITS / MIN_WIDTH + LANES) * Points.WORDS];
     private final Points running = new Points();
     private final Points loaded = new Points();
     private final Addends addends = new Addends();
 
-    WeightedSum(Terms terms, int width) {
+    WeightedSum(Terms terms, int capacity) {
         this.terms = terms;
-        this.width = width;
-        windows = Math.ceilDiv(terms.longCount() == 0 ? Weight.HALF_BITS : 2 * Weight.HALF_BITS, width);
+        digits = new int[capacity];
         for (int lane = 0; lane < LANES; lane++) {
-            buckets[lane] = new Buckets(terms, width);
+            buckets[lane] = new Buckets(capacity);
         }
-        snapshots = new int[Buckets.largestDigit(width) * LANES * Points.INTS];
-        shares = new int[(windows + LANES) * Points.INTS];
     }
 
-    /** Wide windows are fewer, but each has more snapshots. */
-    static int cheapestWidth(Terms terms) {
-        int longCount = terms.longCount();
-        int cheapest = MIN_WIDTH;
-        for (int width = MIN_WIDTH + 1; width <= MAX_WIDTH; width++) {
-            if (cost(terms.count(), longCount, width) < cost(terms.count(), longCount, cheapest)) {
-                cheapest = width;
-            }
-        }
-        return cheapest;
-    }
-
-    private static int cost(int count, int longCount, int width) {
-        int perPass = SNAPSHOT_COST * Buckets.largestDigit(width);
-        int shortPasses = Math.ceilDiv(Weight.HALF_BITS, width * LANES);
-        int longPasses = longCount == 0 ? 0 : Math.ceilDiv(2 * Weight.HALF_BITS, width * LANES) - shortPasses;
-        return shortPasses * (count + perPass) + longPasses * (longCount + perPass);
-    }
-
-    /** Whether eight times the sum is the identity. */
+    /** Whether eight times the sum of the terms, as they are now, is the identity. */
     boolean vanishes() {
+        int width = cheapestWidth(terms.weights());
+        int windows = Math.ceilDiv(terms.weights().longCount() == 0 ? Weight.HALF_BITS : 2 * Weight.HALF_BITS, width);
         for (int first = 0; first < windows; first += LANES) {
-            takeSnapshots(first);
-            addSnapshots(first);
+            takeSnapshots(first, width);
+            addSnapshots(first, width);
         }
+        // Only lane 0 counts from here on.
         running.clear();
         for (int window = windows - 1; window >= 0; window--) {
-            loaded.load(0, shares, window);
+            loaded.load(shares, window);
             running.add(loaded);
             running.timesTwoToThe(window > 0 ? width : 3);
         }
         return running.isIdentity(0);
     }
 
-    private void takeSnapshots(int firstWindow) {
+    /** Wide windows are fewer, but each has more snapshots. */
+    private static int cheapestWidth(Weights weights) {
+        int cheapest = MIN_WIDTH;
+        for (int width = MIN_WIDTH + 1; width <= MAX_WIDTH; width++) {
+            if (cost(weights, width) < cost(weights, cheapest)) {
+                cheapest = width;
+            }
+        }
+        return cheapest;
+    }
+
+    private static int cost(Weights weights, int width) {
+        int perPass = SNAPSHOT_COST * Buckets.largestDigit(width);
+        int shortPasses = Math.ceilDiv(Weight.HALF_BITS, width * LANES);
+        int longPasses = weights.longCount() == 0 ? 0 : Math.ceilDiv(2 * Weight.HALF_BITS, width * LANES) - shortPasses;
+        return shortPasses * (weights.count() + perPass) + longPasses * (weights.longCount() + perPass);
+    }
+
+    private void takeSnapshots(int firstWindow, int width) {
+        Weights weights = terms.weights();
         int steps = 0;
         for (int lane = 0; lane < LANES; lane++) {
-            buckets[lane].sort(firstWindow + lane);
+            weights.digits(firstWindow + lane, width, digits);
+            buckets[lane].sort(digits, weights.firstIn(firstWindow + lane, width), weights.count(), width);
             nextSnapshot[lane] = Buckets.largestDigit(width);
             steps = Math.max(steps, buckets[lane].atLeast(1));
         }
@@ -92,16 +93,15 @@ final class WeightedSum {
             while (nextSnapshot[lane] > 0 && buckets[lane].atLeast(nextSnapshot[lane]) == step) {
                 running.save(lane, snapshots, --nextSnapshot[lane] * LANES + lane);
             }
-            addends.load(lane, terms.table(), buckets[lane].choice(step));
+            choices[lane] = buckets[lane].choice(step);
         }
+        addends.load(terms.table(), choices);
     }
 
-    private void addSnapshots(int firstWindow) {
+    private void addSnapshots(int firstWindow, int width) {
         running.clear();
         for (int snapshot = 0; snapshot < Buckets.largestDigit(width); snapshot++) {
-            for (int lane = 0; lane < LANES; lane++) {
-                loaded.load(lane, snapshots, snapshot * LANES + lane);
-            }
+            loaded.load(snapshots, snapshot * LANES);
             running.add(loaded);
         }
         for (int lane = 0; lane < LANES; lane++) {

@@ -5,7 +5,7 @@
  * <p>Every value is several values side by side, one in each lane of the processor's vectors. From the bottom up:
  * {@link granary.protocol.curve.Field} is the only class that uses the Vector API; {@link granary.protocol.curve.Lane}
  * reaches into one lane; {@link granary.protocol.curve.Points} and {@link granary.protocol.curve.Decoder} are the
- * group; {@link granary.protocol.curve.WeightedSum} adds up multiples of points; {@link
+ * group; {@link granary.protocol.curve.WeightedSum} adds up multiples of points, in its thread's {@link granary.protocol.curve.Workspace}; {@link
  * granary.protocol.curve.BatchEquation} is the check.
  *
  * <p>The package needs {@code --add-modules jdk.incubator.vector}, and is hundreds of times slower until the optimising

@@ -19,16 +19,17 @@ import granary.protocol.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Checks transactions, pieces and whole batches. Every verdict depends on the bytes and on genesis alone. */
 public final class BatchVerifier {
+    private static final int RECENT_SLOTS = 256;
+
     private final Genesis genesis;
     private final SignatureScheme scheme;
     private final BatchCode code;
 
-    /** A claim before it is encoded. Transactions that share one mostly lie side by side, so it is encoded once. */
+    /** A claim before it is encoded. Transactions that share one lie close together, so it is encoded once. */
     private record Authority(Statement statement, PublicKey key, Signature signature) {
         Claim claimIn(Genesis genesis) {
             return new Claim(key, Bytes.wrap(genesis.bytesToSign(statement)), signature);
@@ -103,13 +104,14 @@ public final class BatchVerifier {
 
     /**
      * A shared signature is checked once. Claims are the same only if key, root and signature bytes all are: otherwise a
-     * forged signature would pass wherever a true one for the same root had gone before.
+     * forged signature would pass wherever a true one for the same root had gone before. Signatures that meet in a
+     * slot may be checked again, which costs no more than a signature on each transaction would.
      */
     private @Nullable Fault faultIn(List<Transaction> transactions) {
         int networkTag = Body.networkTag(genesis);
-        var claims = new TreeSet<>(Claim.BY_BYTES);
+        var claims = new ArrayList<Claim>();
         var joins = new JoinMemory();
-        Authority previous = null;
+        var recent = new Authority[RECENT_SLOTS];
         for (Transaction transaction : transactions) {
             Body body = transaction.body();
             if (body.networkTag() != networkTag) {
@@ -123,12 +125,13 @@ public final class BatchVerifier {
                     return Fault.BAD_SIGNATURE;
                 }
                 var authority = new Authority(statement, body.signers().get(i), authorisation.signature());
-                if (!authority.equals(previous)) {
+                int slot = authority.signature().bytes()[0] & (RECENT_SLOTS - 1);
+                if (!authority.equals(recent[slot])) {
                     claims.add(authority.claimIn(genesis));
-                    previous = authority;
+                    recent[slot] = authority;
                 }
             }
         }
-        return scheme.verifyAll(List.copyOf(claims)) ? null : Fault.BAD_SIGNATURE;
+        return scheme.verifyAll(claims) ? null : Fault.BAD_SIGNATURE;
     }
 }

@@ -74,27 +74,45 @@ class FieldTest {
     }
 
     @Test
-    void theCanonicalFormIsRightAtTheLimbsBounds() {
+    void zeroAndOddAreToldAtTheLimbsBounds() {
         for (int round = 0; round < 2_000; round++) {
             long[] element = element(7);
             for (int lane = 0; lane < LANES; lane++) {
-                assertThat(join(Lane.canonical(element, lane))).isEqualTo(value(element, lane));
+                assertZeroAndOdd(element, lane);
+            }
+        }
+    }
+
+    /** The limbs are carried, or else borrow at random from the next, as those of a sum may. */
+    @Test
+    void zeroAndOddAreToldAroundEveryMultipleOfThePrime() {
+        for (int multiple = 0; multiple <= 7 * 64; multiple++) {
+            for (int offset = multiple == 0 ? 0 : -40; offset <= 40; offset++) {
+                BigInteger number = PRIME.multiply(BigInteger.valueOf(multiple)).add(BigInteger.valueOf(offset));
+                assertZeroAndOdd(spread(number, 0), 0);
+                assertZeroAndOdd(spread(number, 6), 0);
+            }
+            for (int bit = 0; bit < 255; bit++) {
+                BigInteger number = PRIME.multiply(BigInteger.valueOf(multiple)).add(BigInteger.TWO.pow(bit));
+                assertThat(Lane.isZero(spread(number, 6), 0)).isFalse();
             }
         }
     }
 
     @Test
-    void theCanonicalFormIsRightAroundEveryMultipleOfThePrime() {
-        for (int multiple = -128; multiple <= 128; multiple++) {
-            for (int offset = -40; offset <= 40; offset++) {
-                long[] element = Field.zero();
-                element[(LIMBS - 1) * LANES] = (long) multiple << 23;
-                element[0] = offset - 19L * multiple;
+    void savedNumbersComeBackInAnyLane() {
+        long[] element = element(7);
+        var saved = new long[LANES * Lane.WORDS];
+        long[] loaded = element(7);
 
-                assertThat(join(Lane.canonical(element, 0)))
-                        .isEqualTo(BigInteger.valueOf(offset).mod(PRIME));
-                assertThat(Lane.isZero(element, 0)).isEqualTo(offset == 0);
-            }
+        for (int lane = 0; lane < LANES; lane++) {
+            Lane.save(element, lane, saved, lane * Lane.WORDS);
+            Lane.load(loaded, LANES - 1 - lane, saved, lane * Lane.WORDS);
+        }
+        Field.unpack(loaded);
+
+        for (int lane = 0; lane < LANES; lane++) {
+            assertThat(value(loaded, LANES - 1 - lane)).isEqualTo(value(element, lane));
         }
     }
 
@@ -127,6 +145,24 @@ class FieldTest {
             assertThat(value(root, lane)).isEqualTo(value(base, lane).modPow(PRIME.shiftRight(3), PRIME));
             assertThat(value(inverse, lane)).isEqualTo(value(base, lane).modPow(PRIME.subtract(BigInteger.TWO), PRIME));
         }
+    }
+
+    private static void assertZeroAndOdd(long[] element, int lane) {
+        BigInteger value = value(element, lane);
+        assertThat(Lane.isZero(element, lane)).isEqualTo(value.signum() == 0);
+        assertThat(Lane.isOdd(element, lane)).isEqualTo(value.testBit(0));
+    }
+
+    private long[] spread(BigInteger number, int maxBorrowed) {
+        long[] element = Field.zero();
+        BigInteger rest = number;
+        for (int limb = LIMBS - 1; limb > 0; limb--) {
+            long whole = rest.shiftRight(limb * LIMB_BITS).longValueExact();
+            element[limb * LANES] = Math.max(0, whole - random.nextInt(maxBorrowed + 1));
+            rest = rest.subtract(BigInteger.valueOf(element[limb * LANES]).shiftLeft(limb * LIMB_BITS));
+        }
+        element[0] = rest.longValueExact();
+        return element;
     }
 
     private static void assertMagnitudeOne(long[] element) {

@@ -93,10 +93,15 @@ class ScalarTest {
         assertThat(reduced.bitLength()).isLessThanOrEqualTo(253);
     }
 
+    /** Reads windows beyond the last too, as spare lanes do. */
     private static BigInteger fromDigits(Weight weight, int width, int bits) {
+        var weights = new Weights(1);
+        weights.add(weight);
         BigInteger sum = BigInteger.ZERO;
-        for (int window = Math.ceilDiv(bits, width) - 1; window >= 0; window--) {
-            int digit = weight.digit(window, width);
+        for (int window = Math.ceilDiv(bits, width) + 15; window >= 0; window--) {
+            var digits = new int[1];
+            weights.digits(window, width, digits);
+            int digit = digits[0];
             assertThat(Math.abs(digit)).isLessThanOrEqualTo(Buckets.largestDigit(width));
             sum = sum.shiftLeft(width).add(BigInteger.valueOf(digit));
         }
