@@ -10,6 +10,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 | Ordering | [Simplex](simplex.md), [leader timers](leader-timers.md), [the fence](fence.md) |
 | Execution | [the id window](id-window.md), [checkpoints and snapshots](checkpoints-and-snapshots.md) |
 | Clients | [fail-over](client-failover.md) |
+| Operating | [deployment](deployment.md) |
 | Testing | [the simulator](simulator.md), [liars](liars.md), [the history checker](history-checker.md), [planted bugs](planted-bugs.md), [replaced tests](replaced-tests.md) |
 | Speed | [the benchmark](bench.md), [the baseline](baseline.md), [104 nodes on one machine](one-machine.md) |
 | Bugs | [each one, and what found it](bugs) |
