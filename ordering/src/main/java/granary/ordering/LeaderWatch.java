@@ -51,7 +51,7 @@ final class LeaderWatch {
             round.watchedMillis = alarm.nowMillis();
             round.dueMillis = round.watchedMillis;
         }
-        if (round.proposalIsBad || tally.hasEquivocated(round.leader, round.view)) {
+        if (round.proposalIsBad || tally.hasEquivocatedLately(round.leader)) {
             onOffence(round);
             return true;
         }
@@ -157,7 +157,7 @@ final class LeaderWatch {
         }
         OptionalLong since = attendance.absentSince(leader);
         return !host.network().isConnected(leader)
-                || (since.isPresent() && alarm.hasCome(since.getAsLong() + timeouts.fullMillis() / 2));
+                || (since.isPresent() && alarm.hasCome(since.getAsLong() + timeouts.shortMillis()));
     }
 
     /** The leader may never have seen what we are waiting for. It is shown that, and then has half its time again. */

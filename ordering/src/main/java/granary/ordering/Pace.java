@@ -74,7 +74,7 @@ final class Pace {
     }
 
     private long dueMillis(Ancestry.Known tip, OptionalLong waitingSince, long gatherMillis) {
-        long dueMillis = lastBlockMillis + (tip.batches().isEmpty() ? IDLE_MILLIS : FOLLOW_UP_MILLIS);
+        long dueMillis = lastBlockMillis + restMillis(tip);
         if (waitingSince.isEmpty()) {
             return dueMillis;
         }
@@ -84,6 +84,14 @@ final class Pace {
                 ? sinceMillis
                 : Math.clamp(lastBlockMillis + BUSY_MILLIS, sinceMillis + gatherMillis, sinceMillis + BUSY_MILLIS);
         return Math.min(dueMillis, pacedMillis);
+    }
+
+    /** When the descendant has missed its finalization too, the leaders are at fault, and a run of them is hurried through. */
+    private static long restMillis(Ancestry.Known tip) {
+        if (tip.batches().isEmpty()) {
+            return IDLE_MILLIS;
+        }
+        return tip.unfinalized().size() > 1 ? 0 : FOLLOW_UP_MILLIS;
     }
 
     /** Dispersers cut on one beat, so when a certificate has come the others are about to: on slow machines, less soon. */

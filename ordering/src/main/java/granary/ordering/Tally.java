@@ -26,6 +26,9 @@ import java.util.function.Consumer;
  * is sent. Signatures are checked together, once enough votes agree, and only as many as the certificate needs.
  */
 final class Tally {
+    /** Minutes under load. Not for ever, since an honest node can equivocate once, after a rollback that nobody showed it. */
+    private static final long DISGRACE_VIEWS = 2048;
+
     private final Verifier verifier;
     private final Host host;
     private final Checks checks;
@@ -33,6 +36,7 @@ final class Tally {
     private final Consumer<Verified<VoteCertificate>> certified;
     private final Consumer<Verified<Evidence>> caught;
     private final NavigableMap<Long, Ballots> byView = new TreeMap<>();
+    private final Map<NodeId, Long> disgracedUntilView = new HashMap<>();
     private final Forgers forgers = new Forgers();
 
     private static final class Ballots {
@@ -93,9 +97,8 @@ final class Tally {
         }
     }
 
-    boolean hasEquivocated(NodeId voter, long view) {
-        Ballots ballots = byView.get(view);
-        return ballots != null && ballots.convicted.get(voter.index());
+    boolean hasEquivocatedLately(NodeId voter) {
+        return certificates.currentView() < disgracedUntilView.getOrDefault(voter, 0L);
     }
 
     boolean hasNullified(NodeId voter, long view) {
@@ -143,6 +146,7 @@ final class Tally {
                         verdict -> {
                             if (verdict instanceof Verified<Evidence> verified) {
                                 ballots.convicted.set(accused.index());
+                                disgracedUntilView.put(accused, certificates.currentView() + DISGRACE_VIEWS);
                                 host.monitor().blame(accused, Fault.EQUIVOCATION);
                                 caught.accept(verified);
                             } else if (witness.equals(accused)) {

@@ -68,7 +68,7 @@ final class Timeouts {
 
     /** For a leader in good standing. */
     long fullMillis() {
-        long millis = Math.max(MIN_FULL_MILLIS, 8 * typicalMillis);
+        long millis = Math.max(MIN_FULL_MILLIS, 6 * typicalMillis);
         for (int i = 0; i < backOffs; i++) {
             millis += millis / 2;
         }
@@ -77,7 +77,7 @@ final class Timeouts {
 
     /** For a suspect: enough for a leader that does not linger. */
     long shortMillis() {
-        return Math.min(MIN_SHORT_MILLIS + 3 * typicalMillis, fullMillis() / 2);
+        return Math.min(MIN_SHORT_MILLIS + 2 * typicalMillis, fullMillis() / 2);
     }
 
     /** A proposal later than this makes its leader a suspect, although it may still be in time. */
@@ -95,6 +95,6 @@ final class Timeouts {
      * on a lossy network this would otherwise feed itself.
      */
     long retryMillis() {
-        return Math.min(shortMillis(), MAX_RETRY_MILLIS);
+        return Math.min(shortMillis() + typicalMillis, MAX_RETRY_MILLIS);
     }
 }

@@ -74,10 +74,10 @@ final class SlowLeader extends Liar {
 
     private long nextDelayMillis() {
         scene.told();
-        long fullMillis = Math.max(MIN_FULL_MILLIS, 8 * typicalMillis);
+        long fullMillis = Math.max(MIN_FULL_MILLIS, 6 * typicalMillis);
         if (turnsOwed > 0) {
             turnsOwed--;
-            return Math.min(MIN_SHORT_MILLIS + 3 * typicalMillis, fullMillis / 2) * 3 / 4;
+            return Math.min(MIN_SHORT_MILLIS + 2 * typicalMillis, fullMillis / 2) * 3 / 4;
         }
         penalty = Math.clamp(4L * penalty, 1, MAX_TURNS_OWED);
         turnsOwed = penalty;
