@@ -10,12 +10,10 @@ import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
-import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.HashSet;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.List;
 
 /** Checks availability certificates, whether they come alone or in a proposal, and judges a proposal's contents. */
 final class Admission {
@@ -28,6 +26,7 @@ final class Admission {
     private final Chain chain;
     private final PendingBlocks pending;
     private final Pool pool;
+    private final Tray tray;
     private final Alarm alarm;
     private final Runnable changed;
 
@@ -40,22 +39,42 @@ final class Admission {
         this.pool = pool;
         this.alarm = alarm;
         this.changed = changed;
+        tray = new Tray(host.clock(), this::checkAlone);
     }
 
     /** From a disperser, or from an orderer that thinks we have not seen it. */
-    void onAvailable(NodeId sender, AvailabilityCertificate certificate) {
+    void onAvailable(NodeId sender, AvailabilityCertificate certificate, boolean leading) {
+        var arrival = new Tray.Arrival(sender, certificate, alarm.nowMillis());
         if (isOversized(certificate)) {
             host.monitor().blame(sender, Fault.UNKNOWN_SIGNER);
-            return;
+        } else if (leading) {
+            checkAlone(arrival);
+        } else if (pool.wants(certificate.batch(), certificate.header())) {
+            tray.put(arrival);
         }
+    }
+
+    void onLeading() {
+        tray.checkAll();
+    }
+
+    private void checkAlone(Tray.Arrival arrival) {
+        AvailabilityCertificate certificate = arrival.certificate();
         Hash batch = certificate.batch();
-        check(sender, certificate, () -> pool.wants(batch, certificate.header()), verdict -> {
-            switch (verdict) {
-                case Verified<AvailabilityCertificate> verified -> pool.add(verified);
-                case Rejected<AvailabilityCertificate>(Fault fault) ->
-                    host.monitor().blame(sender, fault);
-            }
-        });
+        checks.submit(
+                arrival.sender(),
+                new Checks.Check<>(
+                        certificate.header(),
+                        () -> pool.wants(batch, certificate.header()),
+                        () -> verifier.storage().certificate(certificate),
+                        verdict -> {
+                            switch (verdict) {
+                                case Verified<AvailabilityCertificate> verified -> pool.add(verified, arrival.millis());
+                                case Rejected<AvailabilityCertificate>(Fault fault) ->
+                                    host.monitor().blame(arrival.sender(), fault);
+                            }
+                            changed.run();
+                        }));
     }
 
     /** Keeps the leader's first proposal, and starts checking those of its certificates that are new to us. */
@@ -66,6 +85,7 @@ final class Admission {
         } else if (round.proposal == null && !round.proposalIsBad && isWellFormed(round, proposal)) {
             round.proposal = proposal;
             round.proposedMillis = alarm.nowMillis();
+            round.batchWaited = round.batchWaited || !tray.isEmpty();
             if (round.view > chain.head().view()) {
                 pending.hold(block);
                 checkCertificates(round, block);
@@ -87,16 +107,25 @@ final class Admission {
     }
 
     private void checkCertificates(Round round, Block block) {
-        for (AvailabilityCertificate certificate : block.certificates()) {
-            check(round.leader, certificate, () -> !round.proposalIsBad && !isChecked(round, certificate), verdict -> {
-                switch (verdict) {
-                    case Verified<AvailabilityCertificate> verified -> {
-                        round.checked.add(certificate);
-                        pool.add(verified);
-                    }
-                    case Rejected<AvailabilityCertificate> _ -> reject(round, Fault.UNCERTIFIED);
-                }
-            });
+        List<AvailabilityCertificate> unchecked = block.certificates().stream()
+                .filter(certificate -> !pool.hasChecked(certificate))
+                .toList();
+        checks.submit(
+                round.leader,
+                new Checks.Check<>(
+                        block.header(),
+                        () -> !round.proposalIsBad && !unchecked.isEmpty(),
+                        () -> verifier.storage().allOrNone(unchecked),
+                        passed -> {
+                            passed.ifPresentOrElse(all -> keep(round, all), () -> reject(round, Fault.UNCERTIFIED));
+                            changed.run();
+                        }));
+    }
+
+    private void keep(Round round, List<Verified<AvailabilityCertificate>> certificates) {
+        for (Verified<AvailabilityCertificate> verified : certificates) {
+            round.checked.add(verified.value());
+            pool.add(verified, tray.remove(verified.value().header()));
         }
     }
 
@@ -143,19 +172,5 @@ final class Admission {
     /** Tested before anything is queued or kept, which bounds the memory that a sender can take. */
     private boolean isOversized(AvailabilityCertificate certificate) {
         return certificate.holders().count() > verifier.genesis().storage().size();
-    }
-
-    private void check(
-            NodeId sender,
-            AvailabilityCertificate certificate,
-            BooleanSupplier needed,
-            Consumer<Verdict<AvailabilityCertificate>> done) {
-        checks.submit(
-                sender,
-                new Checks.Check<>(
-                        certificate.header(),
-                        needed,
-                        () -> verifier.storage().certificate(certificate),
-                        done.andThen(_ -> changed.run())));
     }
 }

@@ -27,6 +27,12 @@ final class Alarm {
         return false;
     }
 
+    /** Before every rule is looked at again, so that a deadline which no longer matters wakes nobody. */
+    void clear() {
+        timer.cancel();
+        setForMillis = Long.MAX_VALUE;
+    }
+
     void wakeBy(long steadyMillis) {
         if (steadyMillis < setForMillis) {
             timer.cancel();

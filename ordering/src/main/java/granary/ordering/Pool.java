@@ -17,8 +17,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 
 /**
- * Checked availability certificates that wait to be ordered. It doubles as the memory of what was checked, so that a
- * proposal usually needs no checks of its own.
+ * Checked availability certificates that wait to be ordered. It doubles as the memory of what was checked, so that
+ * nothing is checked again when a proposal names it.
  */
 final class Pool {
     static final int MAX_PER_DISPERSER = 128;
@@ -58,9 +58,8 @@ final class Pool {
                 && hasRoom(byDisperser.get(header.disperser()));
     }
 
-    void add(Verified<AvailabilityCertificate> verified) {
-        var entry = new Entry(
-                verified.value().batch(), verified.value(), host.clock().steadyMillis());
+    void add(Verified<AvailabilityCertificate> verified, long arrivalMillis) {
+        var entry = new Entry(verified.value().batch(), verified.value(), arrivalMillis);
         if (wants(entry.batch(), entry.header())) {
             byBatch.put(entry.batch(), entry);
             int disperser = entry.header().disperser();

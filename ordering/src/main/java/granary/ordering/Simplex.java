@@ -35,6 +35,7 @@ import java.util.List;
 final class Simplex {
     private final Identity identity;
     private final Host host;
+    private final Alarm alarm;
     private final BlockTree tree;
     private final Certificates certificates;
     private final Guard guard;
@@ -72,7 +73,7 @@ final class Simplex {
         this.server = server;
         certificates = tree.certificates();
         Verifier verifier = identity.verifier();
-        var alarm = new Alarm(host.clock(), this::step);
+        alarm = new Alarm(host.clock(), this::step);
         var timeouts = new Timeouts(identity.genesis().ordering());
         guard = new Guard(identity, disk, certificates);
         checks = new Checks(host.workers());
@@ -114,7 +115,7 @@ final class Simplex {
     }
 
     void onAvailable(NodeId sender, AvailabilityCertificate certificate) {
-        admission.onAvailable(sender, certificate);
+        admission.onAvailable(sender, certificate, rounds.current().leader.equals(identity.self()));
     }
 
     void receive(NodeId sender, OrderingMessage message) {
@@ -140,6 +141,7 @@ final class Simplex {
     }
 
     void step() {
+        alarm.clear();
         tree.commit();
         settle();
         enterCurrentView();
@@ -270,6 +272,9 @@ final class Simplex {
             attendance.enter(round.view);
             rounds.prune();
             tally.prune();
+            if (round.leader.equals(identity.self())) {
+                admission.onLeading();
+            }
             host.monitor().gauge("view", round.view);
             host.monitor().gauge("leader", round.leader.index());
         }

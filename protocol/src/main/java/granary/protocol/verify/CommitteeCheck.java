@@ -66,17 +66,24 @@ record CommitteeCheck(Genesis genesis, Committee committee, SignatureScheme sche
     /** Every signature must be valid, also those beyond the quorum, so that a certificate never wrongs a signer. */
     @Nullable
     Fault quorum(Statement statement, Signatures signatures) {
+        Fault fault = faultInSigners(signatures);
+        return fault != null || scheme.verifyAll(claims(statement, signatures.entries())) ? fault : Fault.BAD_SIGNATURE;
+    }
+
+    @Nullable
+    Fault faultInSigners(Signatures signatures) {
         if (signatures.count() < committee.quorum()) {
             return Fault.TOO_FEW_SIGNATURES;
         }
-        if (!committee.has(signatures.entries().getLast().signer())) {
-            return Fault.UNKNOWN_SIGNER;
-        }
+        return committee.has(signatures.entries().getLast().signer()) ? null : Fault.UNKNOWN_SIGNER;
+    }
+
+    /** The signers must be members. */
+    List<Claim> claims(Statement statement, List<Signatures.Entry> entries) {
         var message = Bytes.wrap(genesis.bytesToSign(statement));
-        List<Claim> claims = signatures.entries().stream()
+        return entries.stream()
                 .map(entry -> new Claim(committee.key(entry.signer()), message, entry.signature()))
                 .toList();
-        return scheme.verifyAll(claims) ? null : Fault.BAD_SIGNATURE;
     }
 
     /** A quorum out of signatures that were checked, or nothing while they are too few. */

@@ -3,13 +3,17 @@ package granary.protocol.verify;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
+import granary.protocol.crypto.Claim;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.SignatureScheme;
+import granary.protocol.crypto.Signatures;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Signed;
 import granary.protocol.genesis.Statement;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what storage nodes sign. It needs no transaction bytes, so the ordering layer can use it. */
@@ -44,9 +48,35 @@ public final class StorageVerifier {
         return Verified.unless(fault, certificate);
     }
 
+    /** One joint check, which is cheaper than one each, and does not say which certificate is bad. */
+    public Optional<List<Verified<AvailabilityCertificate>>> allOrNone(List<AvailabilityCertificate> certificates) {
+        var claims = new ArrayList<Claim>();
+        for (AvailabilityCertificate certificate : certificates) {
+            BatchHeader header = certificate.header();
+            if (livesTooLong(header)
+                    || !storage.committee().has(header.disperser())
+                    || storage.faultInSigners(certificate.holders()) != null) {
+                return Optional.empty();
+            }
+            Hash batch = header.id();
+            var cut = new Signatures.Entry(
+                    header.disperser(), certificate.signedHeader().signature());
+            claims.addAll(storage.claims(SignedHeader.cut(batch), List.of(cut)));
+            claims.addAll(storage.claims(
+                    AvailabilityCertificate.held(batch), certificate.holders().entries()));
+        }
+        return storage.scheme().verifyAll(claims)
+                ? Optional.of(certificates.stream().map(Verified::new).toList())
+                : Optional.empty();
+    }
+
+    private boolean livesTooLong(BatchHeader header) {
+        return header.expiryMillis() - header.cutMillis() > batchLifetimeMillis;
+    }
+
     private @Nullable Fault faultIn(SignedHeader signed) {
         BatchHeader header = signed.header();
-        if (header.expiryMillis() - header.cutMillis() > batchLifetimeMillis) {
+        if (livesTooLong(header)) {
             return Fault.BAD_LIFETIME;
         }
         return storage.one(SignedHeader.cut(header.id()), header.disperser(), signed.signature());

@@ -43,6 +43,17 @@ class ProofsTest {
     }
 
     @Test
+    void noByteOfACertificateCanChangeWhenItIsCheckedWithAnother() {
+        assertEveryByteMatters(
+                CERTIFICATE,
+                AvailabilityCertificate::read,
+                certificate -> VERIFIER.storage()
+                        .allOrNone(List.of(CERTIFICATE, certificate))
+                        .<Verdict<AvailabilityCertificate>>map(List::getLast)
+                        .orElse(new Rejected<>(Fault.UNCERTIFIED)));
+    }
+
+    @Test
     void noByteOfASegmentCanChange() {
         assertEveryByteMatters(
                 SEGMENT, Segment::read, segment -> VERIFIER.ordering().segment(BlockHeader.first(GENESIS), segment));

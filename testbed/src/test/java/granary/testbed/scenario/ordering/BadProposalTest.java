@@ -74,6 +74,14 @@ class BadProposalTest {
     }
 
     @Test
+    void trulySignedBatchThatOutlivesWhatGenesisAllows() {
+        long tooLongMillis = stage.world.genesis().timing().batchLifetimeMillis() + 1;
+        var certificate = stage.batches.next(0, stage.world.wallMillis(), tooLongMillis);
+
+        assertRefused(stage.block(stage.first, 1, certificate), Fault.UNCERTIFIED);
+    }
+
+    @Test
     void batchTwiceInOneBlock() {
         assertRefused(stage.block(stage.first, 1, genuine, genuine), Fault.BAD_PROPOSAL);
     }
