@@ -30,7 +30,15 @@ final class Admission {
     private final Alarm alarm;
     private final Runnable changed;
 
-    Admission(Verifier verifier, Host host, Checks checks, BlockTree tree, Pool pool, Alarm alarm, Runnable changed) {
+    Admission(
+            Verifier verifier,
+            Host host,
+            Checks checks,
+            BlockTree tree,
+            Pool pool,
+            Pace pace,
+            Alarm alarm,
+            Runnable changed) {
         this.verifier = verifier;
         this.host = host;
         this.checks = checks;
@@ -39,7 +47,7 @@ final class Admission {
         this.pool = pool;
         this.alarm = alarm;
         this.changed = changed;
-        tray = new Tray(host.clock(), this::checkAlone);
+        tray = new Tray(host.clock(), pace, this::checkAlone);
     }
 
     /** From a disperser, or from an orderer that thinks we have not seen it. */

@@ -67,6 +67,11 @@ final class Pace {
         return waitingSince(tip, MAX_LAG_BLOCKS / 2);
     }
 
+    /** For this long after a certificate has come, even a suspect's timer does not depend on it. */
+    long graceMillis() {
+        return gatherMillis() + timeouts.shortMillis() / 2;
+    }
+
     Block nextBlock(Ancestry.Known tip, long view) {
         long timeMillis = blockMillis(tip);
         boolean lagging = lag.ofSealQuorum(chain.head().height()) > MAX_LAG_BLOCKS;

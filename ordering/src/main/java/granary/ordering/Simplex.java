@@ -79,13 +79,13 @@ final class Simplex {
         checks = new Checks(host.workers());
         rounds = new Rounds(identity.genesis(), certificates);
         pool = new Pool(identity.genesis(), host, tree.chain());
-        admission = new Admission(verifier, host, checks, tree, pool, alarm, this::step);
+        var pace = new Pace(host.clock(), tree.chain(), pool, lag, timeouts);
+        admission = new Admission(verifier, host, checks, tree, pool, pace, alarm, this::step);
         tally = new Tally(verifier, host, checks, certificates, this::onGathered, evidence -> {
             locker.keep(evidence);
             step();
         });
         attendance = new Attendance(identity.genesis().ordering());
-        var pace = new Pace(host.clock(), tree.chain(), pool, lag, timeouts);
         watch = new LeaderWatch(identity, host, alarm, pace, timeouts, attendance, tally);
         backfill = new Backfill(identity, host, alarm, timeouts);
         refill = new Refill(verifier, host, tree, backfill, this::adopt, this::step);

@@ -6,6 +6,7 @@ import granary.protocol.chain.VoteCertificate;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
+import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Forgers;
@@ -135,7 +136,17 @@ final class Tally {
         });
     }
 
-    private void accuse(NodeId witness, Evidence evidence, Ballots ballots) {
+    /** The others are shown both votes, since a turn is skipped only if a quorum skips it. */
+    private void disgrace(NodeId liar, Evidence.ConflictingVotes evidence) {
+        if (!hasEquivocatedLately(liar)) {
+            List<NodeId> others = verifier.genesis().ordering().nodesExcept(liar);
+            host.network().sendToAll(others, new Cast(evidence.first()));
+            host.network().sendToAll(others, new Cast(evidence.second()));
+        }
+        disgracedUntilView.put(liar, certificates.currentView() + DISGRACE_VIEWS);
+    }
+
+    private void accuse(NodeId witness, Evidence.ConflictingVotes evidence, Ballots ballots) {
         NodeId accused = evidence.accused();
         checks.submit(
                 witness,
@@ -146,7 +157,7 @@ final class Tally {
                         verdict -> {
                             if (verdict instanceof Verified<Evidence> verified) {
                                 ballots.convicted.set(accused.index());
-                                disgracedUntilView.put(accused, certificates.currentView() + DISGRACE_VIEWS);
+                                disgrace(accused, evidence);
                                 host.monitor().blame(accused, Fault.EQUIVOCATION);
                                 caught.accept(verified);
                             } else if (witness.equals(accused)) {

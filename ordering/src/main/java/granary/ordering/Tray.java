@@ -16,25 +16,24 @@ import java.util.function.Consumer;
  * checked after all, in time to hold it to account for them.
  */
 final class Tray {
-    /** The longest that an honest leader gathers, and a little more. */
-    private static final long MAX_WAIT_MILLIS = 100;
-
     private final Clock clock;
+    private final Pace pace;
     private final Consumer<Arrival> check;
     private final Map<BatchHeader, Arrival> waiting = new LinkedHashMap<>();
     private Clock.Timer timer = Clock.Timer.NONE;
 
     record Arrival(NodeId sender, AvailabilityCertificate certificate, long millis) {}
 
-    Tray(Clock clock, Consumer<Arrival> check) {
+    Tray(Clock clock, Pace pace, Consumer<Arrival> check) {
         this.clock = clock;
+        this.pace = pace;
         this.check = check;
     }
 
     /** Nothing is dropped for lack of room or because of a rival, so a liar can only bring checks forward. */
     void put(Arrival arrival) {
         if (waiting.isEmpty()) {
-            timer = clock.after(MAX_WAIT_MILLIS, this::checkAll);
+            timer = clock.after(pace.graceMillis(), this::checkAll);
         }
         if (waiting.size() >= Block.MAX_CERTIFICATES
                 || waiting.putIfAbsent(arrival.certificate().header(), arrival) != null) {
