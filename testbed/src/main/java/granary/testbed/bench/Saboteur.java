@@ -58,7 +58,7 @@ final class Saboteur {
     List<NodeId> aim(Target target) {
         return switch (target) {
             case Target.Range range -> range.candidates(network.genesis());
-            case Target.Leader _ -> List.of(leader());
+            case Target.Leader leading -> leading.from(leader(), network.genesis());
         };
     }
 

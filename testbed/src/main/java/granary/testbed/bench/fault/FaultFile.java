@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 /** Reads a faults file, and checks it against the sizes of the layers. Its lines may come in any order. */
 public final class FaultFile {
     private static final List<String> COLUMNS = List.of("at_ms", "action", "target", "duration_ms");
+    private static final Pattern LEADER = Pattern.compile("ordering:leader(?:\\+(\\d{1,6}))?");
     private static final Pattern RANGE = Pattern.compile("([a-z]+):(\\d{1,6})(?:-(\\d{1,6}))?");
 
     /** Some thirty years: for ever, yet small enough to count in nanoseconds. */
@@ -36,9 +37,14 @@ public final class FaultFile {
     }
 
     private static Target target(CsvInput.Line line, ToIntFunction<Layer> sizeOf) {
-        var leader = new Target.Leader();
-        if (line.text("target").equals(leader.toString())) {
-            return leader;
+        Matcher leader = LEADER.matcher(line.text("target"));
+        if (leader.matches()) {
+            int others = leader.group(1) == null ? 0 : Integer.parseInt(leader.group(1));
+            int mostOthers = sizeOf.applyAsInt(Layer.ORDERING) - 1;
+            if (others > mostOthers) {
+                throw line.mustBe("target", "at most " + new Target.Leader(mostOthers));
+            }
+            return new Target.Leader(others);
         }
         Matcher range = RANGE.matcher(line.text("target"));
         Role role = Arrays.stream(Role.values())

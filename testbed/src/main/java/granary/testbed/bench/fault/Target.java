@@ -1,8 +1,10 @@
 package granary.testbed.bench.fault;
 
+import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Whom a fault strikes. */
 public sealed interface Target {
@@ -23,8 +25,19 @@ public sealed interface Target {
         }
     }
 
-    /** Whichever orderer leads when the fault begins. */
-    record Leader() implements Target {
+    /** Whichever orderer leads when the fault begins, and the {@code others} that follow it in number. */
+    record Leader(int others) implements Target {
+        public Leader() {
+            this(0);
+        }
+
+        public List<NodeId> from(NodeId leader, Genesis genesis) {
+            Committee ordering = genesis.ordering();
+            return IntStream.rangeClosed(0, others)
+                    .mapToObj(step -> ordering.node((leader.index() + step) % ordering.size()))
+                    .toList();
+        }
+
         @Override
         public Role role() {
             return Role.ORDERING;
@@ -37,7 +50,7 @@ public sealed interface Target {
 
         @Override
         public String toString() {
-            return "ordering:leader";
+            return "ordering:leader" + (others == 0 ? "" : "+" + others);
         }
     }
 }

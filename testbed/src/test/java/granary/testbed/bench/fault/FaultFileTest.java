@@ -29,6 +29,13 @@ class FaultFileTest {
                         new PlannedFault(9000, Mishap.WIPE, new Target.Range(Role.STORAGE, 0, 18), 100));
     }
 
+    @Test
+    void theLeaderMayTakeOthersWithIt() throws IOException {
+        assertThat(read("0,pause,ordering:leader+9,5").getFirst().target())
+                .isEqualTo(new Target.Leader(9))
+                .hasToString("ordering:leader+9");
+    }
+
     @ParameterizedTest
     @EnumSource
     void theTargetDecidesWhichLieANameMeans(Lie told) throws IOException {
@@ -48,6 +55,7 @@ class FaultFileTest {
                 "0,kill,storage:60,5|within storage:0-59",
                 "0,kill,execution:5-3,5|rising range",
                 "0,kill,storage:leader,5|target must be like",
+                "0,kill,ordering:leader+31,5|at most ordering:leader+30",
                 "0,kill,client:0,5|target must be like",
                 "-1,kill,storage:0,5|at_ms must be between",
                 "0,kill,storage:0,|duration_ms must be",
