@@ -7,10 +7,13 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerkleTree;
 import granary.protocol.erasure.ReedSolomon;
 import granary.protocol.genesis.Genesis;
+import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Turns a batch into one piece for each storage node, and back. Safe to share between threads. */
 public final class BatchCode {
@@ -29,12 +32,7 @@ public final class BatchCode {
 
     /** Puts pieces under a root, whether or not they are the coding of anything. */
     public static Coded commit(byte[] batch, byte[][] pieces) {
-        return commit(
-                batch, pieces, Arrays.stream(pieces).map(Domain.LEAF::hash).toList());
-    }
-
-    private static Coded commit(byte[] batch, byte[][] pieces, List<Hash> leaves) {
-        var tree = new MerkleTree(leaves);
+        var tree = new MerkleTree(Arrays.stream(pieces).map(Domain.LEAF::hash).toList());
         List<Piece> withPaths = IntStream.range(0, pieces.length)
                 .mapToObj(index -> new Piece(index, Bytes.wrap(pieces[index]), tree.path(index)))
                 .toList();
@@ -51,26 +49,20 @@ public final class BatchCode {
      *
      * @param pieces just enough distinct pieces, each of which {@link #belongs} to the header
      */
-    public Optional<Coded> rebuild(BatchHeader header, List<Piece> pieces) {
-        int[] indexes = pieces.stream().mapToInt(Piece::index).toArray();
-        byte[][] data = pieces.stream().map(piece -> piece.data().array()).toArray(byte[][]::new);
-        byte[] batch = code.decode(indexes, data, header.length());
-        byte[][] recoded = code.encode(batch);
-        Coded again = commit(batch, recoded, leavesOf(recoded, pieces));
-        return again.root().equals(header.root()) ? Optional.of(again) : Optional.empty();
+    public Optional<Bytes> decode(BatchHeader header, List<Piece> pieces) {
+        byte[][] plain = code.plainPieces(indexesOf(pieces), dataOf(pieces), header.length());
+        var leaves = new ArrayList<>(plainLeaves(plain, pieces));
+        leaves.addAll(parityLeaves(plain));
+        Hash root = new MerkleTree(leaves).root();
+        return root.equals(header.root()) && isPaddedWithZeros(plain, header.length())
+                ? Optional.of(Bytes.wrap(ReedSolomon.join(plain, header.length())))
+                : Optional.empty();
     }
 
-    /** A piece that belongs has been hashed once already, and if its neighbour belongs too, that one's path begins with the hash. */
-    private List<Hash> leavesOf(byte[][] recoded, List<Piece> belonging) {
-        var held = new Piece[total + 1];
-        belonging.forEach(piece -> held[piece.index()] = piece);
-        return IntStream.range(0, total)
-                .mapToObj(index -> held[index] != null
-                                && held[index ^ 1] != null
-                                && Arrays.equals(held[index].data().array(), recoded[index])
-                        ? held[index ^ 1].path().siblings().getFirst()
-                        : Domain.LEAF.hash(recoded[index]))
-                .toList();
+    /** The same verdict as {@link #decode}, for a caller that wants the pieces. */
+    public Optional<Coded> rebuild(BatchHeader header, List<Piece> pieces) {
+        Coded again = encode(code.decode(indexesOf(pieces), dataOf(pieces), header.length()));
+        return again.root().equals(header.root()) ? Optional.of(again) : Optional.empty();
     }
 
     public boolean belongs(BatchHeader header, Piece piece) {
@@ -89,5 +81,38 @@ public final class BatchCode {
 
     public int piecesNeeded() {
         return needed;
+    }
+
+    /** A piece that belongs has been hashed once already. If its neighbour belongs too, that one's path begins with the hash. */
+    private List<Hash> plainLeaves(byte[][] plain, List<Piece> belonging) {
+        var held = new Piece[total + 1];
+        belonging.forEach(piece -> held[piece.index()] = piece);
+        return IntStream.range(0, needed)
+                .mapToObj(index -> held[index] != null && held[index ^ 1] != null
+                        ? held[index ^ 1].path().siblings().getFirst()
+                        : Domain.LEAF.hash(plain[index]))
+                .toList();
+    }
+
+    private List<Hash> parityLeaves(byte[][] plain) {
+        List<MessageDigest> digests =
+                Stream.generate(Domain.LEAF::begin).limit(total - needed).toList();
+        code.encodeParity(
+                plain, (index, _, slice, length) -> digests.get(index - needed).update(slice, 0, length));
+        return digests.stream().map(digest -> Hash.at(digest.digest(), 0)).toList();
+    }
+
+    private static boolean isPaddedWithZeros(byte[][] plain, int batchLength) {
+        int pieceLength = plain[0].length;
+        return IntStream.range(batchLength, plain.length * pieceLength)
+                .allMatch(at -> plain[at / pieceLength][at % pieceLength] == 0);
+    }
+
+    private static int[] indexesOf(List<Piece> pieces) {
+        return pieces.stream().mapToInt(Piece::index).toArray();
+    }
+
+    private static byte[][] dataOf(List<Piece> pieces) {
+        return pieces.stream().map(piece -> piece.data().array()).toArray(byte[][]::new);
     }
 }

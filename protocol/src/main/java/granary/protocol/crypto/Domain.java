@@ -45,6 +45,13 @@ public enum Domain {
         return Hash.at(sha256.digest(), 0);
     }
 
+    /** For an input that comes in parts. */
+    public MessageDigest begin() {
+        MessageDigest sha256 = newSha256();
+        sha256.update(tag);
+        return sha256;
+    }
+
     /** Allocates nothing, for trees kept in flat arrays. The target may overlap the source. */
     public void hashInto(byte[] source, int offset, int length, byte[] target, int targetOffset) {
         MessageDigest sha256 = SHA_256.get();

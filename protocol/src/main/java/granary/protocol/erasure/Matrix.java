@@ -42,23 +42,30 @@ final class Matrix {
 
     /** One new piece for each row. The inputs must be of equal length. */
     byte[][] times(byte[][] inputs) {
+        byte[][] outputs = new byte[subsets.length][inputs[0].length];
+        times(inputs, (row, offset, slice, length) -> System.arraycopy(slice, 0, outputs[row], offset, length));
+        return outputs;
+    }
+
+    /** The same, for a caller that needs each slice of the outputs only once. */
+    void times(byte[][] inputs, Slices outputs) {
         int pieceBytes = inputs[0].length;
-        byte[][] outputs = new byte[subsets.length][pieceBytes];
         if (pieceBytes == 0 || subsets.length == 0) {
-            return outputs;
+            return;
         }
         int pieceWords = Math.ceilDiv(pieceBytes, Long.BYTES);
         int sliceWords = Math.ceilDiv(pieceWords, Math.ceilDiv(pieceWords, MAX_SLICE_WORDS));
         long[][][] sums = emptySums(sliceWords);
         long[] slice = new long[sliceWords];
-        for (int offset = 0; offset < pieceBytes; offset += sliceWords * Long.BYTES) {
+        byte[] sliceBytes = new byte[sliceWords * Long.BYTES];
+        for (int offset = 0; offset < pieceBytes; offset += sliceBytes.length) {
             sumAllSubsets(inputs, offset, sums);
             for (int row = 0; row < subsets.length; row++) {
                 evaluate(subsets[row], sums, slice);
-                store(slice, outputs[row], offset);
+                wordsOf(sliceBytes, 0, sliceBytes.length).put(slice);
+                outputs.take(row, offset, sliceBytes, Math.min(sliceBytes.length, pieceBytes - offset));
             }
         }
-        return outputs;
     }
 
     private long[][][] emptySums(int sliceWords) {
@@ -104,22 +111,13 @@ final class Matrix {
         }
     }
 
-    /** Past the piece's end the slice keeps old bytes. They never mix with their neighbours, and are never stored. */
+    /** Past the piece's end the slice keeps old bytes. They never mix with their neighbours, and are never handed out. */
     private static void load(byte[] piece, int offset, long[] slice) {
         int bytes = Math.min(piece.length - offset, slice.length * Long.BYTES);
         int words = bytes / Long.BYTES;
         wordsOf(piece, offset, bytes).get(slice, 0, words);
         for (int i = bytes - 1; i >= words * Long.BYTES; i--) {
             slice[words] = (slice[words] << Byte.SIZE) | Byte.toUnsignedLong(piece[offset + i]);
-        }
-    }
-
-    private static void store(long[] slice, byte[] piece, int offset) {
-        int bytes = Math.min(piece.length - offset, slice.length * Long.BYTES);
-        int words = bytes / Long.BYTES;
-        wordsOf(piece, offset, bytes).put(slice, 0, words);
-        for (int i = words * Long.BYTES; i < bytes; i++) {
-            piece[offset + i] = (byte) (slice[words] >>> (Byte.SIZE * (i % Long.BYTES)));
         }
     }
 

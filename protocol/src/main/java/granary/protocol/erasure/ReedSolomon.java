@@ -57,6 +57,11 @@ public final class ReedSolomon {
         return pieces;
     }
 
+    /** Codes the plain pieces, and hands out the others under their own numbers without ever holding them whole. */
+    public void encodeParity(byte[][] plain, Slices pieces) {
+        parity.times(plain, (row, offset, slice, length) -> pieces.take(dataPieces + row, offset, slice, length));
+    }
+
     /**
      * Rebuilds the data from exactly {@code dataPieces} distinct pieces in any order, where {@code pieces[i]} is piece
      * number {@code indexes[i]}. Padding is dropped unread: re-encoding is what shows whether it was zero.
@@ -64,18 +69,27 @@ public final class ReedSolomon {
      * @throws IllegalArgumentException if the count, an index or a length is wrong; check a peer's pieces first
      */
     public byte[] decode(int[] indexes, byte[][] pieces, int dataLength) {
-        int pieceLength = pieceLength(dataLength);
-        byte[][] byIndex = arrange(indexes, pieces, pieceLength);
+        return join(plainPieces(indexes, pieces, dataLength), dataLength);
+    }
+
+    /** As {@link #decode}, but still in pieces and with the padding. Those that were given are returned, not copied. */
+    public byte[][] plainPieces(int[] indexes, byte[][] pieces, int dataLength) {
+        byte[][] plain = Arrays.copyOf(arrange(indexes, pieces, pieceLength(dataLength)), dataPieces);
         int[] missing = IntStream.range(0, dataPieces)
-                .filter(index -> byIndex[index] == null)
+                .filter(index -> plain[index] == null)
                 .toArray();
         byte[][] rebuilt = solveFor(missing, indexes).times(pieces);
         for (int i = 0; i < missing.length; i++) {
-            byIndex[missing[i]] = rebuilt[i];
+            plain[missing[i]] = rebuilt[i];
         }
+        return plain;
+    }
+
+    public static byte[] join(byte[][] plain, int dataLength) {
+        int pieceLength = plain[0].length;
         byte[] data = new byte[dataLength];
         for (int index = 0, start = 0; start < dataLength; index++, start += pieceLength) {
-            System.arraycopy(byIndex[index], 0, data, start, Math.min(pieceLength, dataLength - start));
+            System.arraycopy(plain[index], 0, data, start, Math.min(pieceLength, dataLength - start));
         }
         return data;
     }

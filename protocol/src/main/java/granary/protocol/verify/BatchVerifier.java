@@ -77,14 +77,13 @@ public final class BatchVerifier {
      * @param pieces just enough distinct pieces of this batch
      */
     public Verdict<List<Transaction>> batch(BatchHeader header, List<Verified<Piece>> pieces) {
-        Optional<BatchCode.Coded> coded =
-                code.rebuild(header, pieces.stream().map(Verified::value).toList());
-        if (coded.isEmpty()) {
+        Optional<Bytes> batch =
+                code.decode(header, pieces.stream().map(Verified::value).toList());
+        if (batch.isEmpty()) {
             return new Rejected<>(Fault.BAD_CODING);
         }
         try {
-            List<Transaction> transactions =
-                    BatchBytes.split(coded.get().batch().array());
+            List<Transaction> transactions = BatchBytes.split(batch.get().array());
             return Verified.unless(faultIn(transactions), transactions);
         } catch (MalformedException e) {
             return new Rejected<>(Fault.MALFORMED);
