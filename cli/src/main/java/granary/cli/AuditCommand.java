@@ -9,6 +9,7 @@ import granary.protocol.genesis.OpeningAccounts;
 import granary.protocol.state.Seal;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.HashWarmUp;
 import granary.testbed.audit.Audit;
 import granary.testbed.audit.RootComparison.Tally;
 import java.time.Duration;
@@ -64,6 +65,7 @@ final class AuditCommand implements Callable<Integer> {
 
     private Audit.Report replay(Ledger network, Optional<Seal> seal, Duration patience)
             throws InterruptedException, TimeoutException {
+        HashWarmUp.start();
         Genesis genesis = network.genesis();
         OpeningAccounts opening = GenesisFile.readAccounts(genesis, network.genesisFile());
         var nodes = new NodeQueries(network.operator(), new Verifier(genesis, Ed25519.SCHEME));

@@ -166,18 +166,14 @@ public final class Accounts {
 
     /** Ends a block: chains its entries, and rehashes what they changed. */
     Replaced commit(BlockHeader block) {
-        if (postings.count() == 0) {
+        if (postings.isEmpty()) {
             return new Replaced(Undo.NOTHING, EarlierNodes.NONE);
         }
         int[] changed = changedInBlock.stream().toArray();
         var undo = new Undo(states(changed), Bytes.wrap(tree.copyOfLevel(AccountRange.MAX_LEVEL)));
-        for (int posting = 0; posting < postings.count(); posting++) {
-            int number = postings.account(posting);
-            postings.enter(posting, block, pageOf(number), stateOffset(number));
-        }
+        postings.enterAll(block, pages);
         everChanged.or(changedInBlock);
         changedInBlock.clear();
-        postings.clear();
         return new Replaced(undo, tree.update(changed, this::copyLeaf, Account.BYTES));
     }
 

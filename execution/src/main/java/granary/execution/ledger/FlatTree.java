@@ -118,13 +118,17 @@ final class FlatTree {
     private static void gather(
             byte[] level, int itemBytes, int[] indexes, int from, int count, byte[] out, int offset) {
         for (int i = 0; i < count; i++) {
-            System.arraycopy(level, indexes[from + i] * itemBytes, out, offset + i * itemBytes, itemBytes);
+            Words.copyHash(level, indexes[from + i] * itemBytes, out, offset + i * itemBytes);
+            if (itemBytes == PAIR_BYTES) {
+                Words.copyHash(
+                        level, indexes[from + i] * itemBytes + Hash.BYTES, out, offset + i * itemBytes + Hash.BYTES);
+            }
         }
     }
 
     private static void scatter(byte[] hashes, int[] indexes, int from, int count, byte[] level) {
         for (int i = 0; i < count; i++) {
-            System.arraycopy(hashes, i * Hash.BYTES, level, indexes[from + i] * Hash.BYTES, Hash.BYTES);
+            Words.copyHash(hashes, i * Hash.BYTES, level, indexes[from + i] * Hash.BYTES);
         }
     }
 

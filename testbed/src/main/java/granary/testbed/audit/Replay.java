@@ -1,5 +1,6 @@
 package granary.testbed.audit;
 
+import granary.execution.ledger.Instructions;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.RanBlock;
 import granary.protocol.batch.Piece;
@@ -49,7 +50,7 @@ public final class Replay implements Machine {
     private static final class Slot {
         final AvailabilityCertificate certificate;
         final long blockMillis;
-        List<Transaction> transactions = List.of();
+        Instructions transactions = Instructions.NONE;
         boolean done;
 
         Slot(AvailabilityCertificate certificate, long blockMillis) {
@@ -162,12 +163,16 @@ public final class Replay implements Machine {
     }
 
     private void decode(Slot slot, List<Verified<Piece>> fetched) {
-        host.workers().run(() -> verifier.batches().batch(slot.certificate.header(), fetched), verdict -> {
-            if (verdict instanceof Verified<List<Transaction>> batch) {
-                slot.transactions = batch.value();
-            }
+        host.workers().run(() -> check(slot.certificate.header(), fetched), transactions -> {
+            slot.transactions = transactions;
             close(slot);
         });
+    }
+
+    private Instructions check(BatchHeader header, List<Verified<Piece>> fetched) {
+        return verifier.batches().batch(header, fetched) instanceof Verified<List<Transaction>> batch
+                ? Instructions.of(batch.value())
+                : Instructions.NONE;
     }
 
     private void close(Slot slot) {
@@ -211,11 +216,10 @@ public final class Replay implements Machine {
 
     private Replayed run(Waiting block) {
         List<Slot> slots = block.slots();
-        RanBlock ran = ledger.apply(
-                block.header(),
-                slots.stream().flatMap(slot -> slot.transactions.stream()).toList());
-        int voidBatches =
-                (int) slots.stream().filter(slot -> slot.transactions.isEmpty()).count();
+        RanBlock ran = ledger.applyPacked(
+                block.header(), slots.stream().map(slot -> slot.transactions).toList());
+        int voidBatches = (int)
+                slots.stream().filter(slot -> slot.transactions.count() == 0).count();
         return new Replayed(
                 ran.attestation(), slots.size(), voidBatches, ran.record().results());
     }
