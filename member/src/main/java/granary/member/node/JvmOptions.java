@@ -124,7 +124,9 @@ public final class JvmOptions {
                                 + Math.min(4, Runtime.getRuntime().availableProcessors()),
                         "-XX:ConcGCThreads=1",
                         "-Xmn" + (32 + accounts / 10_000) + "m",
-                        "-Xms" + (64 + accounts / 2500) + "m",
+                        // Only what is used is resident. A heap that grows moves its young regions to fresh pages each
+                        // time.
+                        "-Xms" + leastExecutorHeapMib(accounts) + "m",
                         "-Xmx" + leastExecutorHeapMib(accounts) + "m");
         };
     }
