@@ -12,5 +12,5 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 | Clients | [fail-over](client-failover.md) |
 | Operating | [deployment](deployment.md) |
 | Testing | [the simulator](simulator.md), [liars](liars.md), [the history checker](history-checker.md), [planted bugs](planted-bugs.md), [replaced tests](replaced-tests.md) |
-| Speed | [the benchmark](bench.md), [the baseline](baseline.md), [104 nodes on one machine](one-machine.md) |
+| Speed | [the benchmark](bench.md), [the baseline](baseline.md), [104 nodes on one machine](one-machine.md), [the cost of a message](link-cost.md) |
 | Bugs | [each one, and what found it](bugs) |

@@ -50,6 +50,8 @@ such an application gets our Ed25519 verification and ACCP's ECDH. TLS signs thr
 Measured: 45 clients in one cold JVM made their 4,680 links in 6.2 s. The nodes' handshake threads spent about 3 ms
 on each end, since most of that code never runs often enough to be compiled well.
 
+That was the first version. Links now run on BoringSSL; see [the cost of a message](link-cost.md).
+
 The network's hash is the application protocol's name, so a member with the wrong genesis file is turned away with a
 clear reason even though its key is right.
 

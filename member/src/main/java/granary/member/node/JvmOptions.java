@@ -46,9 +46,14 @@ public final class JvmOptions {
     private static final List<String> FRUGAL_COMPILER_FLAGS = List.of(
             "-XX:+UnlockDiagnosticVMOptions",
             "-XX:-DisplayVMOutput",
-            "-XX:Tier4InvocationThreshold=600",
-            "-XX:Tier4MinInvocationThreshold=200",
-            "-XX:Tier4CompileThreshold=2000",
+            "-XX:Tier0InvokeNotifyFreqLog=4",
+            "-XX:Tier3InvocationThreshold=30",
+            "-XX:Tier3MinInvocationThreshold=20",
+            "-XX:Tier3CompileThreshold=300",
+            "-XX:Tier3InvokeNotifyFreqLog=6",
+            "-XX:Tier4InvocationThreshold=100",
+            "-XX:Tier4MinInvocationThreshold=60",
+            "-XX:Tier4CompileThreshold=1000",
             "-XX:Tier4BackEdgeThreshold=15000");
 
     /**

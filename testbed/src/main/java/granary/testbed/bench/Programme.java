@@ -21,6 +21,7 @@ record Programme(Load load, long loadMicros, double warmUpSeconds, List<PlannedF
     private static final double MIN_WARM_UP_RATE = 500;
 
     private static final double MAX_WARM_UP_RATE = 40_000;
+    private static final long BUSIEST_SPAN_MICROS = 10_000_000;
 
     static Programme of(BenchOptions options, Venue venue, Share share) {
         NetworkPlan plan = venue.plan();
@@ -55,11 +56,22 @@ record Programme(Load load, long loadMicros, double warmUpSeconds, List<PlannedF
         return new Programme(load, Math.min(loadMicros, micros), warmUpSeconds, faults);
     }
 
-    /** It climbs to the load's mean rate. */
+    /** It climbs to the load's busiest rate, as a network that has run for a while would have seen. */
     Load warmUp(int accounts, Share share) {
-        double meanRate = load.rows() / Math.max(1, loadMicros / 1e6);
         return new LoadGenerator(accounts, -1, share)
-                .warmUp(Math.clamp(meanRate, MIN_WARM_UP_RATE, MAX_WARM_UP_RATE), warmUpSeconds);
+                .warmUp(Math.clamp(busiestRate(), MIN_WARM_UP_RATE, MAX_WARM_UP_RATE), warmUpSeconds);
+    }
+
+    private double busiestRate() {
+        long spanMicros = Math.clamp(loadMicros, 1_000_000, BUSIEST_SPAN_MICROS);
+        int most = 0;
+        for (int first = 0, last = 0; last < load.rows(); last++) {
+            while (load.atMicros(last) - load.atMicros(first) > spanMicros) {
+                first++;
+            }
+            most = Math.max(most, last - first + 1);
+        }
+        return most / (spanMicros / 1e6);
     }
 
     /** When the last fault ends, of those that end by the deadline. A fault may be written to last for ever. */
