@@ -4,6 +4,7 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.codec.Writer;
 import granary.protocol.transaction.Transaction;
 import java.util.List;
+import java.util.stream.Collector;
 
 /**
  * A checked batch as it waits for its block: one array, in place of some twenty objects for each transaction that the
@@ -12,12 +13,40 @@ import java.util.List;
 public record Instructions(int count, Bytes packed) {
     public static final Instructions NONE = new Instructions(0, Bytes.EMPTY);
 
-    /** With one signer and one transfer. */
-    private static final int USUAL_BYTES = 115;
+    /** Small transactions make the array grow, and large ones leave some of it unused until it is trimmed. */
+    private static final int USUAL_SHRINKAGE = 4;
 
     public static Instructions of(List<Transaction> transactions) {
-        var out = new Writer(transactions.size() * USUAL_BYTES);
-        transactions.forEach(transaction -> out.put(Instruction.of(transaction)));
-        return new Instructions(transactions.size(), Bytes.wrap(out.toArray()));
+        return transactions.stream().collect(packing(0));
+    }
+
+    /** Packs the transactions of a batch of about that length, in order. */
+    public static Collector<Transaction, ?, Instructions> packing(int batchBytes) {
+        return Collector.of(
+                () -> new Packer(batchBytes / USUAL_SHRINKAGE), Packer::add, Packer::append, Packer::finish);
+    }
+
+    private static final class Packer {
+        private final Writer out;
+        private int count;
+
+        Packer(int expectedBytes) {
+            out = new Writer(expectedBytes);
+        }
+
+        void add(Transaction transaction) {
+            Instruction.of(transaction).write(out);
+            count++;
+        }
+
+        Packer append(Packer later) {
+            out.raw(later.out.toArray());
+            count += later.count;
+            return this;
+        }
+
+        Instructions finish() {
+            return new Instructions(count, Bytes.wrap(out.toArray()));
+        }
     }
 }

@@ -11,7 +11,6 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.locker.EvidenceLocker;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
-import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verified;
@@ -103,9 +102,13 @@ final class Courier {
 
     /** Runs as a task. */
     private Checked check(SignedHeader signed, List<Verified<Piece>> pieces) {
-        return switch (verifier.batches().batch(signed.header(), pieces)) {
-            case Verified<List<Transaction>> sound -> new Sound(Instructions.of(sound.value()));
-            case Rejected<List<Transaction>>(Fault fault) -> {
+        return switch (verifier.batches()
+                .batch(
+                        signed.header(),
+                        pieces,
+                        Instructions.packing(signed.header().length()))) {
+            case Verified<Instructions> sound -> new Sound(sound.value());
+            case Rejected<Instructions>(Fault fault) -> {
                 var evidence = new Evidence.VoidBatch(
                         signed, pieces.stream().map(Verified::value).toList());
                 yield new Voided(fault, verifier.evidence(evidence).orThrow());

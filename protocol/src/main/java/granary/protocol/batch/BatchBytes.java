@@ -5,6 +5,7 @@ import granary.protocol.codec.Reader;
 import granary.protocol.codec.Writer;
 import granary.protocol.transaction.Transaction;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /** A batch before coding: its transactions one after another, each after its length in two bytes. */
@@ -23,12 +24,25 @@ public final class BatchBytes {
     }
 
     public static List<Transaction> split(byte[] batch) {
-        var in = new Reader(batch);
         var transactions = new ArrayList<Transaction>();
-        while (in.remaining() > 0) {
-            int length = in.u16();
-            transactions.add(Transaction.parse(batch, in.skip(length), length));
-        }
+        parseEach(batch).forEachRemaining(transactions::add);
         return transactions;
+    }
+
+    /** Parses each transaction only when it is asked for, and only then finds it malformed. */
+    public static Iterator<Transaction> parseEach(byte[] batch) {
+        var in = new Reader(batch);
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return in.remaining() > 0;
+            }
+
+            @Override
+            public Transaction next() {
+                int length = in.u16();
+                return Transaction.parse(batch, in.skip(length), length);
+            }
+        };
     }
 }

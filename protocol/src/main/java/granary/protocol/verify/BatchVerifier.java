@@ -17,8 +17,13 @@ import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Transaction;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Collector;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Checks transactions, pieces and whole batches. Every verdict depends on the bytes and on genesis alone. */
@@ -77,14 +82,26 @@ public final class BatchVerifier {
      * @param pieces just enough distinct pieces of this batch
      */
     public Verdict<List<Transaction>> batch(BatchHeader header, List<Verified<Piece>> pieces) {
+        return batch(header, pieces, Collectors.toList());
+    }
+
+    /**
+     * The same, keeping only what the collector makes of each transaction. A batch's objects are larger than the
+     * processor's cache, and this way each is parsed, checked and dropped while it is there.
+     */
+    public <A, R> Verdict<R> batch(
+            BatchHeader header, List<Verified<Piece>> pieces, Collector<Transaction, A, R> collector) {
         Optional<Bytes> batch =
                 code.decode(header, pieces.stream().map(Verified::value).toList());
         if (batch.isEmpty()) {
             return new Rejected<>(Fault.BAD_CODING);
         }
         try {
-            List<Transaction> transactions = BatchBytes.split(batch.get().array());
-            return Verified.unless(faultIn(transactions), transactions);
+            A collected = collector.supplier().get();
+            BiConsumer<A, Transaction> keep = collector.accumulator();
+            Fault fault = faultIn(
+                    BatchBytes.parseEach(batch.get().array()), transaction -> keep.accept(collected, transaction));
+            return Verified.unless(fault, collector.finisher().apply(collected));
         } catch (MalformedException e) {
             return new Rejected<>(Fault.MALFORMED);
         }
@@ -101,17 +118,23 @@ public final class BatchVerifier {
         }
     }
 
+    private @Nullable Fault faultIn(List<Transaction> transactions) {
+        return faultIn(transactions.iterator(), _ -> {});
+    }
+
     /**
      * A shared signature is checked once. Claims are the same only if key, root and signature bytes all are: otherwise a
      * forged signature would pass wherever a true one for the same root had gone before. Signatures that meet in a
      * slot may be checked again, which costs no more than a signature on each transaction would.
      */
-    private @Nullable Fault faultIn(List<Transaction> transactions) {
+    private @Nullable Fault faultIn(Iterator<Transaction> transactions, Consumer<Transaction> seen) {
         int networkTag = Body.networkTag(genesis);
         var claims = new ArrayList<Claim>();
         var joins = new JoinMemory();
         var recent = new Authority[RECENT_SLOTS];
-        for (Transaction transaction : transactions) {
+        while (transactions.hasNext()) {
+            Transaction transaction = transactions.next();
+            seen.accept(transaction);
             Body body = transaction.body();
             if (body.networkTag() != networkTag) {
                 return Fault.WRONG_NETWORK;

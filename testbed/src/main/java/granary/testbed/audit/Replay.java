@@ -20,7 +20,6 @@ import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
 import granary.protocol.state.Attestation;
-import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayDeque;
@@ -170,8 +169,9 @@ public final class Replay implements Machine {
     }
 
     private Instructions check(BatchHeader header, List<Verified<Piece>> fetched) {
-        return verifier.batches().batch(header, fetched) instanceof Verified<List<Transaction>> batch
-                ? Instructions.of(batch.value())
+        return verifier.batches().batch(header, fetched, Instructions.packing(header.length()))
+                        instanceof Verified<Instructions> batch
+                ? batch.value()
                 : Instructions.NONE;
     }
 
