@@ -66,7 +66,7 @@ public enum Domain {
 
     /** Hashes inputs of one length that lie back to back, and lays their hashes back to back in another array. */
     public void hashEach(int count, byte[] source, int offset, int length, byte[] target, int targetOffset) {
-        if (lanesApproved && length >= Integer.BYTES) {
+        if (lanesApproved && Sha256Lanes.fits(length)) {
             hashInLanes(count, source, offset, length, target, targetOffset);
         } else {
             hashOneByOne(count, source, offset, length, target, targetOffset);

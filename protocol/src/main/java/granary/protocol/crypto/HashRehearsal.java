@@ -10,8 +10,8 @@ import java.util.SplittableRandom;
  * processors for ever. Whoever has a clock times both ways and says when to switch. The switch changes no hash.
  */
 public final class HashRehearsal {
-    /** Those of a result, a pair of nodes and an account, and one more so that an input ends at every byte of a word. */
-    private static final int[] LENGTHS = {57, 64, 82, 99};
+    /** Those of a result, a pair of nodes, an account and an entry. */
+    private static final int[] LENGTHS = {57, 64, 82, 100};
 
     /** These leave a last vector that is nearly empty, and one that is nearly full. */
     private static final int[] COUNTS = {33, 47};

@@ -25,11 +25,15 @@ final class Sha256Lanes {
 
     static final ThreadLocal<Sha256Lanes> OF_THREAD = ThreadLocal.withInitial(Sha256Lanes::new);
 
-    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int BLOCK_WORDS = 16;
+    private static final int BLOCK_BYTES = BLOCK_WORDS * Integer.BYTES;
+    private static final int MESSAGE_BYTES = 2 * BLOCK_BYTES;
     private static final int STATE_WORDS = 8;
     private static final int ROUNDS = 64;
-    private static final int[] FIRST_STATE = fractionsOfRoots(2, STATE_WORDS);
+    private static final int[] FIRST_STATES = Arrays.stream(fractionsOfRoots(2, STATE_WORDS))
+            .flatMap(word -> IntStream.generate(() -> word).limit(LANES))
+            .toArray();
     private static final int[] ROUND_CONSTANTS = fractionsOfRoots(3, ROUNDS);
 
     /**
@@ -42,42 +46,57 @@ final class Sha256Lanes {
     private final int[] state = new int[STATE_WORDS * LANES];
     private final int[] schedule = new int[ROUNDS * LANES];
 
-    /** As {@link Domain#hashEach}, for at most {@link #LANES} inputs of at least four bytes. */
+    /** Tags and padding stay from one call to the next. */
+    private final byte[] messages = new byte[MESSAGE_BYTES * LANES];
+
+    private byte paddedTag;
+    private int paddedLength;
+
+    /** As {@link Domain#hashEach}, for at most {@link #LANES} inputs of a length that {@link #fits}. */
     void hash(byte tag, int count, byte[] source, int offset, int length, byte[] target, int targetOffset) {
-        for (int word = 0; word < STATE_WORDS; word++) {
-            fill(state, word, FIRST_STATE[word]);
+        if (tag != paddedTag || length != paddedLength) {
+            pad(tag, length);
         }
-        // The tag, the input, a byte that marks the end, and the length.
-        int blocks = Math.ceilDiv(1 + length + 1 + Long.BYTES, BLOCK_WORDS * Integer.BYTES);
-        for (int block = 0; block < blocks; block++) {
-            for (int word = 0; word < BLOCK_WORDS; word++) {
-                load(word, (block * BLOCK_WORDS + word) * Integer.BYTES - 1, tag, count, source, offset, length);
-            }
-            if (block == blocks - 1) {
-                fill(schedule, BLOCK_WORDS - 1, Math.multiplyExact(1 + length, Byte.SIZE));
-            }
+        for (int lane = 0; lane < count; lane++) {
+            System.arraycopy(source, offset + lane * length, messages, lane * MESSAGE_BYTES + 1, length);
+        }
+        System.arraycopy(FIRST_STATES, 0, state, 0, state.length);
+        for (int block = 0; block < MESSAGE_BYTES; block += BLOCK_BYTES) {
+            load(block);
             runKernels();
         }
         for (int lane = 0; lane < count; lane++) {
-            for (int word = 0; word < STATE_WORDS; word++) {
-                INTS.set(target, targetOffset + lane * Hash.BYTES + word * Integer.BYTES, state[word * LANES + lane]);
+            for (int word = 0; word < STATE_WORDS; word += 2) {
+                long pair = (long) state[word * LANES + lane] << 32
+                        | Integer.toUnsignedLong(state[(word + 1) * LANES + lane]);
+                LONGS.set(target, targetOffset + lane * Hash.BYTES + word * Integer.BYTES, pair);
             }
         }
     }
 
-    /** One word of each lane's padded message. It starts at that byte of the input, and the tag is byte -1. */
-    private void load(int word, int start, byte tag, int count, byte[] source, int offset, int length) {
-        if (start > length) {
-            fill(schedule, word, 0);
-            return;
+    /** Whether an input, with its tag and padding, takes exactly two blocks. All that the ledger hashes in bulk does. */
+    static boolean fits(int length) {
+        return Math.ceilDiv(1 + length + 1 + Long.BYTES, BLOCK_BYTES) * BLOCK_BYTES == MESSAGE_BYTES;
+    }
+
+    private void pad(byte tag, int length) {
+        Arrays.fill(messages, (byte) 0);
+        for (int start = 0; start < messages.length; start += MESSAGE_BYTES) {
+            messages[start] = tag;
+            messages[start + 1 + length] = (byte) 0x80;
+            LONGS.set(messages, start + MESSAGE_BYTES - Long.BYTES, (1L + length) * Byte.SIZE);
         }
-        // A word that overhangs either end is read from just inside it, and shifted.
-        int inside = Math.clamp(start, 0, length - Integer.BYTES);
-        int shift = (1 + start - inside) * Byte.SIZE;
-        int extra = start < 0 ? tag << 24 : start > inside ? 0x80 << ((start - inside - 1) * Byte.SIZE) : 0;
-        for (int lane = 0; lane < count; lane++) {
-            long bytes = Integer.toUnsignedLong((int) INTS.get(source, offset + lane * length + inside));
-            schedule[word * LANES + lane] = (int) (bytes << shift >>> Byte.SIZE) | extra;
+        paddedTag = tag;
+        paddedLength = length;
+    }
+
+    private void load(int blockOffset) {
+        for (int lane = 0; lane < LANES; lane++) {
+            for (int word = 0; word < BLOCK_WORDS; word += 2) {
+                long pair = (long) LONGS.get(messages, lane * MESSAGE_BYTES + blockOffset + word * Integer.BYTES);
+                schedule[word * LANES + lane] = (int) (pair >>> 32);
+                schedule[(word + 1) * LANES + lane] = (int) pair;
+            }
         }
     }
 
@@ -159,10 +178,6 @@ final class Sha256Lanes {
 
     private static IntVector at(int[] words, int word) {
         return IntVector.fromArray(SPECIES, words, word * LANES);
-    }
-
-    private static void fill(int[] words, int word, int value) {
-        Arrays.fill(words, word * LANES, (word + 1) * LANES, value);
     }
 
     /** The standard's constants: the first 32 bits after the point, of the square or cube roots of the first primes. */

@@ -3,14 +3,18 @@ package granary.protocol.crypto;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class Sha256LanesTest {
     private final SplittableRandom random = new SplittableRandom(1);
 
     @Test
-    void agreesWithTheJdkAtEveryLengthUpToFourBlocks() {
-        for (int length = Integer.BYTES; length <= 256; length++) {
+    void agreesWithTheJdkAtEveryLengthThatFits() {
+        int[] lengths = IntStream.range(0, 256).filter(Sha256Lanes::fits).toArray();
+
+        assertThat(lengths).hasSize(64).contains(57, 64, 82, 100);
+        for (int length : lengths) {
             assertAgrees(Sha256Lanes.LANES, length);
         }
     }
@@ -19,7 +23,7 @@ class Sha256LanesTest {
     @Test
     void agreesWithTheJdkAtEveryCount() {
         for (int round = 0; round < 5000; round++) {
-            assertAgrees(round % 70, 54 + random.nextInt(50));
+            assertAgrees(round % 70, 55 + random.nextInt(64));
         }
     }
 

@@ -35,6 +35,8 @@ final class RocksSettings implements AutoCloseable {
                 .setWriteBufferSize(staggered((large ? 24 : 8) * MIB))
                 .setMaxWriteBufferNumber(3)
                 .setBytesPerSync(MIB)
+                // An executor syncs only at a checkpoint, and should not hand the disk seconds of writes all at once.
+                .setWalBytesPerSync(large ? MIB : 0)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setEnableBlobFiles(true)
                 .setMinBlobSize(BLOB_BYTES)
