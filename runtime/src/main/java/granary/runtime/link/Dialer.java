@@ -1,5 +1,6 @@
 package granary.runtime.link;
 
+import java.util.concurrent.RejectedExecutionException;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Seat;
@@ -38,10 +39,10 @@ final class Dialer {
             // Looking up a name blocks.
             Thread.startVirtualThread(() -> {
                 var address = new InetSocketAddress(seat.host(), seat.port());
-                links.loop().execute(() -> connect(address));
-            });
-        }
-    }
+                try { links.loop().execute(() -> connect(address)); } catch (RejectedExecutionException _) {
+// The links were closed meanwhile.
+}
+}); } }
 
     private void connect(InetSocketAddress address) {
         if (links.isClosed()) {
