@@ -1,9 +1,13 @@
 package granary.cli;
 
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Seat;
 import granary.runtime.SetupException;
 import granary.testbed.local.LocalNetwork;
 import granary.testbed.local.NodeReport;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -47,6 +51,32 @@ final class Startup {
                 nextReport = now.plus(BETWEEN_REPORTS);
             }
             Thread.sleep(POLL);
+        }
+    }
+
+    /** Asking for their status would cost a client's start and a hundred handshakes, while the nodes need the time. */
+    static boolean awaitListening(LocalNetwork network) throws InterruptedException {
+        Instant deadline = Instant.now().plus(LONGEST_WAIT);
+        for (NodeId node : network.hosted()) {
+            while (!isListening(network.genesis().seat(node))) {
+                if (network.process(node).isEmpty()) {
+                    throw failureOf(network, node);
+                }
+                if (Instant.now().isAfter(deadline)) {
+                    return false;
+                }
+                Thread.sleep(POLL);
+            }
+        }
+        return true;
+    }
+
+    private static boolean isListening(Seat seat) {
+        try (var socket = new Socket()) {
+            socket.connect(new InetSocketAddress(seat.host(), seat.port()), (int) EACH_ANSWER.toMillis());
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -73,18 +74,14 @@ final class UpCommand implements Callable<Integer> {
         }
     }
 
-    /** Being ready takes the other hosts, so it waits only until each of its own nodes answers. */
-    private int reportHost(LocalNetwork network, int started) {
-        List<NodeReport> reports = network.hosted().stream()
-                .map(node -> NodeStartCommand.firstAnswer(network, node))
-                .toList();
+    /** Being ready takes the other hosts, so it waits only until its own nodes listen. */
+    private int reportHost(LocalNetwork network, int started) throws InterruptedException {
+        boolean listening = Startup.awaitListening(network);
         common.print(
-                StatusCommand.asJson(new DemoLedger(network), reports, false),
+                new TreeMap<>(Map.of("started", started, "listening", listening)),
                 "Started %d of this host's nodes: %s. 'up' on a load host waits for the whole network."
                         .formatted(started, network.hosted()));
-        return reports.stream().anyMatch(report -> report.state().equals(NodeReport.UNREACHABLE))
-                ? ExitCode.UNKNOWN
-                : ExitCode.DONE;
+        return listening ? ExitCode.DONE : ExitCode.UNKNOWN;
     }
 
     private LocalNetwork create() {

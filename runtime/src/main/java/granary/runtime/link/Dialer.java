@@ -1,6 +1,5 @@
 package granary.runtime.link;
 
-import java.util.concurrent.RejectedExecutionException;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Seat;
@@ -9,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
@@ -39,10 +39,14 @@ final class Dialer {
             // Looking up a name blocks.
             Thread.startVirtualThread(() -> {
                 var address = new InetSocketAddress(seat.host(), seat.port());
-                try { links.loop().execute(() -> connect(address)); } catch (RejectedExecutionException _) {
-// The links were closed meanwhile.
-}
-}); } }
+                try {
+                    links.loop().execute(() -> connect(address));
+                } catch (RejectedExecutionException _) {
+                    // The links were closed meanwhile.
+                }
+            });
+        }
+    }
 
     private void connect(InetSocketAddress address) {
         if (links.isClosed()) {

@@ -1,7 +1,6 @@
 package granary.testbed.local;
 
 import granary.member.node.JvmOptions;
-import granary.member.node.NodeConfig;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
@@ -42,8 +41,7 @@ final class JavaCommand {
         // the test, and stay in its session: Linux shares a busy machine equally between sessions, which would leave
         // all the clients of a benchmark together with the share of one node.
         boolean detached = (launcher == Launcher.PRODUCTION || layout.isTrial()) && Files.isExecutable(SETSID);
-        boolean alone =
-                layout.isTrial() && !NodeConfig.read(layout.config(node)).sharedMachine();
+        boolean alone = layout.isTrial() && new Processes(layout).nodes().size() == 1;
         var words = new ArrayList<>(cacheFlags);
         words.addAll(
                 alone ? options.onOwnMachine(node.layer(), accounts) : options.onSharedMachine(node.layer(), accounts));
