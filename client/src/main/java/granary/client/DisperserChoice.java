@@ -143,9 +143,9 @@ final class DisperserChoice {
         disperser.served(sentMillis, trial);
         if (searching && disperser.isTrusted()) {
             foundMillis = clock.steadyMillis();
-            // More cannot be faulty, so it was the ledger that failed. Members would otherwise stay scattered.
-            if (struckInSearch > faults) {
-                order.forEach(Standing::pardon);
+            // When so many fail, it is mostly the ledger that did. Members would otherwise stay scattered.
+            if (struckInSearch >= lanes) {
+                order.forEach(Standing::unbench);
             }
             struckInSearch = 0;
         }

@@ -92,12 +92,10 @@ final class Standing {
         }
     }
 
-    /** What was held against it was not its fault. */
-    void pardon() {
+    /** What was held against it may not have been its fault, so its trials need not wait. */
+    void unbench() {
         strikes = 0;
-        left = false;
         benchedUntilMillis = LedgerClock.NEVER;
-        proofsOwed = Math.min(proofsOwed, 1);
     }
 
     long struckMillis() {

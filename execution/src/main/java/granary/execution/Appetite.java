@@ -6,10 +6,15 @@ import granary.protocol.genesis.Timing;
  * Whether this node wants more transactions. Each result stays in memory for a whole id window, and storage counts only
  * bytes, so small transactions could fill the heap of every executor alike, and again after each restart. Once the window
  * is crowded, results are paced instead, and it can grow only by that pace times its length.
+ *
+ * <p>Pacing first holds blocks back. Members' clients feel that as a longer wait, and send just as much as the pace allows.
+ * Only if that does not help is storage told to stop, which works on anybody, but in fits and starts.
  */
 public final class Appetite {
     /** Blocks come in lumps, and a load that is within the pace on average should never be held up. */
-    private static final long LEEWAY_MICROS = 2_000_000;
+    private static final long LEEWAY_MICROS = 1_000_000;
+
+    private static final long MAX_HOLD_MICROS = 3_000_000;
 
     /**
      * How much the window may take in.
@@ -44,7 +49,7 @@ public final class Appetite {
     /** The ledger time by which the pace will have caught up with the results so far. */
     private long paidUntilMicros;
 
-    private boolean sated;
+    private long debtMicros;
 
     Appetite(Limits limits) {
         this.limits = limits;
@@ -55,10 +60,15 @@ public final class Appetite {
         long blockMicros = blockMillis * 1000;
         long costMicros = idsInWindow > limits.crowdedIds ? results * 1_000_000L / limits.resultsPerSecond : 0;
         paidUntilMicros = Math.max(paidUntilMicros, blockMicros) + costMicros;
-        sated = paidUntilMicros - blockMicros > LEEWAY_MICROS;
+        debtMicros = paidUntilMicros - blockMicros;
+    }
+
+    /** How long after it became final the next block may run. */
+    long holdMillis() {
+        return Math.clamp(debtMicros - LEEWAY_MICROS, 0, MAX_HOLD_MICROS) / 1000;
     }
 
     boolean isSated() {
-        return sated;
+        return debtMicros > LEEWAY_MICROS + MAX_HOLD_MICROS;
     }
 }

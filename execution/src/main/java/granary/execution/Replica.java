@@ -130,7 +130,8 @@ final class Replica {
         if (paused || unwrittenBlocks >= MAX_UNWRITTEN_BLOCKS || checkpointer.isOverdue()) {
             return null;
         }
-        ReadyBlock block = node.supply.poll();
+        // While catching up, what is owed was long since paid in real time.
+        ReadyBlock block = node.supply.poll(standing.isAtTip() ? appetite.holdMillis() : 0);
         if (!node.supply.isFull()) {
             node.follower.resume();
         }

@@ -88,10 +88,10 @@ public final class BlockSupply {
         courier.receive(sender, pieces);
     }
 
-    /** The next block, once all its batches have a verdict. */
-    public @Nullable ReadyBlock poll() {
+    /** The next block, once all its batches have a verdict and it has been here for that long. */
+    public @Nullable ReadyBlock poll(long holdMillis) {
         Started next = started.peek();
-        if (next == null || next.deliveries.stream().anyMatch(delivery -> delivery.transactions == null)) {
+        if (next == null || host.clock().steadyMillis() - next.source.arrivedMillis < holdMillis || next.deliveries.stream().anyMatch(delivery -> delivery.transactions == null)) {
             return null;
         }
         started.remove();

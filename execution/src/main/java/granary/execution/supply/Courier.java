@@ -81,6 +81,7 @@ final class Courier {
             fetcher.receive(sender, pieces);
         } else {
             early.keep(sender, pieces);
+            host.monitor().gauge("early_piece_bytes", early.bytes());
         }
     }
 

@@ -25,6 +25,7 @@ final class EarlyPieces {
     }
 
     private final SortedMap<NodeId, Tray> trays = new TreeMap<>();
+    private long bytes;
 
     void keep(NodeId holder, Pieces offered) {
         if (offered.pieces().size() != 1
@@ -33,12 +34,18 @@ final class EarlyPieces {
         }
         Piece piece = offered.pieces().getFirst();
         Tray tray = trays.computeIfAbsent(holder, _ -> new Tray());
+        bytes -= tray.bytes;
         if (tray.byBatch.putIfAbsent(offered.batch(), piece) == null) {
             tray.bytes += piece.data().length();
         }
         while (tray.byBatch.size() > MAX_PIECES_EACH || tray.bytes > MAX_BYTES_EACH) {
             tray.bytes -= tray.byBatch.pollFirstEntry().getValue().data().length();
         }
+        bytes += tray.bytes;
+    }
+
+    long bytes() {
+        return bytes;
     }
 
     SortedMap<NodeId, Piece> take(Hash batch) {
@@ -47,6 +54,7 @@ final class EarlyPieces {
             Piece piece = tray.byBatch.remove(batch);
             if (piece != null) {
                 tray.bytes -= piece.data().length();
+                bytes -= piece.data().length();
                 byHolder.put(holder, piece);
             }
         });

@@ -5,15 +5,23 @@ import granary.protocol.batch.BatchCode;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage.Available;
+import granary.protocol.batch.Piece;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerklePath;
+import granary.protocol.message.StorageMessage.Pieces;
 import java.util.List;
 
 /**
  * Cuts thin batches for their fixed cost, full ones for their bytes and signatures, and forges certificates for others
- * to check. It keeps some true certificates to itself, so that their pieces lie on disk unordered. Its junk is truly
- * signed, since a void batch would only get it disgraced.
+ * to check. It keeps some true certificates to itself, so that their pieces lie on disk unordered. It sends executors
+ * pieces of batches that do not exist, to fill their memory. Its junk transactions are truly signed,
+ * since a void batch would only get it disgraced.
  */
 final class FloodingDisperser extends Liar {
     private static final int FULL_BATCH_TRIES = 2;
+
+    private static final int JUNK_PIECE_BYTES = 100_000;
 
     private final Vigour vigour;
     private final RogueDispersals dispersals;
@@ -52,6 +60,11 @@ final class FloodingDisperser extends Liar {
             scene.told();
             dispersals.announce(new Available(
                     Forgery.phantomCertificate(scene, scene.host().clock().wallMillis())));
+        }
+        for (long left = dueSince(beforeMillis, vigour.junkPiecesPerSecond()); left > 0; left--) {
+            scene.told();
+            var piece = new Piece(0, Bytes.wrap(new byte[JUNK_PIECE_BYTES]), MerklePath.EMPTY);
+            scene.send(scene.genesis().execution().nodes(), new Pieces(new Hash(effortMillis, left, 0, 0), List.of(piece)));
         }
         if (effortMillis / vigour.fullBatchMillis() > beforeMillis / vigour.fullBatchMillis() && !coding) {
             cutFullBatch();

@@ -6,10 +6,10 @@ package granary.testbed.liar;
  * @param transactionBytes of the junk in full batches. Each has a signature of its own for every executor to check
  */
 public record Vigour(
-        int thinBatchesPerSecond, int forgedCertificatesPerSecond, long fullBatchMillis, int transactionBytes) {
+        int thinBatchesPerSecond, int forgedCertificatesPerSecond, int junkPiecesPerSecond, long fullBatchMillis, int transactionBytes) {
     /** Three times the batch rate that holders allow to all dispersers together, and the bytes of a harvest peak. */
-    public static final Vigour REAL = new Vigour(180, 40, 250, 500);
+    public static final Vigour REAL = new Vigour(180, 40, 20, 250, 500);
 
     /** Still over the quota, but fewer bytes: in the simulator one thread does the work of every node. */
-    public static final Vigour SIMULATED = new Vigour(80, 5, 5000, 8000);
+    public static final Vigour SIMULATED = new Vigour(80, 5, 5, 5000, 8000);
 }

@@ -17,6 +17,7 @@ import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
 import granary.testbed.sim.ledger.Workload;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,26 @@ class EveryLieTest {
         long told = siege.liars().told(lie);
         siege.everyMemberPays();
         assertThat(siege.liars().told(lie)).isEqualTo(told);
+    }
+
+    @Test
+    void floodersFillOnlyTheirOwnPlacesForUnaskedPieces() {
+        var siege = Siege.of(4, MIDDLING);
+        long mebibyteEach = (long) siege.atFullStrength(Lie.FLOOD).size() << 20;
+        var junkBytes = new AtomicLong();
+        siege.overhear(message -> {
+            if (message instanceof Pieces(var batch, var pieces) && batch.word3() == 0) {
+                junkBytes.addAndGet(pieces.getFirst().data().length());
+            }
+        });
+
+        siege.runUntil("twice as much junk as fits", () -> junkBytes.get() > 2 * mebibyteEach);
+        siege.everyMemberPays();
+
+        // The rest is the flooders' true pieces that honest holders sent ahead, for batches that were never announced.
+        assertThat(siege.ledger().execution())
+                .allSatisfy(executor -> assertThat(executor.monitor().figure("early_piece_bytes"))
+                        .isBetween(mebibyteEach / 2, mebibyteEach * 3 / 2));
     }
 
     /** This lie needs a learner. A short chain is replayed before any snapshot is asked for, so storage is kept from it. */
