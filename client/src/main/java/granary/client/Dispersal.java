@@ -25,6 +25,9 @@ final class Dispersal {
     /** Dispersers judge an id by their own clocks, so near the ends of its window they may rightly turn it down. */
     private static final long WINDOW_EDGE_MILLIS = 1000;
 
+    /** A disperser that was tried while saving was slow. */
+    private record Rival(Standing disperser, long sentMillis, long tookMillis) {}
+
     /** From sending a parcel until its disperser answers, and until it is saved. */
     final Patience dispersing = new Patience(300, 1000);
 
@@ -37,6 +40,7 @@ final class Dispersal {
     private final Offers offers;
     private final CopyBudget copies;
     private final TreeMap<Long, Parcel> waiting = new TreeMap<>();
+    private @Nullable Rival rival;
 
     Dispersal(Genesis genesis, Host host, LedgerClock ledger, DisperserChoice dispersers) {
         this.genesis = genesis;
@@ -160,6 +164,7 @@ final class Dispersal {
         } else if (journey.trial == null) {
             saving.observe(tookMillis);
             credit(journey);
+            compareWithRival(journey, tookMillis);
         }
     }
 
@@ -226,12 +231,25 @@ final class Dispersal {
     }
 
     private void concludeTrial(Offer offer, long tookMillis) {
-        Standing home = dispersers.home();
-        if (isSlow() && 2 * tookMillis < saving.usualMillis() && home != null && !home.equals(offer.disperser)) {
-            leave(home, "outdone");
-            dispersers.served(offer.disperser, now(), false);
-        } else if (tookMillis <= saving.millis() && offer.disperser.deservesTrial(now())) {
+        if (isSlow()) {
+            rival = new Rival(offer.disperser, offer.sentMillis, tookMillis);
+        }
+        if (tookMillis <= saving.millis() && offer.disperser.deservesTrial(now())) {
             dispersers.served(offer.disperser, offer.sentMillis, true);
+        }
+    }
+
+    /** A rival is measured against the parcel that left just after its own. Older ones may have met a stall. */
+    private void compareWithRival(Journey journey, long tookMillis) {
+        Rival tried = rival;
+        if (tried != null && journey.sentMillis >= tried.sentMillis) {
+            rival = null;
+            Standing home = dispersers.home();
+            boolean outdone = tookMillis > Math.max(SLOW_MILLIS, 2 * tried.tookMillis);
+            if (outdone && home != null && !home.equals(tried.disperser)) {
+                leave(home, "outdone");
+                dispersers.served(tried.disperser, now(), false);
+            }
         }
     }
 

@@ -1,0 +1,94 @@
+package granary.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Members' windows around a ledger that is one queue, with a fixed rate and a fixed least wait. */
+class WindowTest {
+    private static final int MEMBERS = 45;
+    private static final int PARCEL = 100;
+    private static final int STEP_MILLIS = 20;
+    private static final long LEAST_WAIT_MILLIS = 300;
+
+    private record Sent(int member, int ahead, long atMillis) {}
+
+    private final List<Window> windows = Stream.generate(Window::new).limit(MEMBERS).toList();
+    private final Deque<Sent> queue = new ArrayDeque<>();
+    private final long[] offeredPerSecond = new long[MEMBERS];
+    private final long[] waitingThousandths = new long[MEMBERS];
+    private final long[] saved = new long[MEMBERS];
+    private long nowMillis;
+    private long longestWaitMillis;
+
+    @ParameterizedTest
+    @ValueSource(ints = {20_000, 50_000})
+    void overloadWaitsInTheClientsAndTheLedgerIsFullyAndEvenlyUsed(int capacity) {
+        Arrays.fill(offeredPerSecond, 1500);
+        offeredPerSecond[0] = 14_000;
+        run(30, capacity);
+
+        run(30, capacity);
+
+        assertThat(Arrays.stream(saved).sum()).isGreaterThan(30L * capacity * 99 / 100);
+        assertThat(saved[0]).isLessThan(Arrays.stream(saved).min().orElseThrow() * 5 / 4);
+        assertThat(longestWaitMillis).isLessThan(3500);
+    }
+
+    @Test
+    void oneMemberMayUseAllThatTheOthersLeaveAsSoonAsAnOverloadIsOver() {
+        Arrays.fill(offeredPerSecond, 2000);
+        run(10, 50_000);
+        Arrays.fill(offeredPerSecond, 0);
+        Arrays.fill(waitingThousandths, 0);
+        waitingThousandths[7] = 200_000_000;
+        run(2, 50_000);
+
+        run(6, 50_000);
+
+        assertThat(waitingThousandths[7]).isZero();
+    }
+
+    private void run(int seconds, int capacity) {
+        Arrays.fill(saved, 0);
+        longestWaitMillis = 0;
+        for (int step = 0; step < seconds * 1000 / STEP_MILLIS; step++) {
+            nowMillis += STEP_MILLIS;
+            for (int left = capacity * STEP_MILLIS / 1000 / PARCEL; left > 0 && isOldestDue(); left--) {
+                save(queue.remove());
+            }
+            for (int member = 0; member < MEMBERS; member++) {
+                send(member);
+            }
+        }
+    }
+
+    private boolean isOldestDue() {
+        return !queue.isEmpty() && nowMillis - queue.getFirst().atMillis >= LEAST_WAIT_MILLIS;
+    }
+
+    private void save(Sent sent) {
+        Window window = windows.get(sent.member);
+        window.add(-PARCEL, 0);
+        window.saved(PARCEL, sent.ahead, nowMillis - sent.atMillis);
+        saved[sent.member] += PARCEL;
+        longestWaitMillis = Math.max(longestWaitMillis, nowMillis - sent.atMillis);
+    }
+
+    private void send(int member) {
+        Window window = windows.get(member);
+        waitingThousandths[member] += offeredPerSecond[member] * STEP_MILLIS;
+        while (waitingThousandths[member] >= PARCEL * 1000 && !window.isFull()) {
+            waitingThousandths[member] -= PARCEL * 1000;
+            queue.add(new Sent(member, window.transactions(), nowMillis));
+            window.add(PARCEL, 0);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package granary.testbed.scenario.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.client.Answer;
+import granary.execution.ExecutionTuning;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Timing;
+import granary.testbed.liar.Lie;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.World;
+import granary.testbed.sim.ledger.Conspiracy;
+import granary.testbed.sim.ledger.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How long members wait when all three layers fail at once, and after an outage. All times are simulated. */
+class WaitUnderFaultsTest {
+    private record Wait(long sentMillis, long savedMillis) {
+        long millis() {
+            return savedMillis - sentMillis;
+        }
+    }
+
+    private final List<CompletableFuture<Wait>> waits = new ArrayList<>();
+    private Simulation ledger;
+    private World world;
+    private Conspiracy liars;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DISPERSER_WITHHOLD CENSOR STALE_READ", "BAD_ENCODING SILENT FALSE_ROOT", "ISOLATE"})
+    void noTransferWaitsTwoSecondsThoughHalfTheStandInsFailTogetherWithThePreferred(String failures) {
+        start(Size.FULL);
+        load(1000, 10);
+
+        for (String failure : failures.split(" ", -1)) {
+            if (failure.equals("ISOLATE")) {
+                Stream.of(Layer.values()).flatMap(this::worstOf).toList().forEach(node -> liars.setIsolated(node, true));
+            } else {
+                Lie lie = Lie.valueOf(failure);
+                worstOf(lie.layer()).toList().forEach(node -> liars.begin(lie, node));
+            }
+        }
+        load(3000, 10);
+
+        assertThat(waits.stream().map(ledger::await)).allMatch(wait -> wait.millis() <= 2000);
+        assertThat(ofClients("resent") + ofClients("spare_copies")).isBetween(1L, waits.size() / 2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {12_000, 30_000, 36_000})
+    void savingResumesSoonAfterAnOutageOfOrderingAndNoDisperserIsBlamed(int outageMillis) {
+        start(new Size(10, 12, 7));
+        load(2000, 20);
+        List<SimNode> stopped = ledger.ordering().subList(0, 4);
+        stopped.forEach(SimNode::pause);
+        load(outageMillis, 20);
+
+        stopped.forEach(SimNode::resume);
+        long returnedMillis = world.elapsedMillis();
+        load(4000, 20);
+
+        List<Long> savedAfterMillis = waits.stream()
+                .map(wait -> ledger.await(wait).savedMillis - returnedMillis)
+                .filter(millis -> millis > 0)
+                .sorted()
+                .toList();
+        assertThat(savedAfterMillis.getFirst()).isLessThan(3000);
+        assertThat(savedAfterMillis.getLast()).isLessThan(10_000);
+        assertThat(ofClients("dispersers_left")).isZero();
+    }
+
+    @Test
+    void clientsDoNotRushBackToDispersersThatHaveJustRestarted() {
+        start(new Size(10, 12, 7));
+        List<SimNode> preferred = IntStream.range(0, world.genesis().preferredDispersers()).mapToObj(ledger::disperser).toList();
+        load(1000, 5);
+        preferred.forEach(SimNode::crash);
+        load(3000, 5);
+
+        preferred.forEach(SimNode::start);
+        long cutBefore = batchesCutBy(preferred);
+        load(5000, 5);
+
+        assertThat(batchesCutBy(preferred)).isEqualTo(cutBefore);
+        assertThat(waits.stream().map(ledger::await)).allMatch(wait -> wait.millis() <= 1000);
+    }
+
+    private void start(Size size) {
+        ledger = new Simulation(5, new TestGenesis(size, Timing.STANDARD, TestGenesis.ACCOUNTS), ExecutionTuning.STANDARD);
+        world = ledger.world();
+        liars = new Conspiracy(world);
+        world.nodes().forEach(liars::enlist);
+        ledger.start().awaitReady();
+    }
+
+    /** The leader, the preferred dispersers and every other stand-in, and the executors that members start with. */
+    private Stream<SimNode> worstOf(Layer layer) {
+        List<NodeId> fallBacks = world.genesis().fallBackDispersers();
+        Stream<SimNode> worstFirst = switch (layer) {
+            case ORDERING -> Stream.concat(Stream.of(ledger.leader()), ledger.ordering().stream());
+            case EXECUTION -> ledger.execution().stream();
+            case STORAGE -> Stream.concat(
+                    IntStream.range(0, world.genesis().preferredDispersers()).mapToObj(ledger::disperser),
+                    IntStream.range(0, fallBacks.size() / 2).mapToObj(i -> world.node(fallBacks.get(2 * i))));
+        };
+        return worstFirst.distinct().limit(layer == Layer.STORAGE ? 19 : world.genesis().committee(layer).faults());
+    }
+
+    private void load(long millis, int gapMillis) {
+        for (long elapsed = 0; elapsed < millis; elapsed += gapMillis) {
+            long sentMillis = world.elapsedMillis();
+            var transfer = ledger.transfer(waits.size() % TestGenesis.MEMBERS, 49, 1);
+            waits.add(ledger.submit(transfer, Simulation.PATIENCE_MILLIS)
+                    .thenApply(answer -> new Wait(sentMillis, answer instanceof Answer.Settled ? world.elapsedMillis() : Long.MAX_VALUE)));
+            world.runFor(gapMillis);
+        }
+    }
+
+    private static long batchesCutBy(List<SimNode> dispersers) {
+        return dispersers.stream().mapToLong(node -> node.monitor().figure("batches_cut")).sum();
+    }
+
+    private long ofClients(String figure) {
+        return ledger.clients().stream().mapToLong(client -> client.process().monitor().figure("client." + figure)).sum();
+    }
+}
