@@ -164,7 +164,7 @@ final class Dispersal {
         } else if (journey.trial == null) {
             saving.observe(tookMillis);
             credit(journey);
-            compareWithRival(journey, tookMillis);
+            compareWithRival(journey);
         }
     }
 
@@ -240,12 +240,12 @@ final class Dispersal {
     }
 
     /** A rival is measured against the parcel that left just after its own. Older ones may have met a stall. */
-    private void compareWithRival(Journey journey, long tookMillis) {
+    private void compareWithRival(Journey journey) {
         Rival tried = rival;
         if (tried != null && journey.sentMillis >= tried.sentMillis) {
             rival = null;
             Standing home = dispersers.home();
-            boolean outdone = tookMillis > Math.max(SLOW_MILLIS, 2 * tried.tookMillis);
+            boolean outdone = now() - journey.sentMillis > Math.max(SLOW_MILLIS, 2 * tried.tookMillis);
             if (outdone && home != null && !home.equals(tried.disperser)) {
                 leave(home, "outdone");
                 dispersers.served(tried.disperser, now(), false);

@@ -169,7 +169,7 @@ final class Oversight {
     }
 
     private long doubtMillis() {
-        return Math.max(BENEFIT_OF_DOUBT_MILLIS, dispersal.saving.leastMillis() / 2);
+        return Math.max(BENEFIT_OF_DOUBT_MILLIS, dispersal.saving.leastMillis() / 4);
     }
 
     private long now() {

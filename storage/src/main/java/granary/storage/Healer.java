@@ -42,6 +42,7 @@ final class Healer {
     private final Runnable healed;
     private final PieceFetcher fetcher;
     private final HealingPace pace;
+    private final GapPace gapPace;
     private final Map<Hash, Repair> repairs = new HashMap<>();
     private long bytesInRepair;
     private boolean resting;
@@ -54,6 +55,7 @@ final class Healer {
         this.locker = locker;
         this.healed = healed;
         fetcher = new PieceFetcher(identity.verifier(), host);
+        gapPace = new GapPace(host.clock());
         pace = new HealingPace(identity.genesis().storage(), host.clock());
     }
 
@@ -70,10 +72,26 @@ final class Healer {
             long waitMillis = pace.waitMillis();
             if (waitMillis > 0) {
                 rest(waitMillis);
-            } else if (!repairNextOf(missing.owed()) && !repairNextOf(missing.gaps())) {
+            } else if (!repairNextOf(missing.owed()) && !fillGap()) {
                 return;
             }
         }
+        if (missing.size() == 0) {
+            gapPace.allFilled();
+        }
+    }
+
+    private boolean fillGap() {
+        long waitMillis = gapPace.waitMillis(missing.gaps().size());
+        if (waitMillis > 0) {
+            rest(waitMillis);
+            return false;
+        }
+        boolean begun = repairNextOf(missing.gaps());
+        if (begun) {
+            gapPace.charge();
+        }
+        return begun;
     }
 
     private void rest(long waitMillis) {
