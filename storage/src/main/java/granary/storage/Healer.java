@@ -38,6 +38,7 @@ final class Healer {
     private final Identity identity;
     private final Host host;
     private final Missing missing;
+    private final Standing standing;
     private final EvidenceLocker locker;
     private final Runnable healed;
     private final PieceFetcher fetcher;
@@ -48,10 +49,11 @@ final class Healer {
     private boolean resting;
     private long nextAnnouncementMillis = Long.MIN_VALUE;
 
-    Healer(Identity identity, Host host, Missing missing, EvidenceLocker locker, Runnable healed) {
+    Healer(Identity identity, Host host, Missing missing, Standing standing, EvidenceLocker locker, Runnable healed) {
         this.identity = identity;
         this.host = host;
         this.missing = missing;
+        this.standing = standing;
         this.locker = locker;
         this.healed = healed;
         fetcher = new PieceFetcher(identity.verifier(), host);
@@ -81,14 +83,15 @@ final class Healer {
         }
     }
 
+    /** A node that has lost its disk counts as faulty until it is whole, so it does not hold back. */
     private boolean fillGap() {
-        long waitMillis = gapPace.waitMillis(missing.gaps().size());
+        long waitMillis = standing.isLost() ? 0 : gapPace.waitMillis(missing.gaps().size());
         if (waitMillis > 0) {
             rest(waitMillis);
             return false;
         }
         boolean begun = repairNextOf(missing.gaps());
-        if (begun) {
+        if (begun && !standing.isLost()) {
             gapPace.charge();
         }
         return begun;

@@ -53,7 +53,7 @@ public final class StorageNode implements NodeMachine {
         holder = new Holder(identity, host, new Admission(identity, shelf, quotas), standing, shelf, cache);
         disperser = new Disperser(identity, host, standing, shelf, quotas);
         server = new PieceServer(identity.genesis(), host, disk, cache);
-        healer = new Healer(identity, host, missing, locker, bookkeeper::review);
+        healer = new Healer(identity, host, missing, standing, locker, bookkeeper::review);
         scrubber = new Scrubber(identity, host, disk);
     }
 
