@@ -20,7 +20,8 @@ class WindowTest {
 
     private record Sent(int member, int ahead, long atMillis) {}
 
-    private final List<Window> windows = Stream.generate(Window::new).limit(MEMBERS).toList();
+    private final List<Window> windows =
+            Stream.generate(Window::new).limit(MEMBERS).toList();
     private final Deque<Sent> queue = new ArrayDeque<>();
     private final long[] offeredPerSecond = new long[MEMBERS];
     private final long[] waitingThousandths = new long[MEMBERS];

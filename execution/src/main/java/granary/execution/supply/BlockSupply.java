@@ -91,7 +91,9 @@ public final class BlockSupply {
     /** The next block, once all its batches have a verdict and it has been here for that long. */
     public @Nullable ReadyBlock poll(long holdMillis) {
         Started next = started.peek();
-        if (next == null || host.clock().steadyMillis() - next.source.arrivedMillis < holdMillis || next.deliveries.stream().anyMatch(delivery -> delivery.transactions == null)) {
+        if (next == null
+                || host.clock().steadyMillis() - next.source.arrivedMillis < holdMillis
+                || next.deliveries.stream().anyMatch(delivery -> delivery.transactions == null)) {
             return null;
         }
         started.remove();

@@ -2,13 +2,13 @@ package granary.testbed.liar;
 
 import granary.protocol.batch.BatchBytes;
 import granary.protocol.batch.BatchCode;
-import granary.protocol.genesis.Peer;
-import granary.protocol.message.Message;
-import granary.protocol.message.StorageMessage.Available;
 import granary.protocol.batch.Piece;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage.Available;
 import granary.protocol.message.StorageMessage.Pieces;
 import java.util.List;
 
@@ -64,7 +64,9 @@ final class FloodingDisperser extends Liar {
         for (long left = dueSince(beforeMillis, vigour.junkPiecesPerSecond()); left > 0; left--) {
             scene.told();
             var piece = new Piece(0, Bytes.wrap(new byte[JUNK_PIECE_BYTES]), MerklePath.EMPTY);
-            scene.send(scene.genesis().execution().nodes(), new Pieces(new Hash(effortMillis, left, 0, 0), List.of(piece)));
+            scene.send(
+                    scene.genesis().execution().nodes(),
+                    new Pieces(new Hash(effortMillis, left, 0, 0), List.of(piece)));
         }
         if (effortMillis / vigour.fullBatchMillis() > beforeMillis / vigour.fullBatchMillis() && !coding) {
             cutFullBatch();

@@ -6,7 +6,11 @@ package granary.testbed.liar;
  * @param transactionBytes of the junk in full batches. Each has a signature of its own for every executor to check
  */
 public record Vigour(
-        int thinBatchesPerSecond, int forgedCertificatesPerSecond, int junkPiecesPerSecond, long fullBatchMillis, int transactionBytes) {
+        int thinBatchesPerSecond,
+        int forgedCertificatesPerSecond,
+        int junkPiecesPerSecond,
+        long fullBatchMillis,
+        int transactionBytes) {
     /** Three times the batch rate that holders allow to all dispersers together, and the bytes of a harvest peak. */
     public static final Vigour REAL = new Vigour(180, 40, 20, 250, 500);
 

@@ -44,7 +44,10 @@ class WaitUnderFaultsTest {
 
         for (String failure : failures.split(" ", -1)) {
             if (failure.equals("ISOLATE")) {
-                Stream.of(Layer.values()).flatMap(this::worstOf).toList().forEach(node -> liars.setIsolated(node, true));
+                Stream.of(Layer.values())
+                        .flatMap(this::worstOf)
+                        .toList()
+                        .forEach(node -> liars.setIsolated(node, true));
             } else {
                 Lie lie = Lie.valueOf(failure);
                 worstOf(lie.layer()).toList().forEach(node -> liars.begin(lie, node));
@@ -82,7 +85,9 @@ class WaitUnderFaultsTest {
     @Test
     void clientsDoNotRushBackToDispersersThatHaveJustRestarted() {
         start(new Size(10, 12, 7));
-        List<SimNode> preferred = IntStream.range(0, world.genesis().preferredDispersers()).mapToObj(ledger::disperser).toList();
+        List<SimNode> preferred = IntStream.range(0, world.genesis().preferredDispersers())
+                .mapToObj(ledger::disperser)
+                .toList();
         load(1000, 5);
         preferred.forEach(SimNode::crash);
         load(3000, 5);
@@ -96,7 +101,8 @@ class WaitUnderFaultsTest {
     }
 
     private void start(Size size) {
-        ledger = new Simulation(5, new TestGenesis(size, Timing.STANDARD, TestGenesis.ACCOUNTS), ExecutionTuning.STANDARD);
+        ledger = new Simulation(
+                5, new TestGenesis(size, Timing.STANDARD, TestGenesis.ACCOUNTS), ExecutionTuning.STANDARD);
         world = ledger.world();
         liars = new Conspiracy(world);
         world.nodes().forEach(liars::enlist);
@@ -109,11 +115,18 @@ class WaitUnderFaultsTest {
         Stream<SimNode> worstFirst = switch (layer) {
             case ORDERING -> Stream.concat(Stream.of(ledger.leader()), ledger.ordering().stream());
             case EXECUTION -> ledger.execution().stream();
-            case STORAGE -> Stream.concat(
-                    IntStream.range(0, world.genesis().preferredDispersers()).mapToObj(ledger::disperser),
-                    IntStream.range(0, fallBacks.size() / 2).mapToObj(i -> world.node(fallBacks.get(2 * i))));
+            case STORAGE ->
+                Stream.concat(
+                        IntStream.range(0, world.genesis().preferredDispersers())
+                                .mapToObj(ledger::disperser),
+                        IntStream.range(0, fallBacks.size() / 2).mapToObj(i -> world.node(fallBacks.get(2 * i))));
         };
-        return worstFirst.distinct().limit(layer == Layer.STORAGE ? 19 : world.genesis().committee(layer).faults());
+        return worstFirst
+                .distinct()
+                .limit(
+                        layer == Layer.STORAGE
+                                ? 19
+                                : world.genesis().committee(layer).faults());
     }
 
     private void load(long millis, int gapMillis) {
@@ -121,16 +134,21 @@ class WaitUnderFaultsTest {
             long sentMillis = world.elapsedMillis();
             var transfer = ledger.transfer(waits.size() % TestGenesis.MEMBERS, 49, 1);
             waits.add(ledger.submit(transfer, Simulation.PATIENCE_MILLIS)
-                    .thenApply(answer -> new Wait(sentMillis, answer instanceof Answer.Settled ? world.elapsedMillis() : Long.MAX_VALUE)));
+                    .thenApply(answer -> new Wait(
+                            sentMillis, answer instanceof Answer.Settled ? world.elapsedMillis() : Long.MAX_VALUE)));
             world.runFor(gapMillis);
         }
     }
 
     private static long batchesCutBy(List<SimNode> dispersers) {
-        return dispersers.stream().mapToLong(node -> node.monitor().figure("batches_cut")).sum();
+        return dispersers.stream()
+                .mapToLong(node -> node.monitor().figure("batches_cut"))
+                .sum();
     }
 
     private long ofClients(String figure) {
-        return ledger.clients().stream().mapToLong(client -> client.process().monitor().figure("client." + figure)).sum();
+        return ledger.clients().stream()
+                .mapToLong(client -> client.process().monitor().figure("client." + figure))
+                .sum();
     }
 }
