@@ -1,7 +1,6 @@
 package granary.execution;
 
 import granary.protocol.genesis.Genesis;
-import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.port.Host;
@@ -15,27 +14,54 @@ final class Reports {
     /** Each report wakes 91 nodes, and lag matters only once it has grown to seconds. */
     private static final long NEWS_MILLIS = 1000;
 
+    /** How long a small advance may go untold. On an idle ledger these reports would be most of the work. */
+    private static final long QUIET_MILLIS = 4000;
+
+    // An advance is small if it is a small part of the lag at which that layer acts.
+    private static final long NEWS_TO_STORAGE_BLOCKS = 5;
+    private static final long NEWS_TO_ORDERING_BLOCKS = 32;
+
     private final Host host;
-    private final List<NodeId> storage;
-    private final List<NodeId> otherLayers;
-    private long reportedHeight = -1;
-    private long reportedMillis;
+    private final Audience storage;
+    private final Audience ordering;
+
+    private final class Audience {
+        private final List<NodeId> nodes;
+        private final long newsBlocks;
+        private long reportedHeight = -1;
+        private long reportedMillis;
+
+        Audience(List<NodeId> nodes, long newsBlocks) {
+            this.nodes = nodes;
+            this.newsBlocks = newsBlocks;
+        }
+
+        void tellIfDue(long height) {
+            long nowMillis = host.clock().steadyMillis();
+            if (nowMillis - reportedMillis >= intervalMillis(Math.abs(height - reportedHeight))) {
+                reportedHeight = height;
+                reportedMillis = nowMillis;
+                host.network().sendToAll(nodes, new ExecutionMessage.Progress(height));
+            }
+        }
+
+        private long intervalMillis(long advanceBlocks) {
+            if (advanceBlocks == 0) {
+                return REPEAT_MILLIS;
+            }
+            return advanceBlocks < newsBlocks ? QUIET_MILLIS : NEWS_MILLIS;
+        }
+    }
 
     Reports(Genesis genesis, Host host) {
         this.host = host;
-        storage = genesis.storage().nodes();
-        otherLayers = genesis.nodes().stream()
-                .filter(node -> node.layer() != Layer.EXECUTION)
-                .toList();
+        storage = new Audience(genesis.storage().nodes(), NEWS_TO_STORAGE_BLOCKS);
+        ordering = new Audience(genesis.ordering().nodes(), NEWS_TO_ORDERING_BLOCKS);
     }
 
     void tick(long height) {
-        long nowMillis = host.clock().steadyMillis();
-        if (nowMillis - reportedMillis >= (height == reportedHeight ? REPEAT_MILLIS : NEWS_MILLIS)) {
-            reportedHeight = height;
-            reportedMillis = nowMillis;
-            host.network().sendToAll(otherLayers, new ExecutionMessage.Progress(height));
-        }
+        storage.tellIfDue(height);
+        ordering.tellIfDue(height);
     }
 
     void greet(NodeId node, long height) {
@@ -43,6 +69,6 @@ final class Reports {
     }
 
     void voided(NodeId disperser) {
-        host.network().sendToAll(storage, new ExecutionMessage.Voided(disperser.index()));
+        host.network().sendToAll(storage.nodes, new ExecutionMessage.Voided(disperser.index()));
     }
 }
