@@ -26,6 +26,7 @@ final class LeaderWatch {
     private final Attendance attendance;
     private final Tally tally;
     private final Suspects suspects;
+    private final Newcomers newcomers;
 
     LeaderWatch(
             Identity identity,
@@ -44,6 +45,7 @@ final class LeaderWatch {
         this.tally = tally;
         orderers = identity.genesis().ordering();
         suspects = new Suspects(orderers);
+        newcomers = new Newcomers(orderers, self, host);
     }
 
     boolean givesUpOn(Round round, Ancestry tip) {
@@ -64,7 +66,7 @@ final class LeaderWatch {
             round.batchWaited = round.batchWaited
                     || (tip instanceof Ancestry.Known known
                             && pace.owedSince(known).isPresent());
-            if (isAbsent(round.leader)) {
+            if (isAbsent(round.leader) || newcomers.sitsOut(round.leader)) {
                 return cutShort(round);
             }
         }
@@ -100,6 +102,11 @@ final class LeaderWatch {
 
     void onFinalization() {
         timeouts.onFinalization();
+        newcomers.onFinalization();
+    }
+
+    void onStarting(NodeId peer) {
+        newcomers.onStarting(peer);
     }
 
     private void onOffence(Round round) {

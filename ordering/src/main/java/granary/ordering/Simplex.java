@@ -128,7 +128,7 @@ final class Simplex {
             case CertificatesRequest request -> helpdesk.onCertificatesRequest(sender, request);
             case BlockRequest request -> helpdesk.onBlockRequest(sender, request);
             case HistoryRequest request -> server.onHistoryRequest(sender, request);
-            case StartRequest request -> startCheck.onRequest(sender, request, latestVotes.of(sender));
+            case StartRequest request -> onStartRequest(sender, request);
             case StartAnswer answer -> startCheck.onAnswer(sender, answer);
         }
     }
@@ -154,6 +154,11 @@ final class Simplex {
         Ancestry tip = tree.tip();
         voter.step(round, tip);
         askForWhatIsMissing(round, tip);
+    }
+
+    private void onStartRequest(NodeId sender, StartRequest request) {
+        watch.onStarting(sender);
+        startCheck.onRequest(sender, request, latestVotes.of(sender));
     }
 
     private void onProposal(NodeId sender, Proposal proposal) {

@@ -40,6 +40,35 @@ class CrashTest {
     }
 
     @Test
+    void restartedLeadersSitOutTheirTurnsWhileTheyAreSlowAndThenLeadAgain() {
+        Cluster cluster = loaded(7);
+        List<SimNode> restarted = cluster.nextLeaders(2);
+        restarted.forEach(SimNode::crash);
+        cluster.world.runFor(1000);
+        Links.Rule slowness = new Lies(cluster.world, restarted).delayProposals(300);
+        restarted.forEach(SimNode::start);
+
+        assertThat(cluster.waitsOver(10_000).getLast()).isLessThan(200);
+
+        slowness.lift();
+        cluster.world.runFor(11_000);
+        long view = cluster.view();
+        int height = cluster.chain().size();
+        cluster.world.runFor(3000);
+        assertThat(cluster.view() - view).isLessThanOrEqualTo(cluster.chain().size() - height + 1);
+    }
+
+    @Test
+    void orderingGoesOnWhileEveryOrdererIsRestartedInTurn() {
+        Cluster cluster = loaded(7);
+
+        for (SimNode node : cluster.orderers()) {
+            node.restart();
+            assertThat(cluster.waitsOver(1000).getLast()).isLessThan(600);
+        }
+    }
+
+    @Test
     void bareQuorumKeepsFinalizingAlthoughMessagesAreLost() {
         Cluster cluster = loaded(31);
         cluster.nextLeaders(10).forEach(SimNode::crash);
