@@ -15,6 +15,9 @@ final class Watching {
     /** At first, scouts are asked about only so much of a parcel. */
     private static final int SAMPLE_KEYS = 32;
 
+    /** A watch is renewed no more often than this, so asking again cannot become a load of its own. */
+    private static final long RENEW_MILLIS = 2000;
+
     /** Where one parcel is watched. */
     static final class Progress {
         private final List<NodeId> watchers = new ArrayList<>(1);
@@ -23,6 +26,7 @@ final class Watching {
         private int round;
         private long watchedMillis;
         private long patienceMillis;
+        private long askedMillis;
         private long oldestSinceMillis = Long.MAX_VALUE;
         private boolean closing;
     }
@@ -33,6 +37,9 @@ final class Watching {
 
     /** Since when an executor has delivered nothing that others were not asked for too. */
     private final Map<NodeId, Long> suspectMillis = new HashMap<>();
+
+    /** When a parcel was last saved that had to be asked for more than once. */
+    private long rescuedMillis = LedgerClock.NEVER;
 
     Watching(Host host, ExecutorChoice executors) {
         this.host = host;
@@ -56,6 +63,9 @@ final class Watching {
                 widen(parcel, Math.max(executors.quorum(), 2 * parcel.watching.watchers.size()));
             } else if (shouldFollow(parcel.watching, best, now)) {
                 parcel.watching.watchedMillis = now;
+                watch(parcel, best);
+            } else if (mayBeForgotten(parcel.watching)) {
+                host.monitor().count("client.watches_renewed", 1);
                 watch(parcel, best);
             }
         }
@@ -92,14 +102,12 @@ final class Watching {
         }
     }
 
-    /** The first scout to show a result is asked for the rest of the parcel. */
+    /** The first scout to show a result is asked for the rest of the parcel, even if it was asked before. */
     void delivered(Parcel parcel, NodeId executor) {
         Progress progress = parcel.watching;
         if (progress.scouts.contains(executor)) {
             progress.scouts = List.of();
-            if (!progress.watchers.contains(executor)) {
-                watch(parcel, List.of(executor));
-            }
+            watch(parcel, List.of(executor));
         }
     }
 
@@ -108,7 +116,9 @@ final class Watching {
         saving.observe(now - parcel.journey.lastTryMillis(parcel));
         List<NodeId> watchers = parcel.watching.watchers;
         executors.won(executor, watchers);
-        if (!parcel.watching.widened) {
+        if (parcel.watching.widened) {
+            rescuedMillis = now;
+        } else {
             suspectMillis.remove(executor);
         }
         if (!watchers.isEmpty()
@@ -133,6 +143,11 @@ final class Watching {
         long marginMillis = Math.max(progress.patienceMillis, saving.millis()) / 2;
         return nowMillis - progress.watchedMillis >= progress.patienceMillis
                 && nowMillis - progress.oldestSinceMillis >= marginMillis;
+    }
+
+    /** An executor that forgot one watch has probably forgotten all of that time, and scouts would find them one by one. */
+    private boolean mayBeForgotten(Progress progress) {
+        return rescuedMillis - progress.askedMillis >= Math.max(RENEW_MILLIS, saving.leastMillis() * 2);
     }
 
     /** Whether to ask the executor that we have switched to. Not if the old one lost only by a hair, and still delivers. */
@@ -163,6 +178,7 @@ final class Watching {
     }
 
     private void watch(Parcel parcel, List<NodeId> at) {
+        parcel.watching.askedMillis = host.clock().steadyMillis();
         List<NodeId> watchers = parcel.watching.watchers;
         at.stream().filter(executor -> !watchers.contains(executor)).forEach(watchers::add);
         host.network().sendToAll(at, new ClientMessage.Watch(parcel.openKeys()));

@@ -5,6 +5,7 @@ import granary.execution.attest.Attestor;
 import granary.execution.catchup.Learner;
 import granary.execution.ledger.Head;
 import granary.execution.ledger.SealedHead;
+import granary.execution.serve.EarlyWatches;
 import granary.execution.serve.OperatorDesk;
 import granary.execution.supply.BlockSupply;
 import granary.protocol.chain.BlockHeader;
@@ -52,6 +53,7 @@ public final class ExecutionNode implements NodeMachine {
     private final OperatorDesk operators;
     private final Replica.Surroundings surroundings;
     private final Reports reports;
+    private final EarlyWatches earlyWatches;
 
     /** Null while a ledger is being loaded, and once the node has halted. */
     private @Nullable Replica replica;
@@ -85,6 +87,7 @@ public final class ExecutionNode implements NodeMachine {
         operators = new OperatorDesk(genesis, host, archive, locker);
         surroundings = new Replica.Surroundings(identity, host, tuning, archive, follower, supply, attestor);
         reports = new Reports(genesis, host);
+        earlyWatches = new EarlyWatches(genesis);
         host.monitor().gauge("sustainable_results_per_second", tuning.appetite().resultsPerSecond());
     }
 
@@ -117,6 +120,7 @@ public final class ExecutionNode implements NodeMachine {
     @Override
     public void disconnected(Peer peer) {
         if (peer instanceof ClientId client) {
+            earlyWatches.disconnected(client);
             withReplica(current -> current.clients().disconnected(client));
         }
     }
@@ -153,6 +157,7 @@ public final class ExecutionNode implements NodeMachine {
 
     private void fromClient(ClientId client, Message message) {
         switch (message) {
+            case ClientMessage.Watch watch when replica == null -> earlyWatches.hold(client, watch);
             case ClientMessage.Watch watch ->
                 withReplica(current -> current.clients().watch(client, watch));
             case ClientMessage.Read read ->
@@ -205,6 +210,7 @@ public final class ExecutionNode implements NodeMachine {
         archive.restore(opening, restored -> {
             Head head = restored.ledger().head();
             replica = new Replica(surroundings, restored);
+            earlyWatches.handTo(replica.clients());
             follower.jumpTo(head.header());
             follower.resume();
             if (head.height() > 0) {

@@ -13,13 +13,16 @@ import granary.protocol.verify.Fault;
 import granary.testbed.scenario.client.Stage.Call;
 import granary.testbed.sim.Size;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whom the client asks, and when. All times are simulated. */
 class FailOverTest {
@@ -197,6 +200,31 @@ class FailOverTest {
         stage.ordering = true;
 
         assertSettledWithin(25_000, List.of(call));
+    }
+
+    /** The executors come back one by one, and lose the watches that reach them first. Suspicion outlives an outage. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aBacklogWhoseWatchesWereAllDroppedIsNotFoundParcelByParcel(long seed) {
+        var executors = new ArrayList<>(stage.genesis.execution().nodes());
+        var random = new Random(seed);
+        for (int outage = 0; outage < 5; outage++) {
+            stage.load(1000);
+            stage.ordering = false;
+            executors.forEach(executor -> stage.puppet(executor).process().crash());
+            List<Call> backlog = stage.load(3000);
+            Collections.shuffle(executors, random);
+            for (NodeId executor : executors) {
+                stage.puppet(executor).process().start();
+                stage.world.runFor(400);
+            }
+            stage.forgetWatches();
+            stage.ordering = true;
+
+            stage.world.runFor(15_000);
+
+            assertThat(backlog).allMatch(call -> call.answer instanceof Answer.Settled);
+        }
     }
 
     private void failDisperser(NodeId disperser, Failure failure) {

@@ -35,6 +35,24 @@ class ClientLimitsTest {
     private final SimNode executor = layer.executor(0);
 
     @Test
+    void watchThatArrivesWhileTheLedgerIsLoadingIsAnswered() {
+        Transaction transfer = layer.transfer(1, 2, 500);
+        layer.order(transfer);
+        executor.setSlowdown(1000);
+        executor.restart();
+        world.runUntil(() -> client.puppet.host().network().isConnected(executor.id()), ExecutionLayer.DEADLINE_MILLIS);
+        world.runFor(1000);
+        client.watch(executor, transfer);
+        world.runFor(1000);
+        assertThat(executor.status().detail()).startsWith("loading");
+
+        executor.setSlowdown(1);
+        world.runUntil(() -> !client.receipts().isEmpty(), ExecutionLayer.DEADLINE_MILLIS);
+
+        assertThat(client.receipts().getFirst().key()).isEqualTo(transfer.key());
+    }
+
+    @Test
     void readWaitsForItsFloor() {
         long floor = layer.chain.tip().height() + 5;
         long request = client.sendRead(executor, AccountRange.of(2), floor);

@@ -1,0 +1,44 @@
+package granary.execution.serve;
+
+import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.message.ClientMessage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Watches that came while there was no ledger to hold them. Clients connect long before a large one is loaded. */
+public final class EarlyWatches {
+    /** All that one client has under way. What goes beyond is lost, as on a full link, and asked for again. */
+    private static final int KEYS_PER_MEMBER = 16_384;
+
+    private final Map<ClientId, List<ClientMessage.Watch>> byClient = new LinkedHashMap<>();
+    private final int[] keysOfMember;
+
+    public EarlyWatches(Genesis genesis) {
+        keysOfMember = new int[genesis.members().size()];
+    }
+
+    public void hold(ClientId client, ClientMessage.Watch watch) {
+        int keys = watch.keys().size();
+        if (keys > 0 && keysOfMember[client.member()] + keys <= KEYS_PER_MEMBER) {
+            keysOfMember[client.member()] += keys;
+            byClient.computeIfAbsent(client, _ -> new ArrayList<>()).add(watch);
+        }
+    }
+
+    public void disconnected(ClientId client) {
+        List<ClientMessage.Watch> held = byClient.remove(client);
+        if (held != null) {
+            held.forEach(watch -> keysOfMember[client.member()] -= watch.keys().size());
+        }
+    }
+
+    public void handTo(ClientDesk desk) {
+        byClient.forEach((client, watches) -> watches.forEach(watch -> desk.watch(client, watch)));
+        byClient.clear();
+        Arrays.fill(keysOfMember, 0);
+    }
+}
