@@ -8,7 +8,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 | Arithmetic | [the signature rule](signature-rule.md), [batch verification](batch-verification.md), [the erasure code](erasure-code.md) |
 | Storage | [the batch budget](batch-budget.md), [healing](healing.md) |
 | Ordering | [Simplex](simplex.md), [leader timers](leader-timers.md), [the fence](fence.md) |
-| Execution | [the id window](id-window.md), [checkpoints and snapshots](checkpoints-and-snapshots.md) |
+| Execution | [the id window](id-window.md), [what a transfer costs](executor-cost.md), [checkpoints and snapshots](checkpoints-and-snapshots.md) |
 | Clients | [fail-over](client-failover.md) |
 | Operating | [deployment](deployment.md) |
 | Testing | [the simulator](simulator.md), [liars](liars.md), [the history checker](history-checker.md), [planted bugs](planted-bugs.md), [replaced tests](replaced-tests.md) |
