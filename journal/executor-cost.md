@@ -53,7 +53,21 @@ moment, on the disk that storage was syncing to. Each period is now drawn at ran
 if it is high enough for the reader. The last three blocks keep the tree nodes that they replaced, for 400 bytes a transfer.
 A seal that is more than 250 ms overdue is not used, and the read waits as it did before.
 
-MEASURED
+## In a network
+
+At 40,000 a second, shared. The rows differ in more than the executors, and only the first and last had the machine alone.
+
+| Run | Each executor, µs a transfer | On the applying thread | Worst p99, reads' p99 |
+|---|---|---|---|
+| Before; 31/60/13, AVX-512 | 18.3 | 9.8 | 774 ms, 118 ms |
+| After the table's third row; 31/60/13, 8 s of profile | 14.2 | 6.9 | the run was spoilt, see below |
+| After its last row, and with faster links and signatures; 4/4/4, 8 s of profile | 12.3 | 6.0 | starved of processors |
+| After its fifth row; 31/60/13, `-XX:UseAVX=2`, 30 s | 17.7 | not taken | 295 ms, 36 ms |
+
+**We missed 9 µs.** Of the 12.3, the compilers still took 1.9 after a minute, and the collector 0.85 in the kernel. The rest was
+2.0 to end blocks, 2.6 on the workers, 1.6 for links and messages, 0.95 for watches (each of four executors has three times
+the share of one of thirteen), 0.6 to apply and 0.4 for pieces. In the last row the time that was freed went into a beat of
+100 ms, with twice the batches and smaller blocks, which share fewer nodes of the tree.
 
 ## Memory
 
@@ -61,9 +75,14 @@ The id window used to be paced at 44,000 a second whatever the heap. It now gets
 any rate and two thirds at the pace: with 2 million accounts, 48,000 a second in 2,400 MiB and 160,000 in 6,000.
 
 On this virtual machine a collection of 5 ms sometimes took 100 to 600, and half of the collector's time was in the kernel,
-clearing pages that were touched for the first time. One run, with another 104 nodes started beside it by mistake, never
-recovered. Each time the heap grew, its young regions moved to fresh pages, so it now has its full size from the start.
+clearing pages that were touched for the first time. One run, with another 104 nodes started beside it by mistake, fell
+half a minute behind. Each time the heap grew, its young regions moved to fresh pages, so it now has its full size from the start.
 Touching all of it at start would cure the rest, but costs every restart, and 31 GB on one machine. Not tried.
+
+Offered 80,000 a second for 110 s, a small network saved all 8.8 million transfers. Its executors then held 1,400 MiB of heap
+after a collection, had no full collection, and were at most 2,212 MB resident. That was with old regions collected from 30% of
+the heap on. We kept the fixed threshold, at its default of 45%: an adapting one may use the whole heap, which with the rest
+of the process is about 2.9 GB. A window at its very limit has not been run, and by these figures would leave almost no room.
 
 ## What failed
 

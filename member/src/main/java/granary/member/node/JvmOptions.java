@@ -128,6 +128,8 @@ public final class JvmOptions {
                         "-XX:ParallelGCThreads="
                                 + Math.min(4, Runtime.getRuntime().availableProcessors()),
                         "-XX:ConcGCThreads=1",
+                        // Left to adapt, the collector lets garbage fill the whole heap before it looks at old regions.
+                        "-XX:-G1UseAdaptiveIHOP",
                         "-Xmn" + (32 + accounts / 10_000) + "m",
                         // Only what is used is resident. A heap that grows moves its young regions to fresh pages each
                         // time.
