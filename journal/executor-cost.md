@@ -62,7 +62,7 @@ At 40,000 a second, shared. The rows differ in more than the executors, and only
 | Before; 31/60/13, AVX-512 | 18.3 | 9.8 | 774 ms, 118 ms |
 | After the table's third row; 31/60/13, 8 s of profile | 14.2 | 6.9 | the run was spoilt, see below |
 | After its last row, and with faster links and signatures; 4/4/4, 8 s of profile | 12.3 | 6.0 | starved of processors |
-| After its fifth row; 31/60/13, `-XX:UseAVX=2`, 30 s | 17.7 | not taken | 295 ms, 36 ms |
+| After its third row; 31/60/13, `-XX:UseAVX=2`, 30 s | 17.7 | not taken | 295 ms, 36 ms |
 
 **We missed 9 µs.** Of the 12.3, the compilers still took 1.9 after a minute, and the collector 0.85 in the kernel. The rest was
 2.0 to end blocks, 2.6 on the workers, 1.6 for links and messages, 0.95 for watches (each of four executors has three times
