@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Rebuilds the pieces that this node lacks from other nodes' pieces, starting with those that it signed for. */
 final class Healer {
-    private static final int MAX_BATCHES = 128;
+    private static final int MAX_BATCHES = 256;
     private static final int BULK_PIECES = 64;
     private static final long MAX_BYTES = 16 << 20;
     /** A certificate costs more to check than most batches do to heal, so it is checked only if its pieces do not come. */
@@ -69,7 +69,11 @@ final class Healer {
         pace.onHealing(other);
     }
 
+    /** In waves, so that each peer gets many requests in one write, and answers them in one. */
     void healMore() {
+        if (repairs.size() > MAX_BATCHES / 2 || bytesInRepair > MAX_BYTES / 2) {
+            return;
+        }
         while (!resting && missing.size() > 0 && repairs.size() < MAX_BATCHES && bytesInRepair < MAX_BYTES) {
             long waitMillis = pace.waitMillis();
             if (waitMillis > 0) {
