@@ -13,16 +13,13 @@ import granary.protocol.verify.Fault;
 import granary.testbed.scenario.client.Stage.Call;
 import granary.testbed.sim.Size;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whom the client asks, and when. All times are simulated. */
 class FailOverTest {
@@ -202,29 +199,23 @@ class FailOverTest {
         assertSettledWithin(25_000, List.of(call));
     }
 
-    /** The executors come back one by one, and lose the watches that reach them first. Suspicion outlives an outage. */
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void aBacklogWhoseWatchesWereAllDroppedIsNotFoundParcelByParcel(long seed) {
-        var executors = new ArrayList<>(stage.genesis.execution().nodes());
-        var random = new Random(seed);
-        for (int outage = 0; outage < 5; outage++) {
-            stage.load(1000);
-            stage.ordering = false;
-            executors.forEach(executor -> stage.puppet(executor).process().crash());
-            List<Call> backlog = stage.load(3000);
-            Collections.shuffle(executors, random);
-            for (NodeId executor : executors) {
-                stage.puppet(executor).process().start();
-                stage.world.runFor(400);
-            }
-            stage.forgetWatches();
-            stage.ordering = true;
-
-            stage.world.runFor(15_000);
-
-            assertThat(backlog).allMatch(call -> call.answer instanceof Answer.Settled);
+    /** The executor that lost them is the nearest and serves all else, so the client has no cause to leave it. */
+    @Test
+    void aBacklogWhoseWatchesWereDroppedIsNotFoundParcelByParcel() {
+        stage.genesis.execution().nodesExcept(OWN_EXECUTOR).forEach(other -> stage.executorLags(other, 40));
+        stage.load(1000);
+        stage.ordering = false;
+        var backlog = new ArrayList<Call>();
+        for (int parcel = 0; parcel < 100; parcel++) {
+            IntStream.range(0, 40).forEach(_ -> backlog.add(stage.submit(stage.transfer(1), Stage.PATIENCE_MILLIS)));
+            stage.world.runFor(30);
         }
+        stage.forgetWatches();
+        stage.ordering = true;
+
+        stage.load(5000);
+
+        assertThat(backlog).allMatch(call -> call.answer instanceof Answer.Settled);
     }
 
     private void failDisperser(NodeId disperser, Failure failure) {
