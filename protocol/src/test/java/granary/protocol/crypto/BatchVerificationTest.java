@@ -116,6 +116,23 @@ class BatchVerificationTest {
         }
     }
 
+    /** These reach the widest windows, repeat keys, and leave the thread's workspace full of stale terms. */
+    @Test
+    void agreesWithTheLibrariesOnLongBatches() {
+        var random = new Random(SEED);
+        var forger = new Forger(random);
+        for (long round = 0; round < FUZZED_CLAIMS / 1_000; round++) {
+            var batch = new ArrayList<>(random.ints(random.nextInt(100, 2_500), 0, VALID.size())
+                    .mapToObj(VALID::get)
+                    .toList());
+            assertThat(scheme.holdTogether(batch)).isTrue();
+
+            Claim doubtful = forger.doubtful(forger.valid());
+            batch.set(random.nextInt(batch.size()), doubtful);
+            assertThat(scheme.holdTogether(batch)).isEqualTo(scheme.holdOneByOne(List.of(doubtful)));
+        }
+    }
+
     private static List<Claim> falseAt(int place, int size) {
         var batch = new ArrayList<>(VALID.subList(0, size));
         Claim claim = batch.get(place);
