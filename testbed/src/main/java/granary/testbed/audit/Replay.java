@@ -1,5 +1,7 @@
 package granary.testbed.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import granary.execution.ledger.Instructions;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.RanBlock;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * which run one at a time and only as far as the caller has asked.
  */
 public final class Replay implements Machine {
-    private static final int MAX_BATCHES_AHEAD = 2 * Block.MAX_CERTIFICATES;
+    private static final int BATCHES_PER_WAVE = Block.MAX_CERTIFICATES;
+    private static final int MAX_BATCHES_AHEAD = 8 * BATCHES_PER_WAVE;
     private static final int MAX_BYTES_AHEAD = 3 * Block.MAX_NAMED_BYTES;
     private static final int BYTES_PER_RUN = 8 << 20;
     private static final int MAX_BLOCKS_AHEAD = 512;
@@ -129,11 +133,8 @@ public final class Replay implements Machine {
 
     private void advance() {
         runReadyBlocks();
-        while (!unopened.isEmpty()
-                && batchesAhead < MAX_BATCHES_AHEAD
-                && bytesAhead < MAX_BYTES_AHEAD
-                && fetching.add(unopened.getFirst().certificate.batch())) {
-            open(unopened.removeFirst());
+        for (List<Slot> wave = nextWave(); !wave.isEmpty(); wave = nextWave()) {
+            open(wave);
         }
         if (blocks.size() < MAX_BLOCKS_AHEAD) {
             chain.resume();
@@ -142,23 +143,32 @@ public final class Replay implements Machine {
         }
     }
 
-    private void open(Slot slot) {
-        BatchHeader header = slot.certificate.header();
-        batchesAhead++;
-        bytesAhead += header.length();
-        host.workers()
-                .run(
-                        () -> header.mayBeOrderedAt(slot.blockMillis)
-                                && verifier.storage()
-                                        .certificate(slot.certificate)
-                                        .holds(),
-                        certified -> {
-                            if (certified) {
-                                pieces.fetch(slot.certificate, fetched -> decode(slot, fetched));
-                            } else {
-                                close(slot);
-                            }
-                        });
+    /** Batches are opened many at a time, so that requests to one storage node share a write, and so do its answers. */
+    private List<Slot> nextWave() {
+        var wave = new ArrayList<Slot>();
+        while (!unopened.isEmpty()
+                && wave.size() < BATCHES_PER_WAVE
+                && batchesAhead + BATCHES_PER_WAVE <= MAX_BATCHES_AHEAD
+                && bytesAhead < MAX_BYTES_AHEAD
+                && fetching.add(unopened.getFirst().certificate.batch())) {
+            wave.add(unopened.removeFirst());
+            bytesAhead += wave.getLast().certificate.header().length();
+        }
+        batchesAhead += wave.size();
+        return wave;
+    }
+
+    private void open(List<Slot> wave) {
+        host.workers().run(() -> wave.stream().collect(Collectors.partitioningBy(this::isCertified)), sorted -> {
+            requireNonNull(sorted.get(true))
+                    .forEach(slot -> pieces.fetch(slot.certificate, fetched -> decode(slot, fetched)));
+            requireNonNull(sorted.get(false)).forEach(this::close);
+        });
+    }
+
+    private boolean isCertified(Slot slot) {
+        return slot.certificate.header().mayBeOrderedAt(slot.blockMillis)
+                && verifier.storage().certificate(slot.certificate).holds();
     }
 
     private void decode(Slot slot, List<Verified<Piece>> fetched) {
