@@ -1,5 +1,7 @@
 # How a client gets past faulty nodes
 
+This is the first design. Its search, its timers and its way back were replaced: see [the wait while machines fail](failover.md).
+
 ## The problem
 
 The starting design wants batches few and fat, so all members send to the top four dispersers of one ranking. It also wants

@@ -53,3 +53,24 @@
   rejected unmeasured: executors that lag would then look fresh, and their lag would be blamed on dispersers. A client whose own
   clock is wrong as well still recovers at 1%. Guarded by `ClocksSetBackTest`.
 - **Found by:** the simulator's demand for progress, mixed seed 5085976, once in 500,000 runs.
+
+## One lying executor had every transfer watched at all thirteen
+
+- **Symptom:** under `false-root`, each parcel was watched everywhere a few milliseconds after it was sent.
+- **Cause:** one signed absence made the client ask all executors, to gather a quorum, although the id's window had minutes to run.
+- **Fix:** such a word is followed up only near the window's end, and otherwise once in 2 s. A receipt for the same transfer
+  then proves the lie, and the executor is ignored.
+- **Found by:** reading one client's messages in the simulator, in search of something else.
+
+## Leaving an executor could take one parcel at a time
+
+- **Symptom:** behind a lying executor, results came at one parcel in 50 ms, slower than parcels were made.
+- **Cause:** parcels followed to a better executor only 100 ms after the last change of choice, and each race changed it again.
+- **Fix:** the wait runs from when the old executor first needed rivals, whoever wins after that.
+- **Found by:** the same trace.
+
+## After an outage, clients left dispersers that had done nothing wrong
+
+- **Symptom:** 300 ms after ordering returned, clients moved to their stand-ins.
+- **Cause:** a rival's fresh transfer was compared with the usual wait, which the outage had just stretched to 5 s.
+- **Fix:** it is compared with the parcel that left next. Guarded by `WaitUnderFaultsTest`, which found it.

@@ -15,3 +15,19 @@ for healing. The last (making a full batch wait for the batch rate, without char
 
 One of those showed a weakness in the scenarios themselves: they restarted a node to ask whether it still had a piece,
 and the restart could undo an unsynced deletion. They now force a sync first.
+
+## Lying dispersers starved the ones that clients fled to
+
+- **Symptom:** with 19 dispersers withholding, clients left their honest stand-ins too, for silence.
+- **Cause:** the liars' own thin batches counted as use, so a stand-in got a twenty-third of the batch rate.
+- **Fix:** stand-ins have a claim on it. Guarded by `WaitUnderFaultsTest`.
+- **Found by:** the simulator at full size, once clients stopped hiding it with spare copies.
+
+## A slow honest holder was ranked behind nodes that had no piece
+
+- **Symptom:** with 19 dispersers giving their pieces to a bare quorum, nothing was saved for up to 2.7 s at a time.
+- **Cause:** such a batch needs 20 of 21 honest signers. One that had once been late was shunned for 10 to 20 s, like a liar, and
+  asked only after the 20 that had not signed, in a third round. We inferred this from the code and the counts of overdue pieces.
+- **Fix:** signers come first, and one in doubt is asked without being counted on. Overdue pieces at executors fell from 47,778 to
+  8,114 in like runs.
+- **Found by:** `bench` at 15,000 a second.

@@ -178,7 +178,7 @@ final class DisperserChoice {
         if (foundMillis != LedgerClock.NEVER) {
             order.stream()
                     .filter(standing -> standing.node.equals(node))
-                    .forEach(back -> back.bench(clock.steadyMillis()));
+                    .forEach(back -> back.reconnected(clock.steadyMillis()));
         }
     }
 

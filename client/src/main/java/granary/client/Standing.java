@@ -9,8 +9,10 @@ final class Standing {
     private static final long MAX_PAUSE_MILLIS = 500;
     private static final long FORGOTTEN_MILLIS = 300_000;
 
-    /** There is no hurry to go back, and a node that has just returned is cold and has much to catch up on. */
     private static final long FIRST_BENCH_MILLIS = 8000;
+
+    /** There is no hurry to go back, and a node that has just started is cold and has much to catch up on. */
+    private static final long RESTART_BENCH_MILLIS = 45_000;
 
     /** More than one, since a liar may drop only a part of what it is given. */
     private static final int TRIALS_AFTER_FAILURE = 3;
@@ -82,6 +84,11 @@ final class Standing {
         doubtedMillis = nowMillis;
         proofsOwed = TRIALS_AFTER_FAILURE;
         benchedUntilMillis = nowMillis + (FIRST_BENCH_MILLIS << Math.clamp(strikes - 1L, 0, 3));
+    }
+
+    void reconnected(long nowMillis) {
+        bench(nowMillis);
+        benchedUntilMillis = Math.max(benchedUntilMillis, nowMillis + RESTART_BENCH_MILLIS);
     }
 
     /** It must prove itself again, though nothing is held against it. */

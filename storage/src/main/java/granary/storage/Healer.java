@@ -57,7 +57,7 @@ final class Healer {
         this.locker = locker;
         this.healed = healed;
         fetcher = new PieceFetcher(identity.verifier(), host);
-        gapPace = new GapPace(host.clock());
+        gapPace = new GapPace(host.clock(), host.random());
         pace = new HealingPace(identity.genesis().storage(), host.clock());
     }
 

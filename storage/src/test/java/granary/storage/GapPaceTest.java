@@ -2,17 +2,18 @@ package granary.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class GapPaceTest {
     private final Fixture clock = new Fixture();
-    private final GapPace pace = new GapPace(clock);
+    private final GapPace pace = new GapPace(clock, new Random(1));
 
     @Test
     void aMinutesGapsAreHardlyTouchedAtFirstAndGoneInAMinute() {
         long afterTenSeconds = fill(1500, 10);
 
-        assertThat(afterTenSeconds).isBetween(1400L, 1490L);
+        assertThat(afterTenSeconds).isBetween(1400L, 1499L);
         assertThat(fill(afterTenSeconds, 50)).isZero();
     }
 

@@ -1,5 +1,6 @@
 package granary.testbed.local;
 
+import granary.member.node.GivingWay;
 import granary.member.node.ProductionNode;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.port.Disk;
@@ -23,6 +24,7 @@ public final class TestbedNode {
 
     /** Takes the genesis file, the key file and the data folder. */
     public static void main(String[] args) throws InterruptedException {
+        GivingWay.whileCold();
         var files = new NodeFiles(Path.of(args[0]), Path.of(args[1]), Path.of(args[2]));
         try {
             Identity identity = files.identity();
