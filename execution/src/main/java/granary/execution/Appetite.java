@@ -1,6 +1,7 @@
 package granary.execution;
 
 import granary.protocol.genesis.Timing;
+import java.util.function.Supplier;
 
 /**
  * Whether this node wants more transactions. Each result stays in memory for a whole id window, and storage counts only
@@ -45,18 +46,19 @@ public final class Appetite {
         }
     }
 
-    private final Limits limits;
+    private final Supplier<Limits> limitsNow;
     /** The ledger time by which the pace will have caught up with the results so far. */
     private long paidUntilMicros;
 
     private long debtMicros;
 
-    Appetite(Limits limits) {
-        this.limits = limits;
+    Appetite(Supplier<Limits> limitsNow) {
+        this.limitsNow = limitsNow;
     }
 
     /** It goes by ledger time, so that all executors come to much the same view. */
     void ran(long blockMillis, int results, long idsInWindow) {
+        Limits limits = limitsNow.get();
         long blockMicros = blockMillis * 1000;
         long costMicros = idsInWindow > limits.crowdedIds ? results * 1_000_000L / limits.resultsPerSecond : 0;
         paidUntilMicros = Math.max(paidUntilMicros, blockMicros) + costMicros;

@@ -54,6 +54,7 @@ public final class ExecutionNode implements NodeMachine {
     private final Replica.Surroundings surroundings;
     private final Reports reports;
     private final EarlyWatches earlyWatches;
+    private final Capacities capacities;
 
     /** Null while a ledger is being loaded, and once the node has halted. */
     private @Nullable Replica replica;
@@ -85,16 +86,18 @@ public final class ExecutionNode implements NodeMachine {
         attestor = new Attestor(identity, host, locker, events);
         learner = new Learner(identity, host, archive, tuning.snapshots(), events);
         operators = new OperatorDesk(genesis, host, archive, locker);
-        surroundings = new Replica.Surroundings(identity, host, tuning, archive, follower, supply, attestor);
+        capacities = new Capacities(identity, host, tuning.appetite());
+        surroundings =
+                new Replica.Surroundings(identity, host, tuning, capacities, archive, follower, supply, attestor);
         reports = new Reports(genesis, host);
         earlyWatches = new EarlyWatches(genesis);
-        host.monitor().gauge("sustainable_results_per_second", tuning.appetite().resultsPerSecond());
     }
 
     @Override
     public void start() {
         follower.hold();
         follower.start();
+        capacities.start();
         load();
         host.clock().every(TICK_MILLIS, () -> withReplica(this::tick));
     }
@@ -114,6 +117,8 @@ public final class ExecutionNode implements NodeMachine {
     public void connected(Peer peer) {
         if (peer instanceof NodeId node && node.layer() != Layer.EXECUTION) {
             withReplica(current -> reports.greet(node, current.reportedHeight()));
+        } else if (peer instanceof NodeId executor) {
+            capacities.greet(executor);
         }
     }
 
@@ -174,6 +179,7 @@ public final class ExecutionNode implements NodeMachine {
             case ExecutionMessage.AttestationRequest(long height) -> attestor.resend(peer, height);
             case ExecutionMessage.ChunkRequest request ->
                 withReplica(current -> current.teacher().receive(peer, request));
+            case ExecutionMessage.Capacity capacity -> capacities.heard(peer, capacity);
             case ExecutionMessage.Chunk chunk -> learner.receive(peer, chunk);
             default -> host.monitor().blame(peer, Fault.UNEXPECTED_MESSAGE);
         }

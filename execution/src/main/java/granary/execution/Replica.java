@@ -31,6 +31,7 @@ final class Replica {
             Identity identity,
             Host host,
             ExecutionTuning tuning,
+            Capacities capacities,
             Archive archive,
             ChainFollower follower,
             BlockSupply supply,
@@ -60,7 +61,7 @@ final class Replica {
         clients = new ClientDesk(node.identity, host, node.archive, restored, node.tuning.recentBlocks());
         teacher = new Teacher(node.identity.genesis(), host, node.archive, ledger);
         standing = new Standing(node.follower, node.tuning.tipLagBlocks());
-        appetite = new Appetite(node.tuning.appetite());
+        appetite = new Appetite(node.capacities::limits);
     }
 
     long height() {

@@ -24,7 +24,7 @@
  *   <li><b>Other executors:</b> it takes a snapshot and old results only under a seal. It never adopts their root in
  *       place of its own, and never waits for them.
  *   <li><b>Clients:</b> what they can make it hold or do is bounded for each member, and the id window for all together
- *       ({@code Appetite}).
+ *       ({@code Appetite}), at a pace that all but f of the executors have the memory for ({@code Capacities}).
  *   <li><b>Itself:</b> when a quorum signs another root, it halts.
  * </ul>
  *

@@ -133,6 +133,7 @@ public final class Samples {
                 new StorageMessage.Available(CERTIFICATE),
                 new StorageMessage.PieceRequest(batch, 30_000),
                 new StorageMessage.Healing(),
+                new ExecutionMessage.Capacity(8_000_000, 44_000),
                 new ExecutionMessage.Voided(3),
                 new StorageMessage.Pieces(batch, BATCH.pieces().subList(0, 2)),
                 new OrderingMessage.Proposal(BLOCK_1, vote),

@@ -38,6 +38,12 @@ public sealed interface ExecutionMessage extends Message {
      */
     record Progress(long height) implements ExecutionMessage {}
 
+    /**
+     * To the other executors, now and then: how many ids the sender's memory can take in at any rate, and how many a second
+     * beyond those.
+     */
+    record Capacity(long crowdedIds, long resultsPerSecond) implements ExecutionMessage {}
+
     /** To storage, which cannot see it from one piece: a batch that this disperser lately cut is void. */
     record Voided(int disperser) implements ExecutionMessage {}
 }

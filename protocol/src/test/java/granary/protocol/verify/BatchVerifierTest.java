@@ -140,6 +140,11 @@ class BatchVerifierTest {
                 assertThat(VERIFIER.evidence(new Evidence.VoidBatch(signed, List.of(first, second)))
                                 .holds())
                         .isEqualTo(!expected.equals("ok"));
+                assertThat(batches.code()
+                                .rebuild(signed.header(), List.of(first, second))
+                                .isEmpty())
+                        .as("a healer finds the coding wrong just when an executor does")
+                        .isEqualTo(expected.equals("bad-coding"));
             }
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.Answer;
 import granary.execution.Appetite;
+import granary.execution.ExecutionNode;
 import granary.execution.ExecutionTuning;
 import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.Timing;
@@ -22,6 +23,9 @@ import org.junit.jupiter.api.Test;
 
 /** One member's keys, and nothing else. */
 class GreedyMemberTest {
+    private static final Appetite.Limits SMALL_HEAP = new Appetite.Limits(1000, 200);
+    private static final Timing TIMING = new Timing(30_000, 1_000, 4_000);
+
     @Test
     void largeRequestsDoNotStarveAMemberThatSendsManySmallOnes() {
         Simulation ledger = Simulation.small(1);
@@ -53,12 +57,44 @@ class GreedyMemberTest {
 
     @Test
     void aFloodOfTransactionsThatAreAllRefusedCannotGrowTheIdWindowBeyondItsBound() {
-        var limits = new Appetite.Limits(1000, 200);
+        assertFloodIsPaced(withHeaps(SMALL_HEAP, SMALL_HEAP, SMALL_HEAP, SMALL_HEAP));
+    }
+
+    /** The last two are a seal's quorum. One of them might as well be a liar that claims to have room for anything. */
+    @Test
+    void executorsWithLargeHeapsDoNotLetAFloodOverrunTheOthers() {
+        assertFloodIsPaced(withHeaps(SMALL_HEAP, SMALL_HEAP, Appetite.Limits.STANDARD, Appetite.Limits.STANDARD));
+    }
+
+    @Test
+    void oneExecutorCannotSetThePaceForTheOthers() {
+        Simulation ledger = withHeaps(SMALL_HEAP, SMALL_HEAP, SMALL_HEAP, new Appetite.Limits(0, 1));
+
+        ledger.start().awaitReady().world().runFor(20_000);
+
+        assertThat(ledger.execution().subList(0, 3))
+                .allMatch(node ->
+                        node.monitor().figure("sustainable_results_per_second") == SMALL_HEAP.resultsPerSecond());
+    }
+
+    private static Simulation withHeaps(Appetite.Limits... limits) {
+        var ledger = new Simulation(1, new TestGenesis(Size.SMALL, TIMING, TestGenesis.ACCOUNTS));
         ExecutionTuning usual = ExecutionTuning.BRISK;
-        var tuning = new ExecutionTuning(
-                4096, usual.recentBlocks(), usual.tipLagBlocks(), usual.checkpoints(), usual.snapshots(), limits);
-        var timing = new Timing(30_000, 1_000, 4_000);
-        var ledger = new Simulation(1, new TestGenesis(Size.SMALL, timing, TestGenesis.ACCOUNTS), tuning);
+        for (SimNode node : ledger.execution()) {
+            var tuning = new ExecutionTuning(
+                    4096,
+                    usual.recentBlocks(),
+                    usual.tipLagBlocks(),
+                    usual.checkpoints(),
+                    usual.snapshots(),
+                    limits[node.id().index()]);
+            node.wrap(_ -> (identity, host, disk) -> new ExecutionNode(
+                    identity, host, disk, ledger.world().keys().accounts(), tuning));
+        }
+        return ledger;
+    }
+
+    private static void assertFloodIsPaced(Simulation ledger) {
         World world = ledger.start().awaitReady().world();
         Puppet greedy = world.puppetClient(1);
         // Lag is counted in blocks, so a chain must have some before it can show any.
@@ -76,8 +112,8 @@ class GreedyMemberTest {
         }
 
         // Unchecked it would be 60,000. A pause takes hold only after a report, and so lets a little more through.
-        long paced = limits.crowdedIds() + limits.resultsPerSecond() * timing.idWindowMillis() / 1000;
-        assertThat(mostIds).isBetween(limits.crowdedIds(), paced * 3 / 2);
+        long paced = SMALL_HEAP.crowdedIds() + SMALL_HEAP.resultsPerSecond() * TIMING.idWindowMillis() / 1000;
+        assertThat(mostIds).isBetween(SMALL_HEAP.crowdedIds(), paced * 3 / 2);
         assertThat(ledger.save(ledger.transfer(0, 1, 1))).isInstanceOf(Answer.Settled.class);
     }
 }

@@ -11,6 +11,7 @@ import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.Certified;
 import granary.testbed.sim.Envelope;
 import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
 import java.util.Collection;
@@ -121,6 +122,29 @@ class CollectorTest {
         away.resume();
 
         assertLeadsABlockInItsNextTurn(away);
+    }
+
+    /** No certificate names it, so of all its peers only one view's collector has the votes that it loses. */
+    @Test
+    void collectorAloneCanShowARolledBackNodeItsLostVotes() {
+        SimNode slow = cluster.nextLeaders(8).getLast();
+        cluster.world.links().drop(envelope -> {
+            boolean delayed = envelope.from() == slow && envelope.carries(Cast.class);
+            if (delayed) {
+                cluster.world.after(30, () -> cluster.world.links().inject(envelope));
+            }
+            return delayed;
+        });
+        SimDisk.Copy backup = slow.disk().copy();
+        long lostView = cluster.view();
+        cluster.awaitOrdered(cluster.offer());
+        cluster.world.runFor(100);
+
+        slow.rollBack(backup);
+        slow.start();
+        cluster.world.runFor(500);
+
+        assertThat(slow.monitor().figure("fence")).isGreaterThanOrEqualTo(lostView);
     }
 
     private void assertLeadsABlockInItsNextTurn(SimNode node) {

@@ -174,6 +174,16 @@ class SimplexPitfallsTest {
         assertThat(behind).allMatch(node -> node.monitor().figure("collectors.failed") > 0);
     }
 
+    /** It never had the proposal, so it has left no vote with the collector, and only a peer's vote can tell it to ask. */
+    @Test
+    void nodeThatSeesAVoteFromALaterViewAsksTheVoterForTheCertificate() {
+        stage.send(1, new Cast(stage.signed(1, Vote.toNullify(2))));
+        stage.world.runFor(300);
+
+        assertThat(stage.peer(1).received(CertificatesRequest.class))
+                .contains(new CertificatesRequest(0, Long.MAX_VALUE));
+    }
+
     @Test
     void oneFinalizationCommitsEveryAncestor() {
         Block three = stage.block(one.header(), 3);
