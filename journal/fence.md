@@ -79,6 +79,10 @@ above its fence and the chain below it.
   counts as a liar until the chain has passed those votes. Beside f real liars it can cause a fork
   (`liar-and-hidden-rollback`). Fencing on every start would close that gap, but then a cluster that
   lost power could never start again.
+- Since votes go to a collector, fewer peers can show one: the collector of its view, and everybody only if it
+  is among the n−f in the certificate, or is to nullify, or was sent to all because the collector was late. The argument
+  for H+2 never used peers' copies of votes, and stands. But a node whose votes always come last, and that loses only
+  its last few views, depends on those few collectors, which may be liars or answer late. A late answer still fences it.
 
 ## Making the search fit
 

@@ -69,3 +69,22 @@ One count proves less. `told` now rises for each dropped unasked piece, so it no
 **As strict.** `HoldingTest` began to fail when plain pieces were first sent unasked, because it counted those as answers. It now
 skips what had arrived before the request. The flood, the 10 ms and the demand for exactly one answer are unchanged. An unasked
 piece cannot pass for the answer: the holder forwards its piece on first keeping it, which is before its restart in this test.
+
+## The changes for speed and deployment
+
+Every change to an existing test, liar, check or planted bug, judged by reading unless it says otherwise. No seed, deadline or
+workload of a fault test was changed.
+
+| Change | Verdict |
+|---|---|
+| `SimplexPitfallsTest.halfThatMissedTheNotarization…` also drops the collector's certificate, and asserts `collectors.failed` in place of `backfill.requests` | **The fault is harsher, but it was weaker in one way.** Those nodes now ask because their collector is late, so it no longer showed that a vote from a later view makes a node ask. `nodeThatSeesAVoteFromALaterViewAsksTheVoterForTheCertificate` restores that, and catches the planted `never-asks-a-peer-that-is-ahead` |
+| Planted `no-re-encoding` moved from `rebuild` to `decode` | **As strict for executors, weaker for healers,** whose comparison lost its tests. `BatchVerifierTest` now checks both |
+| Planted `executor-reads-below-floor`, `expired-batch-is-no-strike`, `ranking-has-no-claim`, `signature-cached-by-root`, `wrong-key-pays` | The same bugs, where the code has moved, with the same tests |
+| `HealingPaceTest`: 45-50 MB/s became 60-67, and 90-100 became 120-134 | **The upper limits are looser,** in step with a deliberate change from 48 to 64 MB/s, and the lower ones stricter. It checks arithmetic, and injects no fault. Whether the faster pace stalls others is for the campaign's `disks` to show |
+| `FieldTest`: other magnitudes, and zero and odd in place of the canonical form | As strict for the new, unsigned limbs: each operation at the limit of its contract |
+| `Sha256LanesTest`: only lengths of two blocks | As strict: `hashEach` now gives the lanes no others |
+| `ScalarTest`, `ledger/ProofsTest`, `LedgerTest`, `LinksTest`, `NodeHostTest` | Follow new interfaces. The first two try more cases. `LinksTest` keeps its impostors, and adds a replayed certificate |
+| `GreedyMemberTest`'s flood, now shared with a case of unequal heaps | Changed by this review, so **not checked by another**. Its seed, load and bounds are as they were |
+| Liars `Censor`, `Equivocator`, `UncertifiedLeader`, `FloodingDisperser` | Each tells more lies. `Equivocator` sends its votes to all, so it is caught more easily than one that told only the collector; that one could spoil no more than its own vote |
+| Liar `SlowLeader` waits 6 round times, not 8 | As strict: the voters' timer changed likewise, and it stays just inside |
+| The history checker allows for clock skew | Unchanged on one machine, and between times from one machine. Across machines *real-time-order*, *fresh-read* and *no-quorum-no-save* excuse the measured skew and no more, and `merge` refuses a large one. `skewExcusesOnlyWhatItCovers` shows that the first still fails. `merge` takes the times of faults on trust |
