@@ -85,6 +85,8 @@ workload of a fault test was changed.
 | `Sha256LanesTest`: only lengths of two blocks | As strict: `hashEach` now gives the lanes no others |
 | `ScalarTest`, `ledger/ProofsTest`, `LedgerTest`, `LinksTest`, `NodeHostTest` | Follow new interfaces. The first two try more cases. `LinksTest` keeps its impostors, and adds a replayed certificate |
 | `GreedyMemberTest`'s flood, now shared with a case of unequal heaps | Changed by this review, so **not checked by another**. Its seed, load and bounds are as they were |
+| `ClientLimitsTest.watchThatArrivesWhileTheLedgerIsLoadingIsAnswered` holds the loading task, where it slowed the node | Changed by this review, so **not checked by another**. It relied on a random task time being over 2 s, and one more message at connection changed the draw: its premise failed, not its promise. Seed, waits and assertions are as they were, and it catches the planted `watch-dropped-while-loading` |
+| `FailOverTest.aBacklogWhoseWatches…`, rewritten minutes after it was added | Stricter: by its author's record the first form passed on the faulty client, and this one does not. It allows 5 s, not 15 |
 | Liars `Censor`, `Equivocator`, `UncertifiedLeader`, `FloodingDisperser` | Each tells more lies. `Equivocator` sends its votes to all, so it is caught more easily than one that told only the collector; that one could spoil no more than its own vote |
 | Liar `SlowLeader` waits 6 round times, not 8 | As strict: the voters' timer changed likewise, and it stays just inside |
 | The history checker allows for clock skew | Unchanged on one machine, and between times from one machine. Across machines *real-time-order*, *fresh-read* and *no-quorum-no-save* excuse the measured skew and no more, and `merge` refuses a large one. `skewExcusesOnlyWhatItCovers` shows that the first still fails. `merge` takes the times of faults on trust |

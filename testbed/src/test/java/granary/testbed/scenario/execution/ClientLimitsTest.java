@@ -38,7 +38,8 @@ class ClientLimitsTest {
     void watchThatArrivesWhileTheLedgerIsLoadingIsAnswered() {
         Transaction transfer = layer.transfer(1, 2, 500);
         layer.order(transfer);
-        executor.setSlowdown(1000);
+        var loading = new HeldBackground();
+        executor.wrap(loading::around);
         executor.restart();
         world.runUntil(() -> client.puppet.host().network().isConnected(executor.id()), ExecutionLayer.DEADLINE_MILLIS);
         world.runFor(1000);
@@ -46,7 +47,7 @@ class ClientLimitsTest {
         world.runFor(1000);
         assertThat(executor.status().detail()).startsWith("loading");
 
-        executor.setSlowdown(1);
+        executor.run(loading::release);
         world.runUntil(() -> !client.receipts().isEmpty(), ExecutionLayer.DEADLINE_MILLIS);
 
         assertThat(client.receipts().getFirst().key()).isEqualTo(transfer.key());

@@ -1,0 +1,46 @@
+package granary.testbed.scenario.execution;
+
+import granary.protocol.port.Host;
+import granary.protocol.port.Workers;
+import granary.testbed.sim.Program;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Keeps a node's background tasks from starting until the test lets them. */
+final class HeldBackground {
+    private final List<Runnable> held = new ArrayList<>();
+    private boolean released;
+
+    Program around(Program program) {
+        return (identity, host, disk) -> program.create(
+                identity,
+                new Host(host.clock(), host.network(), around(host.workers()), host.monitor(), host.random()),
+                disk);
+    }
+
+    void release() {
+        released = true;
+        held.forEach(Runnable::run);
+        held.clear();
+    }
+
+    private Workers around(Workers workers) {
+        return new Workers() {
+            @Override
+            public <T> void run(Supplier<T> task, Consumer<T> done) {
+                workers.run(task, done);
+            }
+
+            @Override
+            public <T> void runInBackground(Supplier<T> task, Consumer<T> done) {
+                if (released) {
+                    workers.runInBackground(task, done);
+                } else {
+                    held.add(() -> workers.runInBackground(task, done));
+                }
+            }
+        };
+    }
+}
