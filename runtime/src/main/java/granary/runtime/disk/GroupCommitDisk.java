@@ -97,9 +97,11 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
             Request request = queue.remove();
             group.add(request);
             for (Writes.Change change : request.writes().changes()) {
-                bytes += change instanceof Writes.Put put
-                        ? put.key().length() + put.value().length()
-                        : 0;
+                if (change instanceof Writes.Put put) {
+                    int length = put.key().length() + put.value().length();
+                    bytes += length;
+                    monitor.count("disk.table_bytes." + put.key().array()[0], length);
+                }
             }
         }
         if (bytes > 0) {
