@@ -43,10 +43,9 @@ final class DisperserChoice {
 
         var order = new ArrayList<>(ranking.subList(0, lanes));
         Collections.rotate(order, -(member % lanes));
-        int first = Math.min(lanes, fallBacks.size());
-        Collections.rotate(fallBacks.subList(0, first), -(member % first));
-        order.addAll(1, fallBacks.subList(0, first));
-        order.addAll(fallBacks.subList(first, fallBacks.size()));
+        Collections.rotate(fallBacks.subList(0, lanes), -(member % lanes));
+        order.addAll(1, fallBacks.subList(0, lanes));
+        order.addAll(fallBacks.subList(lanes, fallBacks.size()));
         return order;
     }
 

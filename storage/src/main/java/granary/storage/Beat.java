@@ -1,7 +1,5 @@
 package granary.storage;
 
-import granary.protocol.genesis.Batching;
-
 /**
  * When to cut the next batch. Dispersers cut at the same moments by their wall clocks, so that their batches share one
  * sync at each holder and one block, and a transfer waits for a batch but not for a block as well. A wrong clock only
@@ -34,9 +32,6 @@ final class Beat {
 
     /** A beat that is almost here is taken for the one just used, which a timer that fired early would repeat. */
     long millisToNext(long wallMillis) {
-        if (Batching.CHOSEN.timerMillis() > 0) {
-            return Batching.CHOSEN.timerMillis();
-        }
         long periodMillis = periodMillis();
         long millis = periodMillis - Math.floorMod(wallMillis, periodMillis);
         return millis < periodMillis / 4 ? millis + periodMillis : millis;

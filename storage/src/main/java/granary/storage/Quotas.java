@@ -1,7 +1,6 @@
 package granary.storage;
 
 import granary.protocol.certificate.BatchHeader;
-import granary.protocol.genesis.Batching;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Clock;
@@ -13,13 +12,12 @@ final class Quotas {
     static final int FULL_BATCH_BYTES = BatchHeader.MAX_LENGTH - Parcel.MAX_BYTES;
 
     /** Four dispersers that cut every 100 ms use 40. */
-    static final int BATCHES_PER_SECOND =
-            Math.max(60, Batching.CHOSEN.dispersers() * Batching.CHOSEN.batchesPerSecondEach());
+    static final int BATCHES_PER_SECOND = 60;
 
     static final int MAX_UNORDERED_BATCHES = 256;
     static final long MAX_UNORDERED_BYTES = 128 << 20;
 
-    private static final int MAX_BATCHES_PER_SECOND_EACH = Batching.CHOSEN.batchesPerSecondEach();
+    private static final int MAX_BATCHES_PER_SECOND_EACH = 15;
     private static final long MIN_BYTES_PER_SECOND_EACH = 64_000;
     private static final long MAX_BYTES_PER_SECOND_EACH = BackPressure.FREE_BYTES_PER_SECOND / 2;
     private static final long DISGRACE_MILLIS = 60_000;

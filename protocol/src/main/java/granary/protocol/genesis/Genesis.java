@@ -126,9 +126,7 @@ public final class Genesis implements Encodable {
 
     /** How many dispersers, from the top of the ranking, share the load when all is well. */
     public int preferredDispersers() {
-        return Math.min(
-                Batching.CHOSEN.dispersers(),
-                Math.max(storage().size() / 2, storage().size() - 15));
+        return Math.min(4, storage().size() / 2);
     }
 
     /** The leader of a view. Every orderer leads once in each lap, and the order changes from lap to lap. */
