@@ -11,8 +11,6 @@ import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.testbed.audit.Audit;
 import granary.testbed.audit.RootComparison.Tally;
-import granary.testbed.local.LocalNetwork;
-import granary.testbed.local.NetworkPlan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,7 +28,6 @@ import picocli.CommandLine.Option;
         name = "audit",
         description = "Replay the whole ledger from ordering and storage alone, and compare the roots.")
 final class AuditCommand implements Callable<Integer> {
-    private static final int AUDITOR = NetworkPlan.MEMBERS - 1;
     private static final long PROGRESS_EVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     @Mixin
@@ -42,14 +39,15 @@ final class AuditCommand implements Callable<Integer> {
             description = "The longest wait for a seal or a block (default: 30).")
     double timeoutSeconds = 30;
 
-    private long reportedNanos = System.nanoTime();
+    private final long startedNanos = System.nanoTime();
+    private long reportedNanos = startedNanos;
 
     @Override
     public Integer call() throws InterruptedException {
         Duration patience = Visit.timeout(timeoutSeconds);
-        try (LocalNetwork network = LocalNetwork.open(common.dir())) {
+        try (Ledger network = Ledger.open(common.dir())) {
             Optional<Seal> seal;
-            try (var visit = new Visit(network, AUDITOR)) {
+            try (var visit = new Visit(network, network.auditor())) {
                 seal = visit.read(0, patience).map(Reading::seal);
             }
             common.progress(seal.map(known -> "Replaying %,d blocks".formatted(known.height()))
@@ -64,21 +62,21 @@ final class AuditCommand implements Callable<Integer> {
         }
     }
 
-    private Audit.Report replay(LocalNetwork network, Optional<Seal> seal, Duration patience)
+    private Audit.Report replay(Ledger network, Optional<Seal> seal, Duration patience)
             throws InterruptedException, TimeoutException {
         Genesis genesis = network.genesis();
         OpeningAccounts opening = GenesisFile.readAccounts(genesis, network.genesisFile());
         var nodes = new NodeQueries(network.operator(), new Verifier(genesis, Ed25519.SCHEME));
         try (var runtime = new ClientRuntime(Runtime.getRuntime().availableProcessors());
-                var audit = new Audit(runtime, network.keys().memberClient(AUDITOR), nodes, opening, patience)) {
+                var audit = new Audit(runtime, network.clientKey(network.auditor()), nodes, opening, patience)) {
             return audit.run(seal.stream().mapToLong(Seal::height).findFirst(), this::progress);
         }
     }
 
-    private void progress(long height) {
+    private void progress(long height, long transactions) {
         if (System.nanoTime() - reportedNanos >= PROGRESS_EVERY_NANOS) {
             reportedNanos = System.nanoTime();
-            common.progress("  at height %,d".formatted(height));
+            common.progress("  at height %,d, after %,d transactions".formatted(height, transactions));
         }
     }
 
@@ -86,6 +84,7 @@ final class AuditCommand implements Callable<Integer> {
         boolean agrees = seal.map(Seal::attestation).equals(Optional.of(report.last()));
         boolean differs =
                 (seal.isPresent() && !agrees) || report.executors().stream().anyMatch(tally -> tally.different() > 0);
+        double seconds = (System.nanoTime() - startedNanos) / 1e9;
         var shown = new LinkedHashMap<String, @Nullable Object>();
         shown.put("ok", agrees && !differs);
         shown.put("height", report.last().height());
@@ -96,6 +95,7 @@ final class AuditCommand implements Callable<Integer> {
         shown.put("batches", report.batches());
         shown.put("void_batches", report.voidBatches());
         shown.put("transactions", report.results());
+        shown.put("seconds", seconds);
         shown.put(
                 "executors",
                 report.executors().stream().map(AuditCommand::fields).toList());
@@ -108,6 +108,7 @@ final class AuditCommand implements Callable<Integer> {
                         report.voidBatches(),
                         report.results(),
                         report.last().stateRoot()));
+        lines.add("That took %,.0f s: %,.0f transactions a second.".formatted(seconds, report.results() / seconds));
         lines.add(
                 seal.isEmpty()
                         ? "There was no seal to compare it with."

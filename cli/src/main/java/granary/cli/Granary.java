@@ -21,6 +21,7 @@ import picocli.CommandLine.TypeConversionException;
             DownCommand.class,
             StatusCommand.class,
             NodeCommand.class,
+            CeremonyCommand.class,
             SimCommand.class,
             TransferCommand.class,
             BalanceCommand.class,
@@ -28,8 +29,11 @@ import picocli.CommandLine.TypeConversionException;
             AuditCommand.class,
             EvidenceCommand.class,
             BenchCommand.class,
+            MergeCommand.class,
+            TrialCommand.class,
             CheckCommand.class,
             CampaignCommand.class,
+            RefillCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Granary {

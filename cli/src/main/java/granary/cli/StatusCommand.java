@@ -1,7 +1,9 @@
 package granary.cli;
 
-import granary.testbed.local.LocalNetwork;
 import granary.testbed.local.NodeReport;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Ask every node of the local network how it is.")
+@Command(name = "status", description = "Ask every node of the network how it is.")
 final class StatusCommand implements Callable<Integer> {
     /** A larger network lists only the nodes that need attention. */
     private static final int MOST_NODES_LISTED = 20;
@@ -26,16 +28,27 @@ final class StatusCommand implements Callable<Integer> {
     @Option(names = "--figures", description = "With --json, add each node's counters, gauges and times.")
     boolean figures;
 
+    @Option(names = "--every", paramLabel = "SECONDS", description = "Ask again this often, until interrupted.")
+    int everySeconds;
+
     @Override
-    public Integer call() {
-        try (LocalNetwork network = LocalNetwork.open(common.dir())) {
-            List<NodeReport> reports = network.status();
-            common.print(asJson(network, reports, figures), forPeople(network, reports));
-            return ExitCode.DONE;
+    public Integer call() throws InterruptedException {
+        try (Ledger network = Ledger.open(common.dir())) {
+            while (true) {
+                Instant asked = Instant.now();
+                List<NodeReport> reports = network.status();
+                Map<String, Object> status = asJson(network, reports, figures);
+                status.put("asked_at_ms", asked.toEpochMilli());
+                common.print(status, forPeople(network, reports));
+                if (everySeconds <= 0) {
+                    return ExitCode.DONE;
+                }
+                Thread.sleep(Duration.between(Instant.now(), asked.plusSeconds(everySeconds)));
+            }
         }
     }
 
-    static Map<String, Object> asJson(LocalNetwork network, List<NodeReport> reports, boolean withFigures) {
+    static Map<String, Object> asJson(Ledger network, List<NodeReport> reports, boolean withFigures) {
         var status = new LinkedHashMap<String, Object>();
         status.put(
                 "nodes",
@@ -49,7 +62,7 @@ final class StatusCommand implements Callable<Integer> {
         node.put("layer", report.node().layer().toString());
         node.put("index", report.node().index());
         node.put("pid", report.pid().isPresent() ? report.pid().getAsLong() : null);
-        node.put("data_dir", report.dataDir().toString());
+        node.put("data_dir", report.dataDir().map(Path::toString).orElse(null));
         node.put("address", report.address());
         node.put("state", report.state());
         node.put("height", report.height());
@@ -60,10 +73,10 @@ final class StatusCommand implements Callable<Integer> {
         return node;
     }
 
-    private String forPeople(LocalNetwork network, List<NodeReport> reports) {
+    private String forPeople(Ledger network, List<NodeReport> reports) {
         long height = reports.stream().mapToLong(NodeReport::height).max().orElse(0);
         var lines = new ArrayList<String>();
-        if (reports.stream().allMatch(report -> report.pid().isEmpty())) {
+        if (reports.stream().allMatch(NodeReport::isStopped)) {
             return "The ledger in " + network.dir() + " is not running. ./granary up resumes it.";
         }
         lines.add("The ledger in %s is at height %,d.%n".formatted(network.dir(), height));

@@ -16,8 +16,11 @@ import java.util.Objects;
  */
 public final class NativeLibraries {
     private static final String ACCP = "/com/amazon/corretto/crypto/provider/libamazonCorrettoCryptoProvider.so";
-    private static final List<String> LINUX_X86_64 =
-            List.of("/librocksdbjni-linux64.so", "/META-INF/native/libnetty_transport_native_epoll_x86_64.so", ACCP);
+    private static final List<String> LINUX_X86_64 = List.of(
+            "/librocksdbjni-linux64.so",
+            "/META-INF/native/libnetty_transport_native_epoll_x86_64.so",
+            "/META-INF/native/libnetty_tcnative_linux_x86_64.so",
+            ACCP);
 
     private NativeLibraries() {}
 
@@ -31,8 +34,11 @@ public final class NativeLibraries {
                 .map(name -> Objects.requireNonNull(NativeLibraries.class.getResource(name), name))
                 .toList();
         // The jars' names carry their versions, so an upgrade gets a new folder.
-        Path folder = Files.createDirectories(
-                under.resolve(Integer.toHexString(sources.toString().hashCode())));
+        // Where the jars are is left out, so that an unpacked release can be moved.
+        List<String> jars = sources.stream()
+                .map(source -> source.getPath().replaceFirst(".*/([^/]*)!.*", "$1"))
+                .toList();
+        Path folder = Files.createDirectories(under.resolve(Integer.toHexString(jars.hashCode())));
         for (URL source : sources) {
             Path target =
                     folder.resolve(source.getPath().substring(source.getPath().lastIndexOf('/') + 1));

@@ -10,22 +10,35 @@ import granary.execution.ledger.SealedHead;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.message.ClientMessage;
+import granary.protocol.state.AccountRange;
 import granary.protocol.state.BlockRecord;
+import granary.protocol.state.ProvenAccounts;
 import granary.protocol.state.ProvenBlock;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What answers are made from: the ledger, its latest seal, and its last few blocks. */
 final class Vantage {
     private static final int MAX_RECENT_RESULTS = 400_000;
 
+    /** Reads are answered under a seal that is up to this many blocks behind the ledger. */
+    private static final int MAX_UNSEALED_BLOCKS = 3;
+
+    /** And only while the next seal is not overdue, so that an answer is never much older than what we know. */
+    private static final long MAX_UNSEALED_MILLIS = 250;
+
+    private record Ran(RanBlock block, long atMillis) {}
+
     private record Recent(BlockRecord record, ResultTree tree, Frontier before, List<Hash> completed) {}
 
     private final Ledger ledger;
     private final int maxRecentBlocks;
     private final NavigableMap<Long, Recent> recent = new TreeMap<>();
+    private final List<Ran> latest = new ArrayList<>();
     private long recentResults;
     private Frontier history;
     private boolean sealable;
@@ -66,14 +79,32 @@ final class Vantage {
         this.sealed = sealed;
     }
 
-    void ran(RanBlock block, boolean finalizedItself) {
+    void ran(RanBlock block, boolean finalizedItself, long nowMillis) {
         sealable = finalizedItself;
+        latest.add(new Ran(block, nowMillis));
+        if (latest.size() > MAX_UNSEALED_BLOCKS) {
+            latest.removeFirst();
+        }
         recent.put(block.height(), new Recent(block.record(), block.tree(), history, block.completed()));
         recentResults += block.record().results();
         history = block.head().history();
         while (recent.size() > maxRecentBlocks || recentResults > MAX_RECENT_RESULTS) {
             recentResults -= recent.pollFirstEntry().getValue().record.results();
         }
+    }
+
+    /** Whether the ledger has not yet run too far past this seal for {@link #proveAccounts}. */
+    boolean canProveAccounts(SealedHead under, long nowMillis) {
+        return history.size() - under.height() <= latest.size()
+                && ranSince(under).allMatch(ran -> nowMillis - ran.atMillis <= MAX_UNSEALED_MILLIS);
+    }
+
+    ProvenAccounts proveAccounts(AccountRange range, SealedHead under) {
+        return ledger.accounts().proveBefore(ranSince(under).map(Ran::block).toList(), range);
+    }
+
+    private Stream<Ran> ranSince(SealedHead seal) {
+        return latest.stream().filter(ran -> ran.block.height() > seal.height());
     }
 
     /** Blocks from this height on can be proven from memory. */

@@ -1,5 +1,6 @@
 package granary.testbed.bench;
 
+import granary.client.GranaryClient;
 import granary.client.NodeQueries;
 import granary.client.Reading;
 import granary.protocol.crypto.Ed25519;
@@ -12,8 +13,9 @@ import granary.testbed.bench.drive.WarmUp;
 import granary.testbed.bench.drive.Witness;
 import granary.testbed.bench.fault.ExecutedFault;
 import granary.testbed.bench.fault.FaultSchedule;
-import granary.testbed.bench.fault.Lying;
 import granary.testbed.bench.fault.Switchboard;
+import granary.testbed.bench.load.Load;
+import granary.testbed.bench.load.Share;
 import granary.testbed.bench.measure.Meter;
 import granary.testbed.bench.measure.ReadRecord;
 import granary.testbed.bench.measure.RunClock;
@@ -26,12 +28,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One run on a network that is up: warm up, load and break it, let it recover, and read what it holds at the end. */
@@ -52,6 +52,7 @@ final class Run {
     private final Members members;
     private final Consumer<String> progress;
     private final Witness witness = new Witness();
+    private final TransferLog log;
     private final Meter meter;
     private final Saboteur saboteur;
     private volatile @Nullable FaultSchedule schedule;
@@ -71,23 +72,55 @@ final class Run {
         this.network = venue.network();
         this.members = members;
         this.progress = progress;
+        log = new TransferLog(programme.load());
         meter = new Meter(network, members::figures);
         saboteur = new Saboteur(venue, meter, switchboard);
     }
 
     RunRecord perform() throws TimeoutException {
         RunRecord.Start start = prepare();
+        meter.begin();
+        RunRecord record = perform(start, RunClock.startingNow());
+        witness.seeSignedRoots(
+                record.end().roots(), ExecutedFault.liarsAmong(record.end().faults()));
+        return record;
+    }
+
+    /** Plays one share of the members, in step with the machines that play the others. */
+    ShareRecord perform(Rendezvous rendezvous) throws TimeoutException {
+        RunClock clock = RunClock.startingAt(rendezvous.zero());
+        RunRecord record = perform(prepare(clock), clock);
+        return ShareRecord.of(options, rendezvous, record, witness, meter.offsets());
+    }
+
+    private RunRecord perform(RunRecord.Start start, RunClock clock) {
         var queries = new NodeQueries(network.operator(), new Verifier(network.genesis(), Ed25519.SCHEME));
         var roots = new SignedRoots(queries, venue.isFresh() ? 1 : start.height());
-        RunRecord.Measured measured = measure(roots);
-        List<ExecutedFault> faults = awaitFaults(measured.clock(), roots);
+        RunRecord.Measured measured = measure(roots, clock);
+        List<ExecutedFault> faults = awaitFaults(clock, roots);
         List<NodeId> notReady = awaitRecovery(faults);
+
         progress.accept("reading every balance");
-        Optional<Reading> balances = allAccounts();
-        collectRoots(roots, balances.map(Reading::height).orElse(0L), faults);
-        var end = new RunRecord.End(
-                faults, notReady, balances, roots.all(), meter.soFar(measured.clock()), witness.violations());
-        return new RunRecord(network.genesis(), venue.plan(), options.transactionBytes(), start, measured, end);
+        Optional<RunRecord.Balances> balances = allAccounts();
+        collectRoots(roots, balances.map(RunRecord.Balances::height).orElse(0L));
+        var end = new RunRecord.End(faults, notReady, balances, roots.all(), meter.soFar(clock));
+        return new RunRecord(
+                network.genesis(),
+                venue.plan(),
+                options.transactionBytes(),
+                RunRecord.Machines.ONE,
+                start,
+                measured,
+                end);
+    }
+
+    TransferLog log() {
+        return log;
+    }
+
+    /** What the files of the record cannot show. */
+    List<String> violations() {
+        return witness.violations();
     }
 
     /** Undoes whatever faults are open. For a run that is cut short, from any thread. */
@@ -98,11 +131,39 @@ final class Run {
         }
     }
 
+    private RunRecord.Start prepare(RunClock clock) throws TimeoutException {
+        long warmUpMicros = Rendezvous.WARM_UP_ENDS_MICROS - (long) (programme.warmUpSeconds() * 1e6);
+        Load warmUp = programme.warmUp(venue.plan().accounts(), members.share());
+        RunRecord.Balances balances = startingBalances();
+        Rendezvous.require("reading the starting balances", clock, warmUpMicros - Rendezvous.MAX_SKEW_MICROS);
+        progress.accept("the warm-up begins in " + (warmUpMicros - clock.micros()) / 1_000_000 + " s");
+        clock.sleepUntil(warmUpMicros);
+        warmUp(warmUp);
+        Rendezvous.require("undoing the warm-up", clock, Rendezvous.QUIET_FROM_MICROS);
+        // A node that is down keeps this waiting for seconds.
+        var metering = CompletableFuture.runAsync(meter::begin, Thread::startVirtualThread);
+        clock.sleepUntil(Rendezvous.MARK_MICROS);
+        new WarmUp(members, witness, options.patience(), progress).mark();
+        Rendezvous.require("learning the starting height", clock, 0);
+        metering.join();
+        members.shareFloor();
+        clock.sleepUntil(0);
+        return new RunRecord.Start(members.highestFloor(), Optional.of(balances.byAccount()));
+    }
+
+    private void warmUp(Load thereAndBack) throws TimeoutException {
+        new WarmUp(members, witness, options.patience(), progress)
+                .run(thereAndBack, venue.plan().accounts(), readsPerSecond());
+    }
+
+    private double readsPerSecond() {
+        return options.readsPerSecond() / members.share().count();
+    }
+
     private RunRecord.Start prepare() throws TimeoutException {
         int accounts = venue.plan().accounts();
         if (programme.warmUpSeconds() > 0 && accounts > 1) {
-            new WarmUp(members, witness, options.patience(), progress)
-                    .run(programme.warmUp(accounts), accounts, options.readsPerSecond());
+            warmUp(programme.warmUp(accounts, Share.ALL));
         }
         if (saboteur.copyOlderDisks(director.map(Director::repertoire).orElse(programme.faults()))) {
             // The paused nodes catch up, and their disks move on from the copies.
@@ -111,28 +172,25 @@ final class Run {
         if (venue.isFresh()) {
             return new RunRecord.Start(members.highestFloor(), Optional.empty());
         }
-        progress.accept("reading the starting balances");
-        Reading balances =
-                allAccounts().orElseThrow(() -> new TimeoutException("the running network does not answer reads"));
-        long[] starting = balances.accounts().stream()
-                .mapToLong(account -> account.balance())
-                .toArray();
-        return new RunRecord.Start(balances.height(), Optional.of(starting));
+        RunRecord.Balances balances = startingBalances();
+        return new RunRecord.Start(balances.height(), Optional.of(balances.byAccount()));
     }
 
-    private RunRecord.Measured measure(SignedRoots roots) {
-        var log = new TransferLog(programme.load());
+    private RunRecord.Balances startingBalances() throws TimeoutException {
+        progress.accept("reading the starting balances");
+        return allAccounts().orElseThrow(() -> new TimeoutException("the running network does not answer reads"));
+    }
+
+    private RunRecord.Measured measure(SignedRoots roots, RunClock clock) {
         // No member may read from before the start, where a warm-up transfer might not yet be undone.
         members.shareFloor();
         long signaturesBefore = members.signaturesMade();
-        meter.begin();
-        RunClock clock = RunClock.startingNow();
         var driver = new Driver(log, members, witness, clock, WINDOW);
         var readers = new Readers(driver, members, witness, clock, venue.plan().accounts());
         var faults = new FaultSchedule(clock, saboteur::aim, saboteur::controls, progress);
         schedule = faults;
         driver.start();
-        readers.start(options.readsPerSecond());
+        readers.start(readsPerSecond());
         faults.start(programme.faults());
         var period = new MeasuredPeriod(clock, driver, meter, () -> askForNewRoots(roots), progress);
         Programme played = programme;
@@ -150,8 +208,7 @@ final class Run {
         Usage usage = meter.soFar(clock);
         long signatures = members.signaturesMade() - signaturesBefore;
         List<ReadRecord> reads = readers.finish();
-        return new RunRecord.Measured(
-                clock, played.loadMicros(), log, reads, usage, signatures, driver.meanSigningMillis());
+        return new RunRecord.Measured(played.loadMicros(), log, reads, usage, signatures, driver.meanSigningMillis());
     }
 
     /** Faults that outlast the load run their course, unless that would take long. */
@@ -177,19 +234,22 @@ final class Run {
         if (!struck.isEmpty()) {
             progress.accept("waiting for the " + struck.size() + " nodes that were struck to be ready");
         }
-        List<NodeId> late = network.awaitReady(struck, RECOVERY_PATIENCE);
+        List<NodeId> late = network.isTrial()
+                ? network.notReady(network.genesis().nodes())
+                : network.awaitReady(struck, RECOVERY_PATIENCE);
         return network.genesis().nodes().stream()
-                .filter(node -> late.contains(node) || network.process(node).isEmpty())
+                .filter(node -> late.contains(node) || !network.mayBeRunning(node))
                 .toList();
     }
 
-    private Optional<Reading> allAccounts() {
+    private Optional<RunRecord.Balances> allAccounts() {
         members.shareFloor();
+        GranaryClient reader = members.client(members.share().index());
         try {
-            Reading reading = members.client(0).allAccounts(options.patience()).join();
+            Reading reading = reader.allAccounts(options.patience()).join();
             witness.seeSeal(reading.seal());
-            members.client(0).raiseFloor(reading.height());
-            return Optional.of(reading);
+            reader.raiseFloor(reading.height());
+            return Optional.of(RunRecord.Balances.of(reading));
         } catch (CompletionException e) {
             if (e.getCause() instanceof TimeoutException) {
                 return Optional.empty();
@@ -205,7 +265,7 @@ final class Run {
     }
 
     /** Gives the slower executors a moment to reach the height of the balances, so that all are compared there. */
-    private void collectRoots(SignedRoots roots, long height, List<ExecutedFault> faults) {
+    private void collectRoots(SignedRoots roots, long height) {
         RunClock clock = RunClock.startingNow();
         runningExecutors().stream().map(roots::askForAll).toList().forEach(CompletableFuture::join);
         while (clock.micros() < ROOTS_PATIENCE_MICROS
@@ -213,18 +273,11 @@ final class Run {
             askForNewRoots(roots);
             clock.sleepUntil(clock.micros() + POLL_MICROS);
         }
-        Set<NodeId> liars = faults.stream()
-                .filter(fault -> fault.planned().action() instanceof Lying)
-                .flatMap(fault -> fault.nodes().stream())
-                .collect(Collectors.toSet());
-        roots.all().stream()
-                .filter(root -> !liars.contains(root.node()))
-                .forEach(root -> witness.seeHonestRoot(root.node().toString(), root.height(), root.stateRoot()));
     }
 
     private List<NodeId> runningExecutors() {
         return network.genesis().execution().nodes().stream()
-                .filter(node -> network.process(node).isPresent())
+                .filter(network::mayBeRunning)
                 .toList();
     }
 }

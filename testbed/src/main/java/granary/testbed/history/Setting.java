@@ -15,10 +15,14 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * {@code run.json}, and the balances at both ends of the run.
  *
+ * @param machines how many played the members, which were dealt to them in turn
+ * @param skewMicros the most by which the clocks of two of them differed
  * @param closing empty if the final balances could not be read
  */
 record Setting(
         int members,
+        int machines,
+        long skewMicros,
         Snapshot opening,
         Optional<Snapshot> closing,
         String closingRoot,
@@ -64,6 +68,8 @@ record Setting(
         }
         return new Setting(
                 run.required("members").asInt(),
+                run.path("load_machines").asInt(1),
+                run.path("clock_skew_us").asLong(0),
                 new Snapshot(run.required("start_height").asLong(), startingBalances(run, folder, accounts)),
                 closing,
                 run.path("balances_state_root").asString(""),

@@ -33,12 +33,26 @@ record Layout(Path dir) {
         return dir.resolve("unfinished");
     }
 
-    Path nativeLibraries() {
-        return dir.resolve("native");
+    /** Only in the folder of a trial's host that runs nodes: the key with which its owner asks for their status. */
+    Path clientKey() {
+        return dir.resolve("client.key");
     }
 
-    Path compilerDirectives() {
-        return dir.resolve("compiler.json");
+    /** Only in a trial's folders. It names the program that the host's nodes run. */
+    Path launcher() {
+        return dir.resolve("launcher");
+    }
+
+    boolean isTrial() {
+        return Files.exists(launcher());
+    }
+
+    Path config(NodeId node) {
+        return home(node).resolve("node.toml");
+    }
+
+    Path jvmFiles() {
+        return dir.resolve("jvm");
     }
 
     Path nodes() {

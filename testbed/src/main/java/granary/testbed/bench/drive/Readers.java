@@ -4,7 +4,6 @@ import granary.client.Reading;
 import granary.protocol.transaction.Operation;
 import granary.testbed.bench.measure.ReadRecord;
 import granary.testbed.bench.measure.RunClock;
-import granary.testbed.local.NetworkPlan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +24,7 @@ public final class Readers {
     private final int accounts;
     private final SplittableRandom random = new SplittableRandom(0);
     private final List<CompletableFuture<ReadRecord>> reads = new ArrayList<>();
+    private final List<Integer> readers;
     private int turn;
     private boolean stopped;
 
@@ -34,6 +34,7 @@ public final class Readers {
         this.witness = witness;
         this.clock = clock;
         this.accounts = accounts;
+        readers = members.share().members();
     }
 
     public void start(double perSecond) {
@@ -73,13 +74,13 @@ public final class Readers {
 
     /** Skips members that have saved nothing yet, unless none has. */
     private int nextMember() {
-        for (int tried = 0; tried <= NetworkPlan.MEMBERS; tried++) {
-            turn = (turn + 1) % NetworkPlan.MEMBERS;
-            if (driver.lastSavedRow(turn) != Driver.NO_ROW) {
+        for (int tried = 0; tried <= readers.size(); tried++) {
+            turn = (turn + 1) % readers.size();
+            if (driver.lastSavedRow(readers.get(turn)) != Driver.NO_ROW) {
                 break;
             }
         }
-        return turn;
+        return readers.get(turn);
     }
 
     private long accountFor(int member) {

@@ -2,6 +2,8 @@ package granary.testbed.bench.fault;
 
 import granary.protocol.genesis.NodeId;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A fault as it really happened. It reached its first node at {@code startMicros} and had left its last at {@code
@@ -13,4 +15,11 @@ public record ExecutedFault(
         long startMicros,
         long struckMicros,
         long releasedMicros,
-        long endMicros) {}
+        long endMicros) {
+    public static Set<NodeId> liarsAmong(List<ExecutedFault> faults) {
+        return faults.stream()
+                .filter(fault -> fault.planned().action() instanceof Lying)
+                .flatMap(fault -> fault.nodes().stream())
+                .collect(Collectors.toSet());
+    }
+}
