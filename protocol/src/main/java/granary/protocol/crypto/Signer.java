@@ -5,4 +5,9 @@ public interface Signer {
     PublicKey publicKey();
 
     Signature sign(byte[] message);
+
+    /** For votes and promises, in a network whose certificates are aggregates. */
+    default Bls.Secret bls() {
+        throw new IllegalStateException("this signer has no BLS key");
+    }
 }

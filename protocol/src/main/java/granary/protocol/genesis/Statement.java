@@ -22,6 +22,10 @@ public interface Statement extends Encodable {
         Kind(int tag) {
             this.tag = tag;
         }
+
+        public boolean goesInCertificates() {
+            return this == PIECE_HELD || this == VOTE;
+        }
     }
 
     Kind statementKind();

@@ -15,7 +15,10 @@ public record Identity(NodeId self, Signer signer, Verifier verifier) {
     }
 
     public Signature sign(Statement statement) {
-        return signer.sign(genesis().bytesToSign(statement));
+        byte[] message = genesis().bytesToSign(statement);
+        return genesis().aggregates() && statement.statementKind().goesInCertificates()
+                ? signer.bls().sign(message)
+                : signer.sign(message);
     }
 
     public <S extends Statement> Signed<S> signed(S statement) {

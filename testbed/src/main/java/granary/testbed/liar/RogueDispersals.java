@@ -7,7 +7,6 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signature;
-import granary.protocol.crypto.Signatures;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
@@ -70,8 +69,9 @@ final class RogueDispersals {
             open.remove(batch);
             batchOpen
                     .certified()
-                    .accept(new Available(
-                            new AvailabilityCertificate(batchOpen.signed(), Signatures.of(batchOpen.holders()))));
+                    .accept(new Available(new AvailabilityCertificate(
+                            batchOpen.signed(),
+                            scene.identity().verifier().storage().combine(batchOpen.holders()))));
         }
         return true;
     }
