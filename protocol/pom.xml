@@ -14,11 +14,6 @@
 
   <dependencies>
     <dependency>
-      <groupId>foundation.icon</groupId>
-      <artifactId>blst-java</artifactId>
-      <version>0.3.2</version>
-    </dependency>
-    <dependency>
       <groupId>software.amazon.cryptools</groupId>
       <artifactId>AmazonCorrettoCryptoProvider</artifactId>
       <version>2.5.0</version>

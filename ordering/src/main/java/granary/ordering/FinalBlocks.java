@@ -59,11 +59,7 @@ interface FinalBlocks {
     static int bytesOf(Block block) {
         int bytes = 128;
         for (AvailabilityCertificate certificate : block.certificates()) {
-            bytes += 128
-                    + (certificate.holders().aggregated()
-                                    ? 1
-                                    : certificate.holders().count())
-                            * (2 + Signature.BYTES);
+            bytes += 128 + certificate.holders().count() * (2 + Signature.BYTES);
         }
         return bytes;
     }

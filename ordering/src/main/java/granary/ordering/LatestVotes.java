@@ -13,7 +13,6 @@ import java.util.Map;
 /** The latest vote of each kind from each orderer, to show one that starts whether its disk has gone back in time. */
 final class LatestVotes {
     private final Map<Integer, Map<Choice, Signed<Vote>>> byVoter = new HashMap<>();
-    private final Map<Integer, Map<Choice, VoteCertificate>> aggregatesByVoter = new HashMap<>();
 
     /** It need not have been checked: only the voter will look at it, and can tell its own signature. */
     void note(Signed<Vote> vote) {
@@ -24,31 +23,7 @@ final class LatestVotes {
                         (old, _) -> vote.statement().view() > old.statement().view() ? vote : old);
     }
 
-    /** No single vote can be taken out of an aggregate, so the whole certificate is kept to show its voters. */
-    void note(VoteCertificate certificate) {
-        in(certificate).forEach(this::note);
-        if (certificate.voters().aggregated()) {
-            certificate
-                    .voters()
-                    .entries()
-                    .forEach(voter -> aggregatesByVoter
-                            .computeIfAbsent(voter.signer(), _ -> new EnumMap<>(Choice.class))
-                            .merge(
-                                    certificate.vote().choice(),
-                                    certificate,
-                                    (old, _) -> certificate.view() > old.view() ? certificate : old));
-        }
-    }
-
-    List<VoteCertificate> aggregatesWith(NodeId voter) {
-        return List.copyOf(
-                aggregatesByVoter.getOrDefault(voter.index(), Map.of()).values());
-    }
-
     static List<Signed<Vote>> in(VoteCertificate certificate) {
-        if (certificate.voters().aggregated()) {
-            return List.of();
-        }
         return certificate.voters().entries().stream()
                 .map(entry -> new Signed<>(certificate.vote(), entry.signer(), entry.signature()))
                 .toList();

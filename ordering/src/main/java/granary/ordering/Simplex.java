@@ -127,7 +127,7 @@ final class Simplex {
             case CertificatesRequest request -> helpdesk.onCertificatesRequest(sender, request);
             case BlockRequest request -> helpdesk.onBlockRequest(sender, request);
             case HistoryRequest request -> server.onHistoryRequest(sender, request);
-            case StartRequest request -> startCheck.onRequest(sender, request, latestVotes);
+            case StartRequest request -> startCheck.onRequest(sender, request, latestVotes.of(sender));
             case StartAnswer answer -> startCheck.onAnswer(sender, answer);
         }
     }
@@ -257,8 +257,10 @@ final class Simplex {
         if (certificate.vote().choice() == Choice.NULLIFY) {
             attendance.onRollCall(certificate.view(), host.clock().steadyMillis());
         }
-        certificate.voters().entries().forEach(voter -> attendance.heard(voter.signer(), certificate.view()));
-        latestVotes.note(certificate);
+        for (Signed<Vote> vote : LatestVotes.in(certificate)) {
+            attendance.heard(vote.signer(), certificate.view());
+            latestVotes.note(vote);
+        }
     }
 
     private void enterCurrentView() {

@@ -17,7 +17,6 @@ import granary.protocol.verify.Verified;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * Finds out, on every start, whether this node still knows all that it has signed, and fences it if not. The guard stays
@@ -102,12 +101,8 @@ final class StartCheck {
     }
 
     /** Nodes that are themselves starting answer too, or a cluster that lost power could never start again. */
-    void onRequest(NodeId peer, StartRequest request, LatestVotes latest) {
-        List<VoteCertificate> shown = Stream.concat(
-                        certificates.highest().stream(), latest.aggregatesWith(peer).stream())
-                .distinct()
-                .toList();
-        host.network().send(peer, new StartAnswer(request.nonce(), isIntact(), shown, latest.of(peer)));
+    void onRequest(NodeId peer, StartRequest request, List<Signed<Vote>> itsVotes) {
+        host.network().send(peer, new StartAnswer(request.nonce(), isIntact(), certificates.highest(), itsVotes));
     }
 
     /** An answer that comes after the check has passed may still show a loss. */
@@ -116,7 +111,7 @@ final class StartCheck {
             return;
         }
         List<VoteCertificate> news = answer.certificates().stream()
-                .filter(shown -> certificates.lacks(shown.vote()) || showsUnknownVote(shown))
+                .filter(shown -> certificates.lacks(shown.vote()))
                 .toList();
         List<Signed<Vote>> unknownVotes = answer.yourVotes().stream()
                 .filter(vote -> vote.signer() == identity.self().index() && guard.wouldHaveKept(vote.statement()))
@@ -143,24 +138,13 @@ final class StartCheck {
         }
         for (Verdict<VoteCertificate> verdict : findings.certificates()) {
             switch (verdict) {
-                case Verified<VoteCertificate> certificate -> {
-                    if (showsUnknownVote(certificate.value())) {
-                        onUnknownVote(certificate.value().vote());
-                    }
-                    certified.accept(certificate);
-                }
+                case Verified<VoteCertificate> certificate -> certified.accept(certificate);
                 case Rejected<VoteCertificate>(Fault fault) -> host.monitor().blame(peer, fault);
             }
         }
         answered.set(peer.index());
         answeredIntact.set(peer.index(), intact);
         passIfAnswered();
-    }
-
-    private boolean showsUnknownVote(VoteCertificate certificate) {
-        return certificate.voters().aggregated()
-                && certificate.voters().includes(identity.self().index())
-                && guard.wouldHaveKept(certificate.vote());
     }
 
     private void onUnknownVote(Vote vote) {

@@ -7,6 +7,7 @@ import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signature;
+import granary.protocol.crypto.Signatures;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.genesis.Statement;
@@ -176,8 +177,7 @@ final class Dispersal {
     }
 
     private void certify() {
-        var message = new Available(new AvailabilityCertificate(
-                signedHeader, identity.verifier().storage().combine(signatures)));
+        var message = new Available(new AvailabilityCertificate(signedHeader, Signatures.of(signatures)));
         available = message;
         certifiedMillis = host.clock().steadyMillis();
         reminderMillis = certifiedMillis + FIRST_REMINDER_MILLIS;

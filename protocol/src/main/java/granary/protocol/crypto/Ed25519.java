@@ -107,7 +107,6 @@ public final class Ed25519 implements SignatureScheme {
         private final byte[] seed;
         private final NativeEd25519.Secret secret;
         private volatile @Nullable PublicKey publicKey;
-        private volatile Bls.@Nullable Secret bls;
 
         SeedSigner(byte[] seed, @Nullable PublicKey known) {
             if (seed.length != SEED_BYTES) {
@@ -126,16 +125,6 @@ public final class Ed25519 implements SignatureScheme {
                 publicKey = key;
             }
             return key;
-        }
-
-        @Override
-        public Bls.Secret bls() {
-            Bls.Secret derived = bls;
-            if (derived == null) {
-                derived = new Bls.Secret(seed);
-                bls = derived;
-            }
-            return derived;
         }
 
         @Override

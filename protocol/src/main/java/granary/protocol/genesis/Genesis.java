@@ -3,7 +3,6 @@ package granary.protocol.genesis;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Writer;
-import granary.protocol.crypto.Bls;
 import granary.protocol.crypto.Domain;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
@@ -24,8 +23,7 @@ public final class Genesis implements Encodable {
     public static final long FIRST_EPOCH = 0;
 
     /** From the environment, for comparing with one build. */
-    private static final int PREFERRED_DISPERSERS =
-            Integer.parseInt(System.getenv().getOrDefault("DISPERSERS", "4"));
+    private static final int PREFERRED_DISPERSERS = Integer.parseInt(System.getenv().getOrDefault("DISPERSERS", "4"));
 
     private final String name;
     private final long createdMillis;
@@ -33,7 +31,6 @@ public final class Genesis implements Encodable {
     private final List<Member> members;
     private final Map<Layer, Committee> committees = new EnumMap<>(Layer.class);
     private final OpeningAccounts.Pin accounts;
-    private final List<Bls.Key> blsKeys;
     private final Hash network;
     private final List<NodeId> disperserRanking;
 
@@ -44,19 +41,6 @@ public final class Genesis implements Encodable {
             List<Member> members,
             List<Committee> committees,
             OpeningAccounts.Pin accounts) {
-        this(name, createdMillis, timing, members, committees, accounts, List.of());
-    }
-
-    /** With {@code blsKeys}, one for each orderer and then each storage node, certificates are aggregates. */
-    public Genesis(
-            String name,
-            long createdMillis,
-            Timing timing,
-            List<Member> members,
-            List<Committee> committees,
-            OpeningAccounts.Pin accounts,
-            List<Bls.Key> blsKeys) {
-        this.blsKeys = List.copyOf(blsKeys);
         this.name = name;
         this.createdMillis = createdMillis;
         this.timing = timing;
@@ -68,15 +52,6 @@ public final class Genesis implements Encodable {
         MalformedException.require(createdMillis >= 0, "the creation time cannot be negative");
         MalformedException.require(accounts.count() > 0, "there must be at least one account");
         checkOwnersAndKeys();
-        MalformedException.require(
-                blsKeys.isEmpty()
-                        || (blsKeys.size() == ordering().size() + storage().size()
-                                && blsKeys.stream()
-                                                .map(Bls.Key::toString)
-                                                .distinct()
-                                                .count()
-                                        == blsKeys.size()),
-                "every orderer and storage node needs a BLS key of its own, or none may have one");
         network = Domain.GENESIS.hash(this);
         disperserRanking = storage().shuffled(network, -1);
     }
@@ -100,24 +75,6 @@ public final class Genesis implements Encodable {
 
     public OpeningAccounts.Pin accounts() {
         return accounts;
-    }
-
-    public boolean aggregates() {
-        return !blsKeys.isEmpty();
-    }
-
-    public List<Bls.Key> blsKeys() {
-        return blsKeys;
-    }
-
-    /** None if the layer's signatures are not aggregated. */
-    public List<Bls.Key> blsKeys(Layer layer) {
-        int orderers = aggregates() ? ordering().size() : 0;
-        return switch (layer) {
-            case ORDERING -> blsKeys.subList(0, orderers);
-            case STORAGE -> blsKeys.subList(orderers, blsKeys.size());
-            case EXECUTION -> List.of();
-        };
     }
 
     public Hash network() {
@@ -236,7 +193,7 @@ public final class Genesis implements Encodable {
     public void write(Writer out) {
         out.u8(PROTOCOL_VERSION).text(name).i64(createdMillis).put(timing);
         out.u16(members.size()).each(members);
-        out.put(ordering()).put(storage()).put(execution()).put(accounts).each(blsKeys);
+        out.put(ordering()).put(storage()).put(execution()).put(accounts);
     }
 
     private void checkOwnersAndKeys() {

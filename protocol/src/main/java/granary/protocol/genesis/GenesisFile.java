@@ -3,7 +3,6 @@ package granary.protocol.genesis;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Reader;
-import granary.protocol.crypto.Bls;
 import granary.protocol.crypto.Domain;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
@@ -12,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedMap;
@@ -33,7 +31,6 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class GenesisFile {
     private static final String SIGNATURES = "signatures";
-    private static final String BLS_KEYS = "bls_keys";
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(SerializationFeature.INDENT_OUTPUT)
@@ -101,8 +98,7 @@ public final class GenesisFile {
                 throw new MalformedException("it is not a JSON object");
             }
             JsonNode signatures = fields.remove(SIGNATURES);
-            List<Bls.Key> blsKeys = blsKeys(fields.remove(BLS_KEYS));
-            Genesis genesis = toGenesis(JSON.treeToValue(fields, Document.class), blsKeys);
+            Genesis genesis = toGenesis(JSON.treeToValue(fields, Document.class));
             return signatures == null
                     ? SignedGenesis.byNobody(genesis)
                     : new SignedGenesis(genesis, signatures(JSON.treeToValue(signatures, SignatureEntry[].class)));
@@ -140,7 +136,6 @@ public final class GenesisFile {
                 entries(genesis.storage()),
                 entries(genesis.execution()));
         ObjectNode fields = JSON.valueToTree(document);
-        genesis.blsKeys().forEach(key -> fields.withArray(BLS_KEYS).add(key.toString()));
         signed.signatures()
                 .forEach((member, signature) ->
                         fields.withArray(SIGNATURES).addPOJO(new SignatureEntry(member, signature.toString())));
@@ -175,20 +170,7 @@ public final class GenesisFile {
         }
     }
 
-    private static List<Bls.Key> blsKeys(@Nullable JsonNode list) {
-        if (list == null) {
-            return List.of();
-        }
-        return Arrays.stream(present(JSON.treeToValue(list, String[].class)))
-                .map(hex -> {
-                    MalformedException.require(
-                            present(hex).matches("\\p{XDigit}{288}"), "a BLS key is not 288 hex digits");
-                    return new Bls.Key(HexFormat.of().parseHex(hex));
-                })
-                .toList();
-    }
-
-    private static Genesis toGenesis(Document document, List<Bls.Key> blsKeys) {
+    private static Genesis toGenesis(Document document) {
         MalformedException.require(
                 document.protocolVersion() == Genesis.PROTOCOL_VERSION, "it is for another version of the protocol");
         var genesis = new Genesis(
@@ -203,8 +185,7 @@ public final class GenesisFile {
                         committee(Layer.ORDERING, document.ordering()),
                         committee(Layer.STORAGE, document.storage()),
                         committee(Layer.EXECUTION, document.execution())),
-                new OpeningAccounts.Pin(document.accounts(), fromHex(document.accountsHash(), Hash::read)),
-                blsKeys);
+                new OpeningAccounts.Pin(document.accounts(), fromHex(document.accountsHash(), Hash::read)));
         MalformedException.require(
                 genesis.network().toString().equals(document.network()),
                 "its contents do not hash to the network that it names, so it has been changed");

@@ -22,10 +22,6 @@ public interface Statement extends Encodable {
         Kind(int tag) {
             this.tag = tag;
         }
-
-        public boolean goesInCertificates() {
-            return this == PIECE_HELD || this == VOTE;
-        }
     }
 
     Kind statementKind();

@@ -52,8 +52,7 @@ public sealed interface OrderingMessage extends Message {
             certificates = List.copyOf(certificates);
             yourVotes = List.copyOf(yourVotes);
             MalformedException.require(
-                    certificates.size() <= 2 + Vote.Choice.values().length
-                            && yourVotes.size() <= Vote.Choice.values().length,
+                    certificates.size() <= 2 && yourVotes.size() <= Vote.Choice.values().length,
                     "an answer to a start check shows too much");
         }
     }

@@ -15,10 +15,7 @@ public record Identity(NodeId self, Signer signer, Verifier verifier) {
     }
 
     public Signature sign(Statement statement) {
-        byte[] message = genesis().bytesToSign(statement);
-        return genesis().aggregates() && statement.statementKind().goesInCertificates()
-                ? signer.bls().sign(message)
-                : signer.sign(message);
+        return signer.sign(genesis().bytesToSign(statement));
     }
 
     public <S extends Statement> Signed<S> signed(S statement) {

@@ -14,7 +14,6 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +30,7 @@ record CommitteeCheck(Genesis genesis, Committee committee, SignatureScheme sche
         if (!committee.has(signer)) {
             return Fault.UNKNOWN_SIGNER;
         }
-        boolean valid = aggregates() && statement.statementKind().goesInCertificates()
-                ? aggregate().holds(statement, List.of(signer), List.of(signature))
-                : scheme.verify(committee.key(signer), genesis.bytesToSign(statement), signature);
+        boolean valid = scheme.verify(committee.key(signer), genesis.bytesToSign(statement), signature);
         return valid ? null : Fault.BAD_SIGNATURE;
     }
 
@@ -43,9 +40,6 @@ record CommitteeCheck(Genesis genesis, Committee committee, SignatureScheme sche
 
     /** A verdict on each, in order, for the price of one joint check unless somebody forges for the first time. */
     <S extends Statement> List<Verdict<Signed<S>>> each(List<Signed<S>> statements, Forgers forgers) {
-        if (aggregates()) {
-            return aggregate().each(statements, forgers);
-        }
         var joint = new BitSet();
         var claims = new ArrayList<Claim>();
         for (int i = 0; i < statements.size(); i++) {
@@ -78,12 +72,6 @@ record CommitteeCheck(Genesis genesis, Committee committee, SignatureScheme sche
         if (!committee.has(signatures.entries().getLast().signer())) {
             return Fault.UNKNOWN_SIGNER;
         }
-        if (signatures.aggregated() != aggregates()) {
-            return Fault.BAD_SIGNATURE;
-        }
-        if (aggregates()) {
-            return aggregate().holds(statement, signatures) ? null : Fault.BAD_SIGNATURE;
-        }
         var message = Bytes.wrap(genesis.bytesToSign(statement));
         List<Claim> claims = signatures.entries().stream()
                 .map(entry -> new Claim(committee.key(entry.signer()), message, entry.signature()))
@@ -100,18 +88,6 @@ record CommitteeCheck(Genesis genesis, Committee committee, SignatureScheme sche
                 bySigner.put(signed.signer(), signed.signature());
             }
         }
-        return bySigner.size() == committee.quorum() ? Optional.of(combine(bySigner)) : Optional.empty();
-    }
-
-    Signatures combine(SortedMap<Integer, Signature> checked) {
-        return aggregates() ? Signatures.aggregateOf(checked) : Signatures.of(checked);
-    }
-
-    private boolean aggregates() {
-        return !genesis.blsKeys(committee.layer()).isEmpty();
-    }
-
-    private AggregateCheck aggregate() {
-        return new AggregateCheck(genesis, genesis.blsKeys(committee.layer()));
+        return bySigner.size() == committee.quorum() ? Optional.of(Signatures.of(bySigner)) : Optional.empty();
     }
 }

@@ -6,12 +6,10 @@ import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.SignatureScheme;
-import granary.protocol.crypto.Signatures;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Signed;
 import granary.protocol.genesis.Statement;
 import java.util.List;
-import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what storage nodes sign. It needs no transaction bytes, so the ordering layer can use it. */
@@ -36,11 +34,6 @@ public final class StorageVerifier {
     /** A verdict on each holder's {@linkplain AvailabilityCertificate#held promise}, taken from its own link. */
     public List<Verdict<Signed<Statement>>> holders(List<Signed<Statement>> promises, Forgers forgers) {
         return storage.each(promises, forgers);
-    }
-
-    /** Promises that were checked, in the form that this network's certificates have. */
-    public Signatures combine(SortedMap<Integer, Signature> promises) {
-        return storage.combine(promises);
     }
 
     public Verdict<AvailabilityCertificate> certificate(AvailabilityCertificate certificate) {

@@ -7,6 +7,7 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signature;
+import granary.protocol.crypto.Signatures;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
@@ -69,9 +70,8 @@ final class RogueDispersals {
             open.remove(batch);
             batchOpen
                     .certified()
-                    .accept(new Available(new AvailabilityCertificate(
-                            batchOpen.signed(),
-                            scene.identity().verifier().storage().combine(batchOpen.holders()))));
+                    .accept(new Available(
+                            new AvailabilityCertificate(batchOpen.signed(), Signatures.of(batchOpen.holders()))));
         }
         return true;
     }

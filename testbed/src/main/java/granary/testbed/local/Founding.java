@@ -1,6 +1,5 @@
 package granary.testbed.local;
 
-import granary.protocol.crypto.Bls;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Committee;
@@ -23,7 +22,6 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Makes a local network's keys, genesis and empty nodes. If it is interrupted, it can start over. */
@@ -53,13 +51,7 @@ final class Founding {
         var members = new DemoMembers(plan, keys);
         OpeningAccounts accounts = members.openingAccounts();
         var genesis = new Genesis(
-                "local",
-                created.toEpochMilli(),
-                Timing.STANDARD,
-                members.members(),
-                committees(ports),
-                accounts.pin(),
-                blsKeys());
+                "local", created.toEpochMilli(), Timing.STANDARD, members.members(), committees(ports), accounts.pin());
         GenesisFile.writeAccounts(accounts, layout.genesis());
         GenesisFile.write(members.sign(genesis), layout.genesis());
         genesis.nodes().parallelStream().forEach(node -> createNode(genesis, node));
@@ -73,13 +65,6 @@ final class Founding {
         Files.delete(layout.unfinished());
         Folders.sync(layout.dir());
         return genesis;
-    }
-
-    private List<Bls.Key> blsKeys() {
-        return Stream.of(Layer.ORDERING, Layer.STORAGE)
-                .flatMap(layer -> IntStream.range(0, plan.size().of(layer)).mapToObj(index -> new NodeId(layer, index)))
-                .map(node -> keys.node(node).bls().key())
-                .toList();
     }
 
     private void createNode(Genesis genesis, NodeId node) {
