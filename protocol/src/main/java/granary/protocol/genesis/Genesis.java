@@ -22,9 +22,6 @@ public final class Genesis implements Encodable {
     /** Membership is fixed for now. The epoch is signed all the same, so that a change needs no new formats. */
     public static final long FIRST_EPOCH = 0;
 
-    /** From the environment, for comparing with one build. */
-    private static final int PREFERRED_DISPERSERS = Integer.parseInt(System.getenv().getOrDefault("DISPERSERS", "4"));
-
     private final String name;
     private final long createdMillis;
     private final Timing timing;
@@ -130,7 +127,7 @@ public final class Genesis implements Encodable {
 
     /** How many dispersers, from the top of the ranking, share the load when all is well. */
     public int preferredDispersers() {
-        return Math.min(PREFERRED_DISPERSERS, storage().size() / 2);
+        return Math.min(4, storage().size() / 2);
     }
 
     /**

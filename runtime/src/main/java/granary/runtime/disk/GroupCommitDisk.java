@@ -97,11 +97,9 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
             Request request = queue.remove();
             group.add(request);
             for (Writes.Change change : request.writes().changes()) {
-                if (change instanceof Writes.Put put) {
-                    int length = put.key().length() + put.value().length();
-                    bytes += length;
-                    monitor.count("disk.table_bytes." + put.key().array()[0], length);
-                }
+                bytes += change instanceof Writes.Put put
+                        ? put.key().length() + put.value().length()
+                        : 0;
             }
         }
         if (bytes > 0) {
