@@ -81,11 +81,10 @@ is hardest to get right.
 
 ## Wrong guesses
 
-- We expected a 50 ms timer to trade some CPU for 25 ms of latency. It gave eight times the median. On separate machines,
+- On paper a 50 ms timer trades some CPU for 25 ms of latency. It gave eight times the median. On separate machines,
   where the CPU is there to spend, it might still win; that was not tried.
 - The shared beat was meant to brake a full machine. With 12 dispersers it did not: the machine stayed at 69 to 78 batches a
   second, where the slowest beat gives 30. We did not trace why.
-- Thin batches were expected to waste the holders' disks on headers and paths. While they kept up it was under a tenth. The
-  orderers' disks tripled.
+- Four dispersers were taken for the fat end. Two were better on every count but the disperser's own load.
 
 The starting design's 110 ms was right: from 20 to 40 batches a second cost 1.6 to 2.6 cores in the quiet runs, or 80 to 130 ms each.
