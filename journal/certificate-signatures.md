@@ -55,7 +55,7 @@ batches, the beat had slowed.
 |---|---:|---:|
 | Sign | 7 µs | 200 µs |
 | Check one | 47 µs | 1,490 µs |
-| Check a certificate of 40 | about 570 µs with AVX2, from [batch verification](batch-verification.md)'s 14 µs each | 1,560 µs |
+| Check a certificate of 40 | about 450 µs with AVX2, from [batch verification](batch-verification.md)'s 11.3 µs each | 1,560 µs |
 | Add up 40 | | 760 µs |
 
 ## The choice
@@ -73,12 +73,12 @@ figure shows point the same way:
 
 ## Wrong guesses, and what a proponent could still do
 
-"The same CPU" was true of checking a list one signature at a time: 40 × 37 µs is 1.5 ms. Batch verification made lists nearly three times
+"The same CPU" was true of checking a list one signature at a time: 40 × 30 to 47 µs is 1.2 to 1.9 ms. Batch verification made lists nearly three times
 cheaper, and that decided it.
 
 Two savings were not built. Orderers spend a pairing check on the leader's vote in each proposal, about 0.45 cores in all. And a
 block's four certificates could share one final exponentiation; from 380 µs for a Miller loop and 520 for that, we estimate
 0.8 ms each, or up to 1.3 cores less. Together they would close about half of the gap.
 
-Look again if committees grow beyond about 160 nodes, where a quorum's list costs as much to check as a pairing, or if orderers'
+Look again if committees grow beyond about 200 nodes, where a quorum's list costs as much to check as a pairing, or if orderers'
 disks become dear. Fewer dispersers ([batch size](batch-size.md)) would be the cheaper way to nearly halve those.
