@@ -30,6 +30,7 @@ public final class OrderingNode implements NodeMachine {
     private final EvidenceLocker locker;
     private final ChainServer server;
     private final Simplex simplex;
+    private final Scrubber scrubber;
 
     public OrderingNode(Identity identity, Host host, Disk disk) {
         this.host = host;
@@ -39,6 +40,7 @@ public final class OrderingNode implements NodeMachine {
         locker = new EvidenceLocker(disk);
         server = new ChainServer(host, tree.chain());
         simplex = new Simplex(identity, host, deferring, tree, lag, locker, server);
+        scrubber = new Scrubber(identity.verifier(), host, deferring, tree.chain());
     }
 
     /**
@@ -64,6 +66,7 @@ public final class OrderingNode implements NodeMachine {
     @Override
     public void start() {
         simplex.start();
+        scrubber.start();
     }
 
     @Override

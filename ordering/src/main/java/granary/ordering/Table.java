@@ -22,7 +22,9 @@ enum Table {
     PENDING_BLOCKS(6),
     FINAL_BLOCKS(7),
     FINALIZATIONS(8),
-    GAPS(9);
+    GAPS(9),
+    /** The height through which the current pass of the scrubber has come. */
+    SCRUBBED(10);
 
     private final int tag;
 

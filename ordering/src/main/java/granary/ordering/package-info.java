@@ -30,7 +30,8 @@
  *   <li><b>Executors:</b> their word on their progress can hold back batches only if an honest one agrees.
  *   <li><b>Followers and clients:</b> they get one parked request each, and a budget ({@code ChainServer}).
  *   <li><b>Its own clock:</b> it decides when to vote, never whether a block is valid.
- *   <li><b>Its own disk:</b> on every start it asks its peers whether that is old or empty ({@code StartCheck}).
+ *   <li><b>Its own disk:</b> on every start it asks its peers whether that is old or empty ({@code StartCheck}), and
+ *       it keeps reading its old blocks again ({@code Scrubber}).
  * </ul>
  *
  * <h2>Invariants</h2>
