@@ -96,10 +96,10 @@ class CollectorTest {
     }
 
     @Test
-    void nodeWhoseVotesAreAlwaysTooLateForACertificateStillGetsItsTurns() {
+    void nodeThatMissedARollCallAndIsTooSlowForAnyCertificateStillGetsItsTurn() {
         List<SimNode> leaders = cluster.nextLeaders(8);
         SimNode slow = leaders.getLast();
-        leaders.get(1).crash();
+        leaders.getFirst().pause();
         cluster.world.links().drop(envelope -> {
             boolean delayed = envelope.from() == slow && envelope.carries(Cast.class);
             if (delayed) {
@@ -107,6 +107,9 @@ class CollectorTest {
             }
             return delayed;
         });
+        // It is not told of the batch, so the others have nullified the view before its own timer is up.
+        cluster.awaitOrdered(cluster.offer(
+                cluster.batches.next(0), cluster.world.genesis().ordering().nodesExcept(slow.id())));
 
         assertLeadsABlockInItsNextTurn(slow);
     }
