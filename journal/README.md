@@ -7,7 +7,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 | The whole | [three layers](three-layers.md), [machines and ports](ports.md), [the runtime](runtime.md), [receipts](receipts.md) |
 | Arithmetic | [the signature rule](signature-rule.md), [batch verification](batch-verification.md), [lists or BLS](certificate-signatures.md), [the erasure code](erasure-code.md) |
 | Storage | [the batch budget](batch-budget.md), [batch size](batch-size.md), [healing](healing.md) |
-| Ordering | [Simplex](simplex.md), [leader timers](leader-timers.md), [the fence](fence.md) |
+| Ordering | [Simplex](simplex.md), [collecting votes](vote-collection.md), [leader timers](leader-timers.md), [the fence](fence.md) |
 | Execution | [the id window](id-window.md), [what a transfer costs](executor-cost.md), [checkpoints and snapshots](checkpoints-and-snapshots.md) |
 | Clients | [fail-over](client-failover.md), [the wait while machines fail](failover.md), [overload](overload.md) |
 | Operating | [deployment](deployment.md) |

@@ -65,6 +65,37 @@ censor cannot restart the interval. Against censors that propose empty blocks, p
 rule and 114 with it, because an empty block starts no interval anyway. It is kept for a censor that
 includes one token certificate, which was not measured.
 
+## Changes since votes go to a collector
+
+A round of votes now has [one more hop](vote-collection.md), so the full timer is six times the median and the short one
+40 ms plus twice the median. Absence is judged only by nullified views, and lasts a short timer before it counts.
+
+With certificates arriving on a 200 ms beat, ten equivocators in a row cost 1,842 ms, far more than the table above shows.
+Each got its block notarized but not finalized, and the next was not due until the next beat. So once two blocks in a row
+have missed their finalization, the next is due at once. And a leader caught equivocating is skipped for 2,048 views; whoever
+catches it shows both votes to all, since a turn is skipped only if a quorum skips it.
+
+| Ten leaders in a row, on that beat | At first, links of 0.5 to 2 ms | Links of 8 to 32 ms |
+|---|---|---|
+| Killed | 85 ms | 1,132 ms |
+| Paused | 577 | 1,698 |
+| `silent` | 578 | 1,463 |
+| `censor` | 261 | 1,044 |
+| `uncertified` | 150 | 965 |
+| `equivocate` | 259 | 880 |
+| `slow-leader` | 889 | 1,172 |
+| Vote but never propose | 1,440 | **2,658** |
+
+The last is over the 2 s that is aimed at, and is not among the liars that `bench` has.
+
+**Restarted orderers** were worse leaders than dead ones: on a busy machine, ordering took 400 to 660 ms for the 20 s after ten
+came back, against 50 to 100 while they were down. So peers skip the turns of a node that started while the chain was growing,
+for 20 s, unless more than f are away.
+
+**A rule that was built and dropped:** cast the last vote that a nullification needs without waiting for one's own timer, so
+that a returning quorum resumes sooner. Its test passed without it. The stalled view's leader is nearly always either
+disconnected or has nullified the view itself, and both already end the wait.
+
 ## What remains
 
 A liar can still take the short timer on each of its turns, or a little more without being suspected:

@@ -14,6 +14,7 @@ means that something the storm waited for never came. Seeds shift with any chang
 | certificates-unchecked | seed 5, `OrderedCertificates` | `BadProposalTest.certificateThatIsOneSignatureShort` |
 | client-reads-below-floor | seed 6, `RightAnswers` | `AnswersTest.readBelowWhatWasSeenSavedIsNotBelieved` |
 | client-takes-another-account | none in 100 | `AnswersTest.trueProofOfAnotherAccountIsNotBelieved` |
+| collector-never-bypassed (added later) | none in 5 | `CollectorTest.nextLeadersAreNotLeftBehindByACollectorThatTellsOnlyAQuorum` |
 | execution-quorum-short | seed 5, no progress | `GenesisTest.fullSizeHasTheThresholdsOfTheDesign` |
 | executor-reads-below-floor | none in 100 | `ClientLimitsTest.readWaitsForItsFloor` |
 | fence-one-short | none in 100 | `StartCheckTest.wipedNodeSignsNothingThroughTwoViewsPastTheHighestCertificate` |

@@ -2,7 +2,8 @@
 
 The starting design chose Simplex and listed its rules. This file is about the places where building
 it forced a choice. The timers are in [leader-timers.md](leader-timers.md), and lost disks in
-[fence.md](fence.md).
+[fence.md](fence.md). The figures here are from when every vote went to all, and voters checked each availability certificate as
+it came. [vote-collection.md](vote-collection.md) says what replaced both.
 
 Figures are from the simulator unless marked: 31 orderers, 40 certificates a second with 40
 signatures each, links of 0.5 to 2 ms, syncs of 1 to 4 ms. They count bytes and simulated time, and
@@ -56,6 +57,12 @@ of a block in the gap; see [bugs/ordering.md](bugs/ordering.md).
 
 Only votes are synced. Blocks, certificates and the final chain are written without a sync when they
 arrive, and the disk's promise that a crash loses only a tail puts them under the next vote's sync.
+
+## Old blocks are read again
+
+Nobody may ask for an old block for years, and by then it could have rotted on many disks. So each orderer reads a megabyte
+of its chain every four seconds and checks it as a follower would. Damage is treated as a lost disk. A day of blocks takes
+about ten hours, by arithmetic; a year's would take months, so a long history will need a faster pace, or pruning.
 
 ## Evidence of an equivocating leader
 

@@ -31,3 +31,10 @@
 - **Fix:** one sync when the history becomes complete, and `ready` only after it. The checker now looks at synced data alone.
   Guarded by `DiskLossTest.wipedNodeThatLosesPowerAsItSaysReadyStillHasItsHistory`.
 - **Found by:** the simulator's `TruthfulReadiness`, mixed seed 1798, during rolling wipes with a power loss.
+
+## A run of equivocators stopped the chain for a beat each
+
+- **Symptom:** ten in a row, and nothing was final for 1.8 s, although every view ended within 150 ms.
+- **Cause:** each block was notarized but not finalized, and its successor was not due for 200 ms.
+- **Fix:** after two such blocks the next is due at once, and a proven equivocator's turns are skipped.
+- **Found by:** measuring in the simulator with certificates on a beat. The tests offer them at random, every 25 ms.
