@@ -92,6 +92,24 @@ The last is over the 2 s that is aimed at, and is not among the liars that `benc
 came back, against 50 to 100 while they were down. So peers skip the turns of a node that started while the chain was growing,
 for 20 s, unless more than f are away.
 
+On 104 real processes at 15,000 transfers a second, in single short trials on a machine that was busy with builds:
+
+| Fault, in ordering alone | Seen |
+|---|---|
+| The leader killed, twice, at 40,000 a second | no gap over 350 ms; the worst second's p99 was 348 ms |
+| Ten paused, in two trials | worst second's p99 1,957 ms and 824 ms |
+| Ten `silent`, `censor`, `uncertified`, `equivocate` | 937, 735, 597, 639 ms |
+| Ten `slow-leader` for 15 s | 1,163 ms |
+| Ten killed for 4 s | 576 ms, in the first nine seconds of their return |
+| Eleven paused for 30 s | saving 0.1 s after they resume, and the backlog gone in 13 s |
+| Eleven killed for 30 s, in two trials | saving **3.0 s and 3.1 s** after the command to start them: just over the target |
+
+Even in a small network that last wait was 1.6 s, so about half of it is starting a JVM. The rest was not traced.
+
+**Unexplained:** two trials had a stall with a p99 of 4 s, about 44 s in. One was during `slow-leader`, and one 9 s after ten
+killed orderers had come back. Reads and the clients' own sending were slow as well, and heavy tests were running beside both, so
+we suspect the machine. A third trial, with the same load and no fault, had nothing there.
+
 **A rule that was built and dropped:** cast the last vote that a nullification needs without waiting for one's own timer, so
 that a returning quorum resumes sooner. Its test passed without it. The stalled view's leader is nearly always either
 disconnected or has nullified the view itself, and both already end the wait.
