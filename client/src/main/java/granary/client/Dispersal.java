@@ -108,7 +108,7 @@ final class Dispersal {
         if (offer.parcel.journey.trial == null) {
             dispersing.observe(now() - offer.sentMillis);
         }
-        offer.disperser.dispersed(offer.bytes, now());
+        offer.disperser.dispersed(offer.bytes, offer.sentMillis, now());
         if (offer.isLive()) {
             offer.become(State.DISPERSED);
             offer.parcel.journey.dispersedMillis = now();

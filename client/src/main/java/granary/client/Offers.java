@@ -28,6 +28,10 @@ final class Offers {
         final List<Pending> contents;
         final int bytes;
         final long sentMillis;
+
+        /** When a later submission was first seen to have been dispersed before it. */
+        long overtakenMillis = Long.MAX_VALUE;
+
         private State state = State.UNANSWERED;
         private boolean answered;
 

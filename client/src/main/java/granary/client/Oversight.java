@@ -21,12 +21,18 @@ final class Oversight {
     /** Time for other executors to answer a watch, and for the rest of a block's results to arrive. */
     private static final long BENEFIT_OF_DOUBT_MILLIS = 150;
 
+    /** Faults come in all layers at once, so for this long after one move, the next needs so many times the evidence. */
+    private static final long TROUBLED_MILLIS = 10_000;
+
+    private static final int TROUBLED_FACTOR = 2;
+
     private final Clock clock;
     private final long batchLifetimeMillis;
     private final LedgerClock ledger;
     private final DisperserChoice dispersers;
     private final Dispersal dispersal;
     private final Watching watching;
+    private long convictedMillis = LedgerClock.NEVER;
 
     Oversight(
             Genesis genesis,
@@ -78,7 +84,7 @@ final class Oversight {
     }
 
     /**
-     * Silence is timed from the disperser's last answer, since our own earlier parcels may be queued before this one. A
+     * Silence is timed from the disperser's last answer, since our own earlier parcels may be queued before this one, but answers to later ones excuse nothing. A
      * candidate gets longer, because it starts cold, and loses its parcels anyway as soon as another has proven itself.
      */
     private void giveUpIfSilent(Offer offer) {
@@ -87,7 +93,11 @@ final class Oversight {
         }
         long quietMillis = now() - Math.max(offer.sentMillis, offer.disperser.dispersedMillis());
         int doublings = offer.disperser.isTrusted() ? 0 : Math.max(1, dispersers.fruitlessRounds());
-        if (quietMillis >= dispersal.dispersing.millisAfter(1 + doublings)
+        if (offer.disperser.answeredThroughMillis() > offer.sentMillis) {
+            offer.overtakenMillis = Math.min(offer.overtakenMillis, now());
+        }
+        if (now() - offer.overtakenMillis >= caution() * ORDERING_MILLIS
+                || quietMillis >= dispersal.dispersing.millisAfter(1 + doublings)
                 || offer.disperser.struckMillis() >= offer.sentMillis) {
             dispersal.strike(offer, "silent");
             offer.become(State.GIVEN_UP);
@@ -127,7 +137,7 @@ final class Oversight {
         // Certificates are ordered in turn, so a later one's receipt needs no allowance for the leaders.
         boolean overtaken = offer.disperser.servedThroughMillis() > journey.dispersedMillis;
         long allowedMillis = Patience.backedOff(
-                Math.max(ORDERING_MILLIS, dispersal.saving.leastMillis()), dispersers.fruitlessRounds());
+                Math.max(caution() * ORDERING_MILLIS, dispersal.saving.leastMillis()), dispersers.fruitlessRounds());
         long pastMillis = seenMillis - journey.dispersedMillis - allowedMillis;
         return overtaken ? Math.max(0, pastMillis) : pastMillis;
     }
@@ -147,6 +157,7 @@ final class Oversight {
         for (Offer offer : journey.offers) {
             if (offer.isLive() && offer.sentMillis == journey.sentMillis && dispersal.strike(offer, "passed_over")) {
                 offer.disperser.passedOver(now());
+                convictedMillis = journey.trial == null ? now() : convictedMillis;
             }
             offer.become(State.GIVEN_UP);
         }
@@ -166,6 +177,10 @@ final class Oversight {
             offer.become(State.GIVEN_UP);
         }
         dispersal.enqueue(parcel, null);
+    }
+
+    private int caution() {
+        return dispersers.home() == null || now() - convictedMillis < TROUBLED_MILLIS ? TROUBLED_FACTOR : 1;
     }
 
     private long doubtMillis() {

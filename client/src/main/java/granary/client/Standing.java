@@ -24,6 +24,7 @@ final class Standing {
     private long pausedUntilMillis = LedgerClock.NEVER;
     private long busySinceMillis = LedgerClock.NEVER;
     private long dispersedMillis = LedgerClock.NEVER;
+    private long answeredThroughMillis = LedgerClock.NEVER;
     private long struckMillis = LedgerClock.NEVER;
     private long passedOverMillis = LedgerClock.NEVER;
     private long servedThroughMillis = LedgerClock.NEVER;
@@ -51,10 +52,16 @@ final class Standing {
         offeredBytes -= bytes;
     }
 
-    void dispersed(int bytes, long nowMillis) {
+    void dispersed(int bytes, long sentMillis, long nowMillis) {
+        answeredThroughMillis = Math.max(answeredThroughMillis, sentMillis);
         windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + bytes);
         busySinceMillis = LedgerClock.NEVER;
         dispersedMillis = nowMillis;
+    }
+
+    /** When the latest submission that it has dispersed was sent. */
+    long answeredThroughMillis() {
+        return answeredThroughMillis;
     }
 
     long dispersedMillis() {
