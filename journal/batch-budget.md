@@ -34,6 +34,8 @@ figures include each bucket's opening burst. The preferred four lost nothing in 
 The wrong guess was that recent use shows who is competing. A flooder that must wait ten seconds for each large batch
 looks idle for nine of them. Being told to wait is the better sign.
 
+Later, the four stand-ins got [a claim on the batch rate](failover.md) too.
+
 ## Decisions that go with it
 
 - **A disperser paces itself by its own holder's quotas,** not by the "deferred" answers of others. A liar's answer then

@@ -20,6 +20,8 @@ nodes. Counting the requests that a healer gets from others fails because fetche
 The price: twenty liars that claim to be healing slow an honest healer tenfold, and twenty real healers are as slow
 on twenty machines as on one.
 
+Later, pieces that a node never signed for were made to [wait, and start gently](failover.md).
+
 **Certificates are checked again only when it matters.** Checking one costs 41 signatures, or about 3 cores at 1,900 a
 second. So a node checks the one that would make it declare a loss, and any whose pieces have not come in 5 s. A healed
 piece is checked against the root in any case.

@@ -49,6 +49,11 @@ follow that smoothly. Storage is stopped only at a debt of 4 s. This was argued 
 | Sent again | 46,686 of 3,124,208 |
 | The longest wait | 22.7 s, which the rule gives to whoever offers most |
 
+With 11 orderers paused for 30 s at 15,000 a second, saving resumed 0.3 s after they woke, and the backlog was gone after
+9 s. Dispersers said `Busy` meanwhile, so most of it had waited in the clients.
+
+Two whole minutes at 80,000 were not run here, so the pacing above has not been seen on real processes.
+
 `WindowTest` runs 45 windows against a queue at 20,000 and 50,000 a second: the queue never runs dry, and a member that
 offers nine times as much as the others gets less than a quarter more.
 
