@@ -44,8 +44,9 @@ follow that smoothly. Storage is stopped only at a debt of 4 s. This was argued 
 
 | | |
 |---|---|
-| 200,000 at once | done in 6.7 s. The p50 of the following seconds stayed under 360 ms |
-| 80,000 a second | about 73,000 saved a second, never 0.4 s without a save. Nobody was told `Busy` |
+| 200,000 at once | done in 6.8 s. The other members' worst p99 was 629 ms |
+| 80,000 a second | 67,700 saved a second over the last 25 s, never 0.4 s without a save. Nobody was told `Busy` |
+| Fairness | the eight members that offered 1,960 to 6,600 a second got 1,350 to 1,980, in no order. Those under 1,400 got nearly all |
 | Sent again | 46,686 of 3,124,208 |
 | The longest wait | 22.7 s, which the rule gives to whoever offers most |
 
