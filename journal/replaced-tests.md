@@ -79,7 +79,7 @@ workload of a fault test was changed.
 |---|---|
 | `SimplexPitfallsTest.halfThatMissedTheNotarization…` also drops the collector's certificate, and asserts `collectors.failed` in place of `backfill.requests` | **The fault is harsher, but it was weaker in one way.** Those nodes now ask because their collector is late, so it no longer showed that a vote from a later view makes a node ask. `nodeThatSeesAVoteFromALaterViewAsksTheVoterForTheCertificate` restores that, and catches the planted `never-asks-a-peer-that-is-ahead` |
 | Planted `no-re-encoding` moved from `rebuild` to `decode` | **As strict for executors, weaker for healers,** whose comparison lost its tests. `BatchVerifierTest` now checks both |
-| Planted `executor-reads-below-floor`, `expired-batch-is-no-strike`, `ranking-has-no-claim`, `signature-cached-by-root`, `wrong-key-pays` | The same bugs, where the code has moved, with the same tests |
+| Planted `executor-reads-below-floor`, `expired-batch-is-no-strike`, `ranking-has-no-claim`, `signature-cached-by-root`, `wrong-key-pays` | The same bugs, where the code has moved. Each was planted again, and its test caught it |
 | `HealingPaceTest`: 45-50 MB/s became 60-67, and 90-100 became 120-134 | **The upper limits are looser,** in step with a deliberate change from 48 to 64 MB/s, and the lower ones stricter. It checks arithmetic, and injects no fault. Whether the faster pace stalls others is for the campaign's `disks` to show |
 | `FieldTest`: other magnitudes, and zero and odd in place of the canonical form | As strict for the new, unsigned limbs: each operation at the limit of its contract |
 | `Sha256LanesTest`: only lengths of two blocks | As strict: `hashEach` now gives the lanes no others |
@@ -87,6 +87,8 @@ workload of a fault test was changed.
 | `GreedyMemberTest`'s flood, now shared with a case of unequal heaps | Changed by this review, so **not checked by another**. Its seed, load and bounds are as they were |
 | `ClientLimitsTest.watchThatArrivesWhileTheLedgerIsLoadingIsAnswered` holds the loading task, where it slowed the node | Changed by this review, so **not checked by another**. It relied on a random task time being over 2 s, and one more message at connection changed the draw: its premise failed, not its promise. Seed, waits and assertions are as they were, and it catches the planted `watch-dropped-while-loading` |
 | `FailOverTest.aBacklogWhoseWatches…`, rewritten minutes after it was added | Stricter: by its author's record the first form passed on the faulty client, and this one does not. It allows 5 s, not 15 |
+| `CollectorTest.nodeThatMissedARollCallAndIsTooSlow…` replaces `nodeWhoseVotesAreAlwaysTooLate…`, which its author found could not fail | As strict, with the same delay and assertion, and it catches the planted `absent-node-tells-only-the-collector`. It does not notice the loss of only the first half of `Routes.mayLookAbsentIn`, which could cost a node a turn and nothing more |
+| `GapPaceTest`: at most 1,490 gaps left after 10 s became 1,499 | **Looser,** in step with a deliberate first wait of 4 to 9 s. It injects no fault, and all must still be gone in a minute |
 | Liars `Censor`, `Equivocator`, `UncertifiedLeader`, `FloodingDisperser` | Each tells more lies. `Equivocator` sends its votes to all, so it is caught more easily than one that told only the collector; that one could spoil no more than its own vote |
 | Liar `SlowLeader` waits 6 round times, not 8 | As strict: the voters' timer changed likewise, and it stays just inside |
 | The history checker allows for clock skew | Unchanged on one machine, and between times from one machine. Across machines *real-time-order*, *fresh-read* and *no-quorum-no-save* excuse the measured skew and no more, and `merge` refuses a large one. `skewExcusesOnlyWhatItCovers` shows that the first still fails. `merge` takes the times of faults on trust |
