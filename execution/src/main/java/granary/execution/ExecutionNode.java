@@ -62,16 +62,6 @@ public final class ExecutionNode implements NodeMachine {
     private @Nullable String haltedBecause;
     private long lastHeight;
 
-    /** For a node that has its JVM to itself. */
-    public ExecutionNode(Identity identity, Host host, Disk disk, OpeningAccounts opening) {
-        this(
-                identity,
-                host,
-                disk,
-                opening,
-                ExecutionTuning.forHeap(Runtime.getRuntime().maxMemory(), identity.genesis()));
-    }
-
     public ExecutionNode(Identity identity, Host host, Disk disk, OpeningAccounts opening, ExecutionTuning tuning) {
         this.host = host;
         this.opening = opening;

@@ -1,6 +1,7 @@
 package granary.member.node;
 
 import granary.execution.ExecutionNode;
+import granary.execution.ExecutionTuning;
 import granary.ordering.OrderingNode;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.GenesisFile;
@@ -51,7 +52,8 @@ public final class ProductionNode {
             case STORAGE -> (host, disk) -> new StorageNode(identity, host, disk);
             case EXECUTION -> {
                 OpeningAccounts accounts = GenesisFile.readAccounts(identity.genesis(), files.genesisFile());
-                yield (host, disk) -> new ExecutionNode(identity, host, disk, accounts);
+                var tuning = ExecutionTuning.forHeap(Runtime.getRuntime().maxMemory(), identity.genesis());
+                yield (host, disk) -> new ExecutionNode(identity, host, disk, accounts, tuning);
             }
         };
     }
