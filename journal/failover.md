@@ -68,6 +68,7 @@ to see whether it has mended. Before, one late answer put an honest signer behin
 **Gaps are filled late and gently.** Under withholding, 20 honest nodes rebuilt each batch at once, up to 800 pieces a second, in
 code that no compiler had seen. Nobody counts on those pieces, so `GapPace` waits 4 to 9 s and then takes about a minute. The
 price is that a certificate stays without margin for that much longer. Pieces that a node owes, and a wiped node, do not wait.
+Our first pace never caught up with liars that kept on withholding: see [the bug](bugs/storage.md#gaps-were-filled-exactly-as-fast-as-liars-made-them).
 
 ## Cold starts on a shared machine
 

@@ -31,3 +31,19 @@ and the restart could undo an unsynced deletion. They now force a sync first.
 - **Fix:** signers come first, and one in doubt is asked without being counted on. Overdue pieces at executors fell from 47,778 to
   8,114 in like runs.
 - **Found by:** `bench` at 15,000 a second.
+
+## Gaps were filled exactly as fast as liars made them
+
+- **Symptom:** honest storage nodes said "rebuilding N pieces that it lacks" for as long as anybody watched, with N steady: about
+  280 on most nodes of one full-size run. They still signed and served, but an operator who waits for "ready" would wait for ever.
+- **Cause:** `GapPace` filled a thirtieth of the largest backlog each second. While withholding dispersers keep making gaps, the
+  backlog grows until that rate equals theirs, and stays there: 30 s of gaps. Had it ever emptied, the slow start would have begun
+  again and let it grow back. We had thought only of an absence, which ends.
+- **Fix:** the rate is a thirtieth of the largest backlog or of the gaps made in the last 45 to 50 s, whichever is more. That outruns
+  a steady stream by half, and the slow start is not repeated while the stream lasts. After a restart the two numbers are about the
+  same, and so is the pace. `HealingPace` still caps the bytes. Guarded by `GapPaceTest.aSteadyStreamOfGapsIsOutrunAndStaysSo`.
+- **Price:** under lasting withholding, healing runs at up to 1.7 times the liars' rate until it has caught up, in about a minute
+  and a half, and at their rate from then on.
+- **Found by:** five of 96,000 simulator seeds (`--size mixed`). 20704584, 20760030 and 20776704 are in `failed-seeds.csv`; 20721613
+  and 20802730 are of full size, and too slow for the tests. The orderer that "cannot reach a quorum" in 20776704 had been cut off
+  for good on purpose, and was not waited for.

@@ -21,6 +21,7 @@ final class Backlog {
     private final Deque<Item> page = new ArrayDeque<>();
     private long nextToRead;
     private long nextToAdd;
+    private long added;
     /** Read from the disk and not yet removed. */
     private int open;
 
@@ -39,7 +40,13 @@ final class Backlog {
         return nextToAdd - nextToRead + open;
     }
 
+    /** How many have been added since this node started. */
+    long added() {
+        return added;
+    }
+
     void add(AvailabilityCertificate certificate, Writes writes) {
+        added++;
         writes.put(key(nextToAdd++), certificate.encode());
     }
 

@@ -1,12 +1,16 @@
 package granary.storage;
 
 import granary.protocol.port.Clock;
+import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
 /**
  * How many gaps to fill each second. Nobody counts on those pieces, and they are mostly missed when the ledger has other
  * troubles: this node has just started cold, perhaps with many others, or liars are dispersing to a bare quorum. So it
  * waits a little, begins gently, and then goes no faster than it must to finish in about half a minute.
+ *
+ * <p>A rate set by the backlog alone would settle where it equals the rate at which gaps appear, and never finish. So the
+ * gaps that appeared lately count too, filled or not, and while they keep coming it does not begin gently again.
  */
 final class GapPace {
     private static final long LEAST_PER_SECOND = 4;
@@ -21,9 +25,15 @@ final class GapPace {
 
     private static final int STEPS = 5;
 
+    /** New gaps count for 45 to 50 s. Filling so many in 30 s outruns a steady stream of them by half. */
+    private static final int RECENT_STEPS = 10;
+
     private final Clock clock;
     private final long quietMillis;
     private final Allowance allowance;
+    private final long[] newGapsByStep = new long[RECENT_STEPS];
+    private long step;
+    private boolean begun;
     private long sinceMillis;
     private long mostGaps;
 
@@ -32,12 +42,20 @@ final class GapPace {
         quietMillis = LEAST_QUIET_MILLIS + random.nextLong(STEP_MILLIS);
         this.clock = clock;
         allowance = new Allowance(250, clock.steadyMillis());
+        step = Math.floorDiv(clock.steadyMillis(), STEP_MILLIS);
+    }
+
+    void onNewGaps(long count) {
+        endIfCalm();
+        forgetOldSteps();
+        newGapsByStep[Math.floorMod(step, RECENT_STEPS)] += count;
     }
 
     /** Zero if another of so many gaps may be filled now. */
     long waitMillis(long gaps) {
         long nowMillis = clock.steadyMillis();
-        if (mostGaps == 0) {
+        if (!begun) {
+            begun = true;
             sinceMillis = nowMillis;
         }
         mostGaps = Math.max(mostGaps, gaps);
@@ -45,7 +63,8 @@ final class GapPace {
             return RECHECK_MILLIS;
         }
         long halvings = Math.max(0, STEPS - (nowMillis - sinceMillis) / STEP_MILLIS);
-        return allowance.waitMillis(Math.max(LEAST_PER_SECOND, (mostGaps / FINISH_SECONDS) >> halvings), nowMillis);
+        long perSecond = Math.ceilDiv(Math.max(mostGaps, recentGaps()), FINISH_SECONDS);
+        return allowance.waitMillis(Math.max(LEAST_PER_SECOND, perSecond >> halvings), nowMillis);
     }
 
     void charge() {
@@ -54,5 +73,26 @@ final class GapPace {
 
     void allFilled() {
         mostGaps = 0;
+        endIfCalm();
+    }
+
+    /** A trickle that the least rate keeps up with does not spare the next burst its gentle start. */
+    private void endIfCalm() {
+        if (mostGaps == 0 && recentGaps() <= LEAST_PER_SECOND * FINISH_SECONDS) {
+            begun = false;
+        }
+    }
+
+    private long recentGaps() {
+        forgetOldSteps();
+        return Arrays.stream(newGapsByStep).sum();
+    }
+
+    private void forgetOldSteps() {
+        long current = Math.floorDiv(clock.steadyMillis(), STEP_MILLIS);
+        for (long next = Math.max(step, current - RECENT_STEPS) + 1; next <= current; next++) {
+            newGapsByStep[Math.floorMod(next, RECENT_STEPS)] = 0;
+        }
+        step = current;
     }
 }

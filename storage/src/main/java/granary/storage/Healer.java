@@ -46,6 +46,7 @@ final class Healer {
     private final GapPace gapPace;
     private final Map<Hash, Repair> repairs = new HashMap<>();
     private long bytesInRepair;
+    private long gapsCounted;
     private boolean resting;
     private long nextAnnouncementMillis = Long.MIN_VALUE;
 
@@ -71,6 +72,8 @@ final class Healer {
 
     /** In waves, so that each peer gets many requests in one write, and answers them in one. */
     void healMore() {
+        gapPace.onNewGaps(missing.gaps().added() - gapsCounted);
+        gapsCounted = missing.gaps().added();
         if (repairs.size() > MAX_BATCHES / 2 || bytesInRepair > MAX_BYTES / 2) {
             return;
         }
