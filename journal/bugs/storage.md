@@ -41,9 +41,13 @@ and the restart could undo an unsynced deletion. They now force a sync first.
   again and let it grow back. We had thought only of an absence, which ends.
 - **Fix:** the rate is a thirtieth of the largest backlog or of the gaps made in the last 45 to 50 s, whichever is more. That outruns
   a steady stream by half, and the slow start is not repeated while the stream lasts. After a restart the two numbers are about the
-  same, and so is the pace. `HealingPace` still caps the bytes. Guarded by `GapPaceTest.aSteadyStreamOfGapsIsOutrunAndStaysSo`.
+  same, and so is the pace. Guarded by `GapPaceTest.aSteadyStreamOfGapsIsOutrunAndStaysSo`.
 - **Price:** under lasting withholding, healing runs at up to 1.7 times the liars' rate until it has caught up, in about a minute
   and a half, and at their rate from then on.
+- **Limit:** `HealingPace` still caps the bytes: 128 MB of batches a second, shared among all that heal in bulk. Each withheld batch
+  is rebuilt by about 20 nodes, so by our arithmetic liars that withhold more than about 6 MB a second make gaps faster than they are
+  filled, for as long as they keep it up. Without the cap they could make the ledger read twenty times what they send.
 - **Found by:** five of 96,000 simulator seeds (`--size mixed`). 20704584, 20760030 and 20776704 are in `failed-seeds.csv`; 20721613
-  and 20802730 are of full size, and too slow for the tests. The orderer that "cannot reach a quorum" in 20776704 had been cut off
+  and 20802730 are of full size, and too slow for the tests. All five now pass.
+  The orderer that "cannot reach a quorum" in 20776704 had been cut off
   for good on purpose, and was not waited for.
