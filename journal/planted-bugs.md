@@ -40,6 +40,8 @@ means that something the storm waited for never came. Seeds shift with any chang
 | suspects-unbounded | none in 100 | `BadLeaderTest.atMostAThirdAreSuspectedWhenEveryLeaderFails` |
 | verifier-one-short | seed 5, `OrderedCertificates` | `ProofsTest.oneSignatureShortIsNoQuorumInAnyLayer` |
 | view-skipped | none in 100 | `SimplexPitfallsTest.blockThatSkipsAViewGetsNoVoteUntilThatViewsNullificationIsShown` |
+| own-vote-counted-early (added later) | seed 1, `HonestVotes` | `CollectorsOwnVoteTest.isNotCountedWhileItsSyncIsUnfinished` |
+| flood-never-paced (added later) | none in 25 | `GreedyMemberTest.aFloodOfTransactionsThatAreAllRefusedCannotGrowTheIdWindowBeyondItsBound` |
 | vote-not-synced | seed 1, `HonestVotes` | `CrashTest.wholeClusterLosesPowerAgainAndAgain` |
 | votes-forgotten | seed 1, no progress | `SimplexPitfallsTest.secondProposalGetsNoVoteAfterARestart` |
 | wrong-key-pays | seed 1, `HonestRoots` | `LedgerTest.strangerCannotUseUpAnId` |

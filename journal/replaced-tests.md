@@ -84,11 +84,26 @@ workload of a fault test was changed.
 | `FieldTest`: other magnitudes, and zero and odd in place of the canonical form | As strict for the new, unsigned limbs: each operation at the limit of its contract |
 | `Sha256LanesTest`: only lengths of two blocks | As strict: `hashEach` now gives the lanes no others |
 | `ScalarTest`, `ledger/ProofsTest`, `LedgerTest`, `LinksTest`, `NodeHostTest` | Follow new interfaces. The first two try more cases. `LinksTest` keeps its impostors, and adds a replayed certificate |
-| `GreedyMemberTest`'s flood, now shared with a case of unequal heaps | Changed by this review, so **not checked by another**. Its seed, load and bounds are as they were |
-| `ClientLimitsTest.watchThatArrivesWhileTheLedgerIsLoadingIsAnswered` holds the loading task, where it slowed the node | Changed by this review, so **not checked by another**. It relied on a random task time being over 2 s, and one more message at connection changed the draw: its premise failed, not its promise. Seed, waits and assertions are as they were, and it catches the planted `watch-dropped-while-loading` |
+| `GreedyMemberTest`'s flood, now shared with a case of unequal heaps | Changed by this review, and checked by another below. Its seed, load and bounds are as they were |
+| `ClientLimitsTest.watchThatArrivesWhileTheLedgerIsLoadingIsAnswered` holds the loading task, where it slowed the node | Changed by this review, and checked by another below. It relied on a random task time being over 2 s, and one more message at connection changed the draw: its premise failed, not its promise. Seed, waits and assertions are as they were, and it catches the planted `watch-dropped-while-loading` |
 | `FailOverTest.aBacklogWhoseWatches…`, rewritten minutes after it was added | Stricter: by its author's record the first form passed on the faulty client, and this one does not. It allows 5 s, not 15 |
 | `CollectorTest.nodeThatMissedARollCallAndIsTooSlow…` replaces `nodeWhoseVotesAreAlwaysTooLate…`, which its author found could not fail | As strict, with the same delay and assertion, and it catches the planted `absent-node-tells-only-the-collector`. It does not notice the loss of only the first half of `Routes.mayLookAbsentIn`, which could cost a node a turn and nothing more |
 | `GapPaceTest`: at most 1,490 gaps left after 10 s became 1,499 | **Looser,** in step with a deliberate first wait of 4 to 9 s. It injects no fault, and all must still be gone in a minute |
 | Liars `Censor`, `Equivocator`, `UncertifiedLeader`, `FloodingDisperser` | Each tells more lies. `Equivocator` sends its votes to all, so it is caught more easily than one that told only the collector; that one could spoil no more than its own vote |
 | Liar `SlowLeader` waits 6 round times, not 8 | As strict: the voters' timer changed likewise, and it stays just inside |
 | The history checker allows for clock skew | Unchanged on one machine, and between times from one machine. Across machines *real-time-order*, *fresh-read* and *no-quorum-no-save* excuse the measured skew and no more, and `merge` refuses a large one. `skewExcusesOnlyWhatItCovers` shows that the first still fails. `merge` takes the times of faults on trust |
+
+## Three of those, read again by somebody who wrote none of them
+
+Each bug named here was planted for this reading, and the test failed.
+
+| Change | Verdict |
+|---|---|
+| `ClientLimitsTest.watchThatArrivesWhileTheLedgerIsLoadingIsAnswered` | **As strict, and it can fail** (`watch-dropped-while-loading`). Seed, waits, deadline and assertions are unchanged. It still asserts that the node is loading a second after the watch, which is sent only once. The node is no longer slow at everything, so the watch is now sure to be handled during the loading |
+| `GreedyMemberTest`'s shared flood | **As strict, and it can fail.** Seed, timing, limits, load and both bounds are unchanged, and each executor is built as `Simulation` built it. No planted bug named the case of equal heaps; it catches the new `flood-never-paced`. The unequal case catches `largest-heap-sets-the-pace`. As before, only executor 0 is measured, which has a small heap in both |
+| `CollectorTest.nodeThatMissedARollCallAndIsTooSlow…` | **As strict, and it can fail** (`absent-node-tells-only-the-collector`), as the first reading found. The delay and the assertion are unchanged. The failed leader is now the first, and paused, where the second was crashed; `nodeThatMissedARollCallGetsItsTurnOnceItIsBack` still has a crash. It does not assert that the roll call was missed, so only the planted bug would show if that stopped being so |
+
+## The check that a vote was synced, when its record rots
+
+**Not yet checked by another.** `HonestVotes` now overlooks rot that the node has not read, and nothing else
+([the record](bugs/ordering.md)).

@@ -38,3 +38,28 @@
 - **Cause:** each block was notarized but not finalized, and its successor was not due for 200 ms.
 - **Fix:** after two such blocks the next is due at once, and a proven equivocator's turns are skipped.
 - **Found by:** measuring in the simulator with certificates on a beat. The tests offer them at random, every 25 ms.
+
+## A collector's vote seemed to leave before its sync: a mistake of the checker's
+
+- **Symptom:** `HonestVotes` said that a vote to finalize was sent before it was synced, both times inside the certificate that
+  its own voter published as collector.
+- **Cause:** the vote was synced, and then the storm rotted that very record. A probe in the checker, which left both trace
+  hashes unchanged, showed it still on the disk, and rotten:
+
+  | Mixed seed | Synced | Rot | Certificate sent |
+  |---|---|---|---|
+  | 20744226 | 697 ms | 700 ms | 718 ms |
+  | 20806357 | 8,059 ms | 8,134 ms | 8,139 ms |
+
+  The checker took a rotten record for one that was never synced. A vote used to leave in its sync's callback, but a collector's
+  own waits for a quorum. No node can prevent this: even if it read the vote back, the rot could come a moment later. It is as
+  safe as rot just after sending. A running node remembers the vote, and one that starts reads all its votes, finds the damage
+  and is fenced.
+- **Wrong guesses:** that the collector counts its vote early, or that the vote was pruned. Its own vote reaches its count only
+  from the sync's callback, and it publishes before it prunes.
+- **Fix:** none to the orderer. The checker overlooks rot in a vote's record until the node has read any. The vote must still
+  have been synced on this disk, and not be deleted unless its view is final. The check of pieces is unchanged.
+  `CollectorsOwnVoteTest` holds both sides: a vote that rots passes, which fails with the old checker, and its node is fenced
+  at the next start; one that was only written, or was deleted, is caught inside the certificate. The planted `vote-not-synced`
+  and the new `own-vote-counted-early` are each caught by `HonestVotes` in the first storm.
+- **Found by:** a sweep of 96,000 seeds on f6ca00b.

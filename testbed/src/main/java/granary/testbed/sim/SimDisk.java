@@ -56,6 +56,11 @@ public final class SimDisk {
         return rotten.contains(key) ? null : durable.get(key);
     }
 
+    /** The same, but as the machine has reason to believe it: rot counts only once a read has met some. */
+    public byte @Nullable [] trustedValue(byte[] key) {
+        return shownRot ? durableValue(key) : durable.get(key);
+    }
+
     public boolean hasDurableKey(byte[] key) {
         return durable.containsKey(key);
     }

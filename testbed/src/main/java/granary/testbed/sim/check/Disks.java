@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Looks for bytes on a node's disk, wherever the node chose to put them. */
@@ -34,9 +35,18 @@ final class Disks implements Observer {
 
     /** The key of a durable entry that holds all of these. The newest are tried first, as they are mostly the ones. */
     byte @Nullable [] findSynced(SimNode node, byte[]... parts) {
+        return find(node, node.disk()::durableValue, parts);
+    }
+
+    /** Whether a durable entry holds this, or would but for rot that the node cannot know of. */
+    boolean isSyncedButForUnreadRot(SimNode node, byte[] part) {
+        return find(node, node.disk()::trustedValue, part) != null;
+    }
+
+    private byte @Nullable [] find(SimNode node, Function<byte[], byte @Nullable []> valueNow, byte[]... parts) {
         for (Writes.Put put : syncedBy(node).reversed()) {
             byte[] key = put.key().array();
-            if (holds(key, put.value().array(), parts) && holds(key, node.disk().durableValue(key), parts)) {
+            if (holds(key, put.value().array(), parts) && holds(key, valueNow.apply(key), parts)) {
                 return key;
             }
         }

@@ -48,10 +48,13 @@ final class HonestVotes implements Observer {
         }
     }
 
-    /** On a slow disk, a vote in a view that is already final may be synced and pruned before its callback comes. */
+    /**
+     * On a slow disk, a vote in a view that is already final may be synced and pruned before its callback comes. And a
+     * collector's own vote waits for a quorum after its sync, and may rot meanwhile.
+     */
     private boolean isSynced(SimNode voter, Signed<Vote> vote) {
         byte[] signature = vote.signature().bytes();
-        return disks.findSynced(voter, signature) != null
+        return disks.isSyncedButForUnreadRot(voter, signature)
                 || (vote.statement().view() <= chain.tip().view() && disks.wasSynced(voter, signature));
     }
 
