@@ -13,8 +13,11 @@ final class Beat {
     private static final long STEADY_MILLIS = 200;
     private static final long SLOW_MILLIS = 400;
 
-    /** The typical dispersal times beyond which the beat is steady, and slow. */
-    private static final long STRAINED_MILLIS = 25;
+    /**
+     * The typical dispersal times beyond which the beat is steady, and slow. A slower beat makes fatter batches, which
+     * take longer still, so a limit near the usual time would be a trap.
+     */
+    private static final long STRAINED_MILLIS = 55;
 
     private static final long SWAMPED_MILLIS = 160;
 

@@ -122,7 +122,9 @@ public final class JvmOptions {
                         "-Xms72m",
                         "-Xmn32m",
                         "-XX:SurvivorRatio=4",
-                        "-Xmx224m",
+                        "-Xmx208m",
+                        // Gives back what the compilers used while the node warmed up.
+                        "-XX:TrimNativeHeapInterval=15000",
                         "-XX:MaxDirectMemorySize=64m");
             case EXECUTION ->
                 List.of(
