@@ -68,6 +68,10 @@ to see whether it has mended. Before, one late answer put an honest signer behin
 **Gaps are filled late and gently.** Under withholding, 20 honest nodes rebuilt each batch at once, up to 800 pieces a second, in
 code that no compiler had seen. Nobody counts on those pieces, so `GapPace` waits 4 to 9 s and then takes about a minute. The
 price is that a certificate stays without margin for that much longer. Pieces that a node owes, and a wiped node, do not wait.
+
+The campaign then showed what that costs: nodes that had been paused for 10 s took 53 s to be `ready`, where it had been 17. A node
+that was away alone was just as slow, and spared nobody anything. So all who heal now share 80 gaps a second on top of this rule.
+That leaves twenty nodes as they were, and makes a lone one whole in about ten seconds.
 Our first pace never caught up with liars that kept on withholding: see [the bug](bugs/storage.md#gaps-were-filled-exactly-as-fast-as-liars-made-them).
 
 ## Cold starts on a shared machine

@@ -14,6 +14,9 @@ import java.util.random.RandomGenerator;
  */
 final class GapPace {
     private static final long LEAST_PER_SECOND = 4;
+    /** So many cost the ledger little, whoever fills them. A node that was away alone is whole again in seconds. */
+    private static final long SHARED_PER_SECOND = 80;
+
     private static final long LEAST_QUIET_MILLIS = 4000;
     /** Short, because a piece that the node owes must not wait behind the rest. */
     private static final long RECHECK_MILLIS = 250;
@@ -51,8 +54,8 @@ final class GapPace {
         newGapsByStep[Math.floorMod(step, RECENT_STEPS)] += count;
     }
 
-    /** Zero if another of so many gaps may be filled now. */
-    long waitMillis(long gaps) {
+    /** Zero if another of so many gaps may be filled now, while so many nodes heal. */
+    long waitMillis(long gaps, long healers) {
         long nowMillis = clock.steadyMillis();
         if (!begun) {
             begun = true;
@@ -64,7 +67,8 @@ final class GapPace {
         }
         long halvings = Math.max(0, STEPS - (nowMillis - sinceMillis) / STEP_MILLIS);
         long perSecond = Math.ceilDiv(Math.max(mostGaps, recentGaps()), FINISH_SECONDS);
-        return allowance.waitMillis(Math.max(LEAST_PER_SECOND, perSecond >> halvings), nowMillis);
+        long least = Math.max(LEAST_PER_SECOND, SHARED_PER_SECOND / healers);
+        return allowance.waitMillis(Math.max(least, perSecond >> halvings), nowMillis);
     }
 
     void charge() {

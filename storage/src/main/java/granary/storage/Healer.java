@@ -93,7 +93,7 @@ final class Healer {
     /** A node that has lost its disk counts as faulty until it is whole, so it does not hold back. */
     private boolean fillGap() {
         long waitMillis =
-                standing.isLost() ? 0 : gapPace.waitMillis(missing.gaps().size());
+                standing.isLost() ? 0 : gapPace.waitMillis(missing.gaps().size(), pace.healers());
         if (waitMillis > 0) {
             rest(waitMillis);
             return false;

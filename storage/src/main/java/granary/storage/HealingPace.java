@@ -36,12 +36,17 @@ final class HealingPace {
 
     /** Zero if another batch may be fetched now. */
     long waitMillis() {
+        return allowance.waitMillis(
+                Math.min(BYTES_PER_SECOND, SHARED_BYTES_PER_SECOND / healers()), clock.steadyMillis());
+    }
+
+    /** This node, and those that have lately said that they heal in bulk. */
+    long healers() {
         long nowMillis = clock.steadyMillis();
-        long healers = 1
+        return 1
                 + Arrays.stream(healingUntilMillis)
                         .filter(untilMillis -> untilMillis > nowMillis)
                         .count();
-        return allowance.waitMillis(Math.min(BYTES_PER_SECOND, SHARED_BYTES_PER_SECOND / healers), nowMillis);
     }
 
     void charge(int batchBytes) {

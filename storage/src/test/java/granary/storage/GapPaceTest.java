@@ -10,6 +10,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GapPaceTest {
     private final Fixture clock = new Fixture();
     private final GapPace pace = new GapPace(clock, new Random(1));
+    private int healers = 20;
+
+    @Test
+    void aNodeThatWasAwayAloneIsSoonWhole() {
+        healers = 1;
+        pace.onNewGaps(400);
+
+        assertThat(fill(400, 15)).isZero();
+    }
 
     @Test
     void aMinutesGapsAreHardlyTouchedAtFirstAndGoneInAMinute() {
@@ -59,7 +68,7 @@ class GapPaceTest {
         for (int step = 0; step < seconds * 100; step++) {
             long count = (step + 1) * perSecond / 100 - step * perSecond / 100;
             pace.onNewGaps(count);
-            for (left += count; left > 0 && pace.waitMillis(left) == 0; left--) {
+            for (left += count; left > 0 && pace.waitMillis(left, healers) == 0; left--) {
                 pace.charge();
             }
             if (left == 0) {
@@ -73,7 +82,7 @@ class GapPaceTest {
     private long fill(long gaps, int seconds) {
         long left = gaps;
         for (int step = 0; step < seconds * 100; step++) {
-            for (; left > 0 && pace.waitMillis(left) == 0; left--) {
+            for (; left > 0 && pace.waitMillis(left, healers) == 0; left--) {
                 pace.charge();
             }
             clock.advance(10);
