@@ -105,5 +105,8 @@ Each bug named here was planted for this reading, and the test failed.
 
 ## The check that a vote was synced, when its record rots
 
-**Not yet checked by another.** `HonestVotes` now overlooks rot that the node has not read, and nothing else
-([the record](bugs/ordering.md)).
+`HonestVotes` now overlooks rot that the node has not read, and nothing else ([the record](bugs/ordering.md)).
+
+Read by somebody who did not write it: **as strict about what a node can control.** The vote must still have been in a sync that
+finished, and must still be under its key on the durable disk. Only the simulator's own mark of rot is ignored, and no longer once
+the node has met it. The check of pieces still uses the old rule.
