@@ -14,7 +14,7 @@ certificates are about 9 GB, too much for memory, and a node that was merely dow
 it has healed. There are two queues, and the pieces that it signed for go first. While it owes 4,096 it stops following,
 since it cannot sign anyway.
 
-**Healers share a rate.** One alone may read 48 MB/s. Those healing in bulk say so each second, and split 96 MB/s.
+**Healers share a rate.** One alone may read 64 MB/s (at first 48). Those healing in bulk say so each second, and split twice that.
 Two other ways were rejected on paper. Pacing at the servers looks like silence to a fetcher, which then asks more
 nodes. Counting the requests that a healer gets from others fails because fetchers avoid nodes that have nothing to give.
 The price: twenty liars that claim to be healing slow an honest healer tenfold, and twenty real healers are as slow
@@ -53,6 +53,6 @@ At the end of those 85 s it still lacked 3,526 other pieces, twice what it had j
 piece while it could not sign, and each had become a batch to read. A recovering node now keeps pieces and withholds
 only its signature. That is tested in the simulator, and has not been measured again on real processes.
 
-Not measured: the effect of healing on live latency (in that run the clients were starved of CPU before anything was
-wiped), and a whole day's history. The half hour rests on the pace alone. Whether one node can really sustain 1,900
-small batches a second, which is 76,000 messages, is open.
+The effect on live latency, a whole day's history, and the rate for small batches were measured later, in
+[a day of history](day-of-history.md). Whether one node can be made to sustain the 2,000 small batches a second of a real day
+is open.
