@@ -1,0 +1,59 @@
+# Separate machines
+
+On one machine there is no network, one clock, and no real power cut. This is how we got a checked history from 34 machines, and what
+it showed. [Performance](../docs/performance.md#on-separate-machines) has the machines and the results. All figures here were measured.
+
+## Choices
+
+**A host's folder is a local network with fewer nodes in it.** So `up`, `down`, `status` and `node start` needed no second mechanism, only
+the idea that a node may be elsewhere. A local network derives every key from one secret; a trial draws the nodes' keys from another and forgets it.
+
+**The preferred dispersers are kept apart by trying creation times.** Their ranking follows from the hash of genesis, which covers the addresses, so they cannot be placed
+afterwards. It matters: at 120,000 a second, a machine with one of them sent up to 96 MB/s.
+
+**The load machines share nothing but a start time.** A coordinator would have been one more protocol. The hard part is the starting state: one machine's
+reads must not see another's warm-up. So each undoes its own by a deadline, and then sends a transfer that is refused. Its block lies above every
+machine's warm-up, and is that machine's floor. Each reads all balances at both ends, and the newest final reading comes after every outcome.
+
+**Clocks.** The checker's real-time rule compares one member's receipt with another's send. Turning it off between machines would give up the check most likely to
+catch a fork, and a stated bound would be a guess. So the bound is measured through the nodes' own clocks, and within a machine the rule stays exact.
+It was 8 ms in the first run and 90 ms two hours later, so a bound measured once would have been wrong.
+
+**Merging reads the shares twice,** so that the transfers and the checker's copy are never in memory together. 24 million took about 80 s.
+
+## Every run
+
+At 40,000 a second with a signature each, unless said otherwise. None had a violation or an unanswered transfer. A commit marked ~ was
+rebased afterwards, and the nearest one is named.
+
+| | Commit | Sites | What | Result |
+|---|---|---|---|---|
+| 1 | `59a6dbc` | 1 | rising to 100,000 | p99 about 240 ms at 40,000; worst p99 509 ms at 100,000 |
+| 2 | `59a6dbc` | 3 | a site cut off, then without power, 30 s each | worst p99 1.48 s, when the cut healed. One other machine had broken links, and was replaced |
+| 3 | `b896a1b` | 3 | all lose power, three times | **missed:** first saves after 10.5, 9.8 and 8.5 s, the last a trickle for 6 s more |
+| 4 | ~`aa1a80a` | 3 | the same | first saves after 6.1 to 6.4 s, but **some members then crawled for 5 minutes** |
+| 5 | ~`aa1a80a` | 1 | rising to 180,000 | 160,000 with a p99 of 443 ms |
+| 6 | ~`3f8a114` | 1 | slow disks, wrong clocks, one-way partitions | worst p99 1.05 s |
+| 7 | `560eaad` | 3 | all lose power, three times | 8.8, 8.6 and 8.1 s; nobody crawled |
+| 8 | `9ea8653` | 3 | 10 minutes | worst p99 714 ms |
+| 9 | `9ea8653` | 3 | all lose power, three times, straight after run 8 | 8.5, 8.4 and 9.0 s |
+| 10 | `f6ca00b` | 3 | 10 minutes; a site cut off, then without power, 60 s each | worst p99 1.93 s |
+| 11 | `f6ca00b` | 1 | 10 minutes, straight after run 10 | worst p99 466 ms |
+| 12 | `f6ca00b` | 1 | rising to 180,000, shared signatures | 160,000 with a p99 of 647 ms |
+| 13 | `cb2ce17` | 3 | 270 s; a site cut off, then without power, 40 s each | worst p99 1.89 s |
+
+## What we learnt
+
+**Wrong guesses.** We expected the 40 ms network to upset the timeouts, and 120,000 a second to need more dispersers. Neither happened. Three sites
+did put the dispersers on the 200 ms beat, since a round trip looked like a strained machine. That costs about 50 ms, and nearly halves the orderers' work.
+
+**Starting is bound by processors, not by recovery.** In run 4, one machine spent about 12 CPU-seconds in the first 4 s, on class loading and the quick compiler above all. Between runs 3 and 4 the
+nodes got a class cache and cheaper handshakes, and `up` stopped asking its nodes for their status while they start. We cannot say how much each gave, nor why runs 7 and 9 were 2 s slower
+again; the machines' speed varied that much. Putting off the rehearsal of batch verification, about a quarter of the work once a node listens, is untried.
+
+**The one real bug** was in [watches sent to an executor that is still loading](bugs/separate-machines.md). It needed a slow start, a
+backlog and one executor nearer than the rest, and no test on one machine had all three.
+
+**Still weak.** Losing two preferred dispersers across three sites takes nearly all of the 2 s allowed. Beyond the byte quota, members are not slowed alike: at 180,000 the median
+stayed under a second while the worst member waited 14 to 19 s. And when many storage nodes return together they share one healing rate: in run 2, the 19 were
+signing again within seconds, but still not `ready` after a minute.
