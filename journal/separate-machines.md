@@ -17,7 +17,7 @@ machine's warm-up, and is that machine's floor. Each reads all balances at both 
 
 **Clocks.** The checker's real-time rule compares one member's receipt with another's send. Turning it off between machines would give up the check most likely to
 catch a fork, and a stated bound would be a guess. So the bound is measured through the nodes' own clocks, and within a machine the rule stays exact.
-It was 8 ms in the first run and 90 ms two hours later, so a bound measured once would have been wrong.
+It was 8 ms in the first run and 96 ms two hours later, so a bound measured once would have been wrong.
 
 **Merging reads the shares twice,** so that the transfers and the checker's copy are never in memory together. 24 million took about 80 s.
 
@@ -45,9 +45,11 @@ rebased afterwards, and the nearest one is named.
 ## What we learnt
 
 **Wrong guesses.** We expected the 40 ms network to upset the timeouts, and 120,000 a second to need more dispersers. Neither happened. Three sites
-did put the dispersers on the 200 ms beat, since a round trip looked like a strained machine. That costs about 50 ms, and nearly halves the orderers' work.
+did put the dispersers on the 200 ms beat, since a round trip looked like a strained machine. That waits 50 ms longer for a batch, and nearly halves the orderers' work.
+The threshold was later raised from 25 to 55 ms for the sake of one machine, which is just where three sites lie. In run 13 the dispersers moved between the two beats:
+11 views a second instead of 7, and a usual second's p99 of about 620 ms instead of 545. A beat that allowed for the round trip would serve both; it is not built.
 
-**Starting is bound by processors, not by recovery.** In run 4, one machine spent about 12 CPU-seconds in the first 4 s, on class loading and the quick compiler above all. Between runs 3 and 4 the
+**Starting is bound by processors, not by recovery.** In run 4, one machine spent about 12 CPU-seconds in its first 5 s or so, on class loading and the quick compiler above all. Between runs 3 and 4 the
 nodes got a class cache and cheaper handshakes, and `up` stopped asking its nodes for their status while they start. We cannot say how much each gave, nor why runs 7 and 9 were 2 s slower
 again; the machines' speed varied that much. Putting off the rehearsal of batch verification, about a quarter of the work once a node listens, is untried.
 
