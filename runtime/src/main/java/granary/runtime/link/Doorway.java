@@ -48,6 +48,10 @@ final class Doorway {
 
     void close() {
         var _ = socket.close();
+    }
+
+    /** A dialer finishes its handshake first, so it may already believe in one of these. */
+    void dropUnproven() {
         List.copyOf(unproven.keySet()).forEach(Link::abort);
     }
 

@@ -93,6 +93,9 @@ public final class Links implements Network {
 
     /** Shows every peer what a crash would. The links then come back by themselves. */
     public void dropAll() {
+        if (doorway != null) {
+            doorway.dropUnproven();
+        }
         List.copyOf(links.values()).forEach(Link::close);
     }
 
