@@ -71,7 +71,38 @@ equal buffers, so we suspected that they flush together. With buffers of random 
   fell on a host that was stealing the processors, so it says nothing, and it is off.
 - Even with a backlog of seconds, 7 to 14% of the machine stayed idle. We do not know why.
 
+## The second tuning
+
+At this point 40,000 a second had a worst p99 of 774 ms with AVX-512, and did not keep up without it. Each layer's cost was then
+attacked apart: [executors](executor-cost.md), [votes](vote-collection.md), [signatures on AVX2](batch-verification.md) and
+[links](link-cost.md). They landed within half an hour of each other, so the whole network was measured only at a few points.
+These are single runs of 30 to 120 s, alone on the machine with AVX-512.
+
+| | Median | Worst p99 | Batches a second | Cores: ordering, storage, execution, clients |
+|---|---:|---:|---:|---|
+| f1419ab | 302 ms | 774 ms | 20 | 4.3, 5.7, 9.5, 3.1 |
+| A collector, BoringSSL, cached classes | 251 ms | 764 ms | 26 | 3.5, 5.4, 9.7, 3.1 |
+| Checkpoints at random times, a cheaper ledger and client; held to AVX2 | 159 ms | 295 ms | 40 | 4.5, 5.3, 9.2, 2.0 |
+| cb2ce17 | 141 ms | 253 ms | 40 | 3.1, 5.2, 7.3, 1.8 |
+
+**The tail was the checkpoint.** By the second, the p99 jumped every fifth, which is when all 13 executors wrote theirs. We had
+put those jumps down to flushes, above, and staggered the wrong thing first.
+
+**Savings came back as latency, not as idle cores,** because the beat quickens when it can. So the total fell only from 22.6 to 17.5.
+
+**The beat had a trap.** On the slower machine it fell to 200 ms and stayed there, with a third of the processors idle. The limit
+was a dispersal of 25 ms, the usual time there was 20 to 28, and a slower beat makes fatter batches, which took 44. With a limit
+of 55 ms it stayed quick in three runs of three: medians of 166 to 192 ms against 172 to 212. The worst p99 did not improve
+(323 to 429 ms against 367 to 444), but the host took far more time from two of the new runs, so that comparison says little. We kept
+it for the medians, and because dispersers hold less.
+
+**Lower thresholds for the quick compiler** cut an orderer's CPU by 12 to 15% in the minute after the warm-up, in two comparisons
+within one network. Storage got them too, unmeasured. Stopping at the quick compiler altogether doubled the cost.
+
+**Measuring was itself the bottleneck.** One machine holds one full network, and a trial takes three minutes. Most trials therefore ran
+beside builds, and are quoted as such.
+
 ## What is left
 
-Executors spend 0.7 cores each, of which 28% is SHA-256, and half is on the one thread that applies and rehashes. Votes
-still go from all to all. Storage nodes that disperse reach 416 MB.
+Lies still cost over 2 s at their start. Storage's 5 cores are flat in the profile, and fall only with fewer batches: two
+dispersers save about 2 cores, and [would fill a real link](batch-size.md). Executors spend 14 µs on a transfer, of which the ledger's own work is about 5.

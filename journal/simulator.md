@@ -107,6 +107,12 @@ about four minutes. Sizes are small / between / full.
 | 3 | 13fa752, with batches cut on a beat | 100,000 from 5,000,000 | 87,117 / 12,433 / 450 | 5085976 |
 | 4 | 02d3605 | 250,000 from 6,000,000 | 217,514 / 31,249 / 1,237 | none |
 | 5 | ff1178d, with plain pieces sent unasked | 120,000 from 7,000,000 | 104,550 / 14,864 / 586 | none |
+| 6 | f6ca00b, after the second tuning | 8,000 from each 10,000 from 20,700,000: 96,000 | 76,619 / 10,935 / 446, and one range whose count was lost | seven |
+| 7 | cb2ce17 | 120,000 from 21,820,000 | 614 at full size | none |
+
+Five of the sixth's failures were one real bug, [healing that never caught up](bugs/storage.md#gaps-were-filled-exactly-as-fast-as-liars-made-them),
+and two were [the checker's mistake](bugs/ordering.md). The 2,000 seeds that had been run with each change had found neither. One of its
+runs had not ended when its machine was given up.
 
 In the fifth, every mishap and all fourteen lies fired. Its 5.2 billion events and 29 simulated days held 17.6 million answers of
 `settled`, 6.9 million reads, 217,461 crashes with a torn tail, 366,282 wipes besides 60,066 of all executors at once, 29,963
@@ -114,8 +120,8 @@ rollbacks, 42,247 cases of rot, 28,518 twins, 3.5 million mutated messages and 1
 `bad-snapshot`, told 35,168 times. The second and fourth sweeps had much the same mix, and the first lacked the hasty wipes.
 
 Sending pieces unasked blunted no fault. Both withholding liars drop those too, the corrupting one spoils them, and a starved
-executor gets neither kind: snapshots were 1,060 in 1,000 runs before and 1,061 after. No liar yet floods executors with pieces
-of batches that do not exist; only `EarlyPiecesTest` tries that.
+executor gets neither kind: snapshots were 1,060 in 1,000 runs before and 1,061 after. The flooding disperser now also sends executors
+pieces of batches that do not exist.
 
 The first sweep's two failures were one more mistake of the simulator's. A `Read` held since before a client's restart was sent on
 the new process's connection. The trace shows two reads of different accounts arriving under one request number, and the client
