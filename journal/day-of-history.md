@@ -40,7 +40,7 @@ both checks the pieces that it fetches and serves its members.
 | Any node that is healing turns members away | Liars can make gaps on every honest node, and would then have stopped the ledger |
 | **Only a preferred disperser does, while it lacks over 4,096 pieces** | The 56 others never do, and clients already know how to find a stand-in |
 
-Only the last was built, and it is not yet merged. We restarted the day's network with it, wiped all six, and ran 15,000/s for
+Only the last was built. We restarted the day's network with it, wiped all six, and ran 15,000/s for
 ten minutes with the liars and the audit. The disperser cut no batch, and 59 of 60 windows were at or under 370 ms. The other had
 528 ms, for a member whose own executor had just returned and was fetching old results at full speed. We suspect that, and would pace it
 next. The repeat was easier in one way: the id window was nearly empty. Its slowest orderer took 23 s to vote, and the healing

@@ -5,7 +5,7 @@
 | Twenty flooders got 40 MB/s admitted against a budget of 24 | One waiting to pay off a large batch looked idle, so each was given all that was left over | The spare is split among those lately made to wait ([batch budget](../batch-budget.md)) | `SharedBudgetTest` |
 | A reader that asked for too much at once got 1 piece where its budget allowed over 100 | The refusals filled its link, and the requests already queued were then refused for lack of room | Room is checked on arrival only; the budget bounds the rest | `HoldingTest` |
 | One of twenty nodes wiped under load healed 1,775 promised pieces, and by then lacked 3,526 others | A node that might not sign also kept nothing, so new gaps came faster than it healed | It keeps pieces, and withholds only its signature | A run of 104 processes ([healing](../healing.md)) |
-| A quarter of the members had a p99 of up to 711 ms for 16 minutes | A preferred disperser took members while it healed a day's pieces | Not yet merged: it leaves them to the stand-ins meanwhile | [A day of history](../day-of-history.md) |
+| A quarter of the members had a p99 of up to 711 ms for 16 minutes | A preferred disperser took members while it healed a day's pieces | It leaves them to the stand-ins meanwhile | [A day of history](../day-of-history.md) |
 
 ## Whether the tests can fail
 

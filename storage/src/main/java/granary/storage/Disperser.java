@@ -115,6 +115,7 @@ final class Disperser {
         int self = identity.self().index();
         long nowMillis = host.clock().steadyMillis();
         return !standing.maySign()
+                || standing.shouldLeaveMembersToOthers()
                 || nowMillis - followedAtMillis > STALLED_MILLIS
                 || quotas.isBlocked(self)
                 || quotas.waitMillis(self, 1) > STUCK_MILLIS

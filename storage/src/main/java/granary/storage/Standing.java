@@ -1,6 +1,7 @@
 package granary.storage;
 
 import granary.protocol.follow.ChainFollower;
+import granary.protocol.genesis.Genesis;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.port.Disk;
 import granary.protocol.port.FirstRecord;
@@ -17,6 +18,9 @@ import granary.protocol.port.Writes;
 final class Standing {
     /** A few pieces are often on their way. More than this is a hole in the history. */
     private static final int MAX_GAPS_WHILE_READY = 256;
+
+    /** Two minutes of batches: more than a restart, or a spell of lying dispersers, leaves. */
+    private static final int MAX_MISSING_WHILE_PREFERRED = 4096;
 
     private enum Stock {
         INCOMPLETE,
@@ -70,6 +74,16 @@ final class Standing {
 
     boolean maySign() {
         return reachedTip && !behind && missing.owed().size() == 0;
+    }
+
+    /**
+     * Healing in bulk keeps a node busy for many minutes, and its members would wait the longer. Only the preferred
+     * dispersers step aside, so no amount of healing can leave members without one.
+     */
+    boolean shouldLeaveMembersToOthers() {
+        Genesis genesis = identity.genesis();
+        return missing.size() > MAX_MISSING_WHILE_PREFERRED
+                && genesis.disperserRanking().indexOf(identity.self()) < genesis.preferredDispersers();
     }
 
     void recordLoss(Writes writes) {

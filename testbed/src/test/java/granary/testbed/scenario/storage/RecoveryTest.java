@@ -162,6 +162,27 @@ class RecoveryTest {
     }
 
     @Test
+    void onlyAPreferredDisperserTurnsMembersAwayWhileItHealsALongAbsence() {
+        var layer = new StorageLayer(StorageLayer.MEDIUM);
+        List<SimNode> absent = List.of(layer.node(0), layer.node(8));
+        absent.forEach(SimNode::crash);
+        for (int batch = 0; batch < 4200; batch++) {
+            layer.certify(1);
+            layer.client(0).forgetReceived();
+        }
+        Links.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
+        absent.forEach(SimNode::start);
+        layer.await(() -> absent.stream().allMatch(node -> node.status().state() == NodeStatus.State.REFILLING));
+
+        assertThat(layer.takesTransfer(0)).isFalse();
+        assertThat(layer.takesTransfer(8)).isTrue();
+
+        noPieces.lift();
+        layer.world.runUntil(layer.node(0)::isReady, 4 * StorageLayer.DEADLINE_MILLIS);
+        assertThat(layer.takesTransfer(0)).isTrue();
+    }
+
+    @Test
     void aNodeThatWasMerelyDownSignsBeforeItHasHealedButIsNotReady() {
         var layer = new StorageLayer(StorageLayer.MEDIUM, 0);
         SimNode node = layer.node(5);
