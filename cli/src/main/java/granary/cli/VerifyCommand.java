@@ -41,6 +41,7 @@ final class VerifyCommand implements Callable<Integer> {
                     switch (operation) {
                         case Operation.Transfer(long from, long to, long amount) ->
                             "  %,d from account %d to account %d".formatted(amount, from, to);
+                        default -> "  " + operation;
                     });
         }
         lines.add("Signed by %d orderers and %d executors."

@@ -52,6 +52,7 @@ public record ReceiptFile(Transaction transaction, Receipt receipt) {
             switch (operation) {
                 case Operation.Transfer(long from, long to, long amount) ->
                     operations.addObject().put("from", from).put("to", to).put("amount", amount);
+                default -> operations.addObject().put("bytes", HEX.formatHex(operation.encode()));
             }
         }
         json.put("body_hash", transaction.key().bodyHash().toString());

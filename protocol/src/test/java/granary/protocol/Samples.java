@@ -38,8 +38,8 @@ import granary.protocol.message.StorageMessage;
 import granary.protocol.message.Wanted;
 import granary.protocol.port.Identity;
 import granary.protocol.state.Absence;
-import granary.protocol.state.Account;
 import granary.protocol.state.AccountRange;
+import granary.protocol.state.AccountRow;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.BlockRecord;
 import granary.protocol.state.Outcome;
@@ -98,12 +98,13 @@ public final class Samples {
     private static final BlockRecord RECORD_1 = record(BLOCK_1, RESULTS.size(), RESULTS_TREE.root());
     private static final MerkleTree HISTORY = new MerkleTree(
             List.of(RECORD_1.leaf(), record(BLOCK_2, 0, Hash.ZERO).leaf()));
-    public static final List<Account> STATE = IntStream.range(0, 5)
-            .mapToObj(account -> new Account(account, 0, payer(account).publicKey(), 1000 + account, Hash.ZERO))
+    public static final List<AccountRow> STATE = IntStream.range(0, 5)
+            .mapToObj(account -> new AccountRow(account, 0, payer(account).publicKey(), 1000 + account, Hash.ZERO))
             .toList();
     public static final MerkleTree STATE_TREE =
-            new MerkleTree(STATE.stream().map(Account::leaf).toList());
-    private static final StateSummary SUMMARY = new StateSummary(STATE.size(), STATE_TREE.root(), HISTORY.root());
+            new MerkleTree(STATE.stream().map(AccountRow::leaf).toList());
+    private static final StateSummary SUMMARY =
+            new StateSummary(STATE.size(), STATE_TREE.root(), HISTORY.root(), Hash.ZERO);
 
     public static final Attestation ATTESTATION =
             new Attestation(2, BLOCK_2.digest(), BLOCK_2.header().timeMillis(), SUMMARY.root(), Hash.ZERO);
@@ -249,7 +250,8 @@ public final class Samples {
     }
 
     private static BlockRecord record(Block block, int results, Hash resultsRoot) {
-        return new BlockRecord(block.height(), block.digest(), block.header().timeMillis(), results, resultsRoot);
+        return new BlockRecord(
+                block.height(), block.digest(), block.header().timeMillis(), results, resultsRoot, 0, Hash.ZERO);
     }
 
     private static Committee committee(Layer layer, int size) {

@@ -4,7 +4,7 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Hash;
-import granary.protocol.state.Account;
+import granary.protocol.state.AccountRow;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -21,9 +21,9 @@ public record AccountStates(Bytes packed) {
     }
 
     /** Leaves out the accounts that have no entries, since they are as they opened. */
-    public static AccountStates of(List<Account> accounts) {
+    public static AccountStates of(List<AccountRow> accounts) {
         var out = new Writer(accounts.size() * ITEM_BYTES);
-        for (Account account : accounts) {
+        for (AccountRow account : accounts) {
             if (!account.entries().equals(Hash.ZERO)) {
                 out.i32(Math.toIntExact(account.number()))
                         .i64(account.balance())
@@ -58,7 +58,7 @@ public record AccountStates(Bytes packed) {
 
     /** Puts the states that it has for them into neighbouring accounts of one page, which begin with that number. */
     void layOver(int first, byte[] accounts) {
-        int end = firstFrom(first + accounts.length / Account.BYTES);
+        int end = firstFrom(first + accounts.length / AccountRow.BYTES);
         for (int item = firstFrom(first); item < end; item++) {
             copyTo(item, accounts, Accounts.stateOffset(number(item) - first));
         }

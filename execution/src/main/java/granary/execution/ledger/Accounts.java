@@ -8,8 +8,8 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.OpeningAccounts;
-import granary.protocol.state.Account;
 import granary.protocol.state.AccountRange;
+import granary.protocol.state.AccountRow;
 import granary.protocol.state.ProvenAccounts;
 import granary.protocol.transaction.Operation;
 import java.lang.invoke.MethodHandles;
@@ -63,7 +63,7 @@ public final class Accounts {
         Arrays.setAll(balances, number -> (long) LONGS.get(pageOf(number), stateOffset(number)));
         tree = new FlatTree(count);
         for (int page = 0; page < pages.length; page++) {
-            tree.setLeaves(page * PAGE_SIZE, pages[page], Account.BYTES);
+            tree.setLeaves(page * PAGE_SIZE, pages[page], AccountRow.BYTES);
         }
         tree.rehashAll();
     }
@@ -85,8 +85,8 @@ public final class Accounts {
         return balances[number];
     }
 
-    public Account get(int number) {
-        return Account.read(new Reader(pageOf(number), offset(number), Account.BYTES));
+    public AccountRow get(int number) {
+        return AccountRow.read(new Reader(pageOf(number), offset(number), AccountRow.BYTES));
     }
 
     public ProvenAccounts prove(AccountRange range) {
@@ -100,13 +100,13 @@ public final class Accounts {
             return new ProvenAccounts(range, List.of(), MerklePath.EMPTY);
         }
         int first = (int) range.first();
-        byte[] copy = Arrays.copyOfRange(pageOf(first), offset(first), offset(first) + size * Account.BYTES);
+        byte[] copy = Arrays.copyOfRange(pageOf(first), offset(first), offset(first) + size * AccountRow.BYTES);
         for (RanBlock block : latest.reversed()) {
             block.undo().states().layOver(first, copy);
         }
         List<EarlierNodes> updates = latest.stream().map(RanBlock::earlierNodes).toList();
         return new ProvenAccounts(
-                range, new Reader(copy).each(size, Account::read), tree.pathBefore(updates, range.level(), (int)
+                range, new Reader(copy).each(size, AccountRow::read), tree.pathBefore(updates, range.level(), (int)
                         range.index()));
     }
 
@@ -174,7 +174,7 @@ public final class Accounts {
         postings.enterAll(block, pages);
         everChanged.or(changedInBlock);
         changedInBlock.clear();
-        return new Replaced(undo, tree.update(changed, this::copyLeaf, Account.BYTES));
+        return new Replaced(undo, tree.update(changed, this::copyLeaf, AccountRow.BYTES));
     }
 
     /** Where in its page an account's balance lies, with the head of its entries after it. */
@@ -183,13 +183,13 @@ public final class Accounts {
     }
 
     private static int offset(int number) {
-        return number % PAGE_SIZE * Account.BYTES;
+        return number % PAGE_SIZE * AccountRow.BYTES;
     }
 
     private static byte[] openPage(OpeningAccounts opening, int page) {
         int first = page * PAGE_SIZE;
         int size = Math.min(PAGE_SIZE, opening.count() - first);
-        var out = ByteBuffer.allocate(size * Account.BYTES);
+        var out = ByteBuffer.allocate(size * AccountRow.BYTES);
         for (int number = first; number < first + size; number++) {
             int source = number * OpeningAccounts.ACCOUNT_BYTES;
             out.position(offset(number)).putLong(number);
@@ -212,7 +212,7 @@ public final class Accounts {
     }
 
     private void copyLeaf(int number, byte[] target, int targetOffset) {
-        System.arraycopy(pageOf(number), offset(number), target, targetOffset, Account.BYTES);
+        System.arraycopy(pageOf(number), offset(number), target, targetOffset, AccountRow.BYTES);
     }
 
     private byte[] pageOf(int number) {

@@ -108,6 +108,7 @@ public final class BlockRun {
                     accounts.post((int) from, -amount, position, bodyHash);
                     accounts.post((int) to, amount, position, bodyHash);
                 }
+                default -> throw new IllegalStateException("only transfers settle");
             }
         }
     }

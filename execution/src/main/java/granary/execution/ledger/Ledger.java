@@ -77,7 +77,9 @@ public final class Ledger {
                 header.digest(),
                 header.timeMillis(),
                 tree.packed().count(),
-                tree.root());
+                tree.root(),
+                0,
+                Hash.ZERO);
         Frontier.Grown history = head.history().append(record);
         head = new Head(header, summary(accounts, history.frontier()), tree.root(), history.frontier());
         return new RanBlock(head, record, tree, history.completed(), replaced.undo(), replaced.nodes());
@@ -97,7 +99,7 @@ public final class Ledger {
     }
 
     private static StateSummary summary(Accounts accounts, Frontier history) {
-        return new StateSummary(accounts.count(), accounts.root(), history.root());
+        return new StateSummary(accounts.count(), accounts.root(), history.root(), Hash.ZERO);
     }
 
     private void requireNext(BlockHeader header) {

@@ -3,8 +3,8 @@ package granary.execution.ledger;
 import granary.protocol.codec.Reader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerkleTree;
-import granary.protocol.state.Account;
 import granary.protocol.state.AccountRange;
+import granary.protocol.state.AccountRow;
 import granary.protocol.state.ProvenAccounts;
 import java.util.List;
 
@@ -31,7 +31,7 @@ public final class PageCopy {
 
     public ProvenAccounts prove() {
         var roots = new MerkleTree(new Reader(pageRoots).each(pageRoots.length / Hash.BYTES, Hash::read));
-        List<Account> accounts = new Reader(page).each(page.length / Account.BYTES, Account::read);
+        List<AccountRow> accounts = new Reader(page).each(page.length / AccountRow.BYTES, AccountRow::read);
         return new ProvenAccounts(new AccountRange(AccountRange.MAX_LEVEL, index), accounts, roots.path(index));
     }
 }

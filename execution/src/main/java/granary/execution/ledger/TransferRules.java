@@ -12,6 +12,7 @@ final class TransferRules {
         for (int step = 0; step < instruction.operations().size(); step++) {
             Outcome outcome = switch (instruction.operations().get(step)) {
                 case Operation.Transfer transfer -> judge(transfer, step, instruction, accounts);
+                default -> Outcome.NOT_PERMITTED;
             };
             if (outcome != Outcome.SETTLED) {
                 return outcome;
@@ -49,6 +50,7 @@ final class TransferRules {
             balance += switch (instruction.operations().get(earlier)) {
                 case Operation.Transfer(long from, long to, long amount) ->
                     (to == account ? amount : 0) - (from == account ? amount : 0);
+                default -> 0;
             };
         }
         return balance;

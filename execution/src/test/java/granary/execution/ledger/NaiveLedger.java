@@ -5,7 +5,7 @@ import granary.protocol.crypto.Domain;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerkleTree;
 import granary.protocol.genesis.OpeningAccounts;
-import granary.protocol.state.Account;
+import granary.protocol.state.AccountRow;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.BlockRecord;
 import granary.protocol.state.Outcome;
@@ -25,12 +25,12 @@ final class NaiveLedger {
     private final Set<Hash> bodiesWithResults = new HashSet<>();
     private final Set<List<Object>> usedIds = new HashSet<>();
     private final List<Hash> history = new ArrayList<>();
-    private List<Account> accounts;
+    private List<AccountRow> accounts;
     private List<Result> results = List.of();
 
     NaiveLedger(OpeningAccounts opening) {
         accounts = IntStream.range(0, opening.count())
-                .mapToObj(n -> new Account(
+                .mapToObj(n -> new AccountRow(
                         n,
                         opening.get(n).member(),
                         opening.get(n).key(),
@@ -54,10 +54,18 @@ final class NaiveLedger {
             }
         }
         Hash resultsRoot = new MerkleTree(results.stream().map(Result::leaf).toList()).root();
-        history.add(new BlockRecord(header.height(), header.digest(), header.timeMillis(), results.size(), resultsRoot)
+        history.add(new BlockRecord(
+                        header.height(),
+                        header.digest(),
+                        header.timeMillis(),
+                        results.size(),
+                        resultsRoot,
+                        0,
+                        Hash.ZERO)
                 .leaf());
-        Hash accountsRoot = new MerkleTree(accounts.stream().map(Account::leaf).toList()).root();
-        var state = new StateSummary(accounts.size(), accountsRoot, new MerkleTree(history).root());
+        Hash accountsRoot =
+                new MerkleTree(accounts.stream().map(AccountRow::leaf).toList()).root();
+        var state = new StateSummary(accounts.size(), accountsRoot, new MerkleTree(history).root(), Hash.ZERO);
         return new Attestation(header.height(), header.digest(), header.timeMillis(), state.root(), resultsRoot);
     }
 
@@ -85,7 +93,7 @@ final class NaiveLedger {
         return Outcome.SETTLED;
     }
 
-    private Outcome judge(Operation.Transfer transfer, Body body, List<Account> draft) {
+    private Outcome judge(Operation.Transfer transfer, Body body, List<AccountRow> draft) {
         if (transfer.amount() <= 0) {
             return Outcome.BAD_AMOUNT;
         } else if (!exists(transfer.from()) || !exists(transfer.to())) {
@@ -93,7 +101,7 @@ final class NaiveLedger {
         } else if (transfer.from() == transfer.to()) {
             return Outcome.SAME_ACCOUNT;
         }
-        Account payer = draft.get((int) transfer.from());
+        AccountRow payer = draft.get((int) transfer.from());
         if (!body.signers().contains(payer.key())) {
             return Outcome.MISSING_SIGNER;
         } else if (payer.balance() < transfer.amount()) {
@@ -103,8 +111,8 @@ final class NaiveLedger {
         return wraps ? Outcome.OVERFLOW : Outcome.SETTLED;
     }
 
-    private void post(List<Account> draft, int number, long amount, Body body, BlockHeader header) {
-        Account before = draft.get(number);
+    private void post(List<AccountRow> draft, int number, long amount, Body body, BlockHeader header) {
+        AccountRow before = draft.get(number);
         long balance = before.balance() + amount;
         Hash entry = Domain.ENTRY.hash(out -> out.put(before.entries())
                 .i64(header.height())
@@ -113,7 +121,7 @@ final class NaiveLedger {
                 .put(body.hash())
                 .i64(amount)
                 .i64(balance));
-        draft.set(number, new Account(number, before.member(), before.key(), balance, entry));
+        draft.set(number, new AccountRow(number, before.member(), before.key(), balance, entry));
     }
 
     private boolean exists(long account) {

@@ -31,7 +31,7 @@ class ProofsTest {
         var leaves = new ArrayList<Hash>();
         Frontier frontier = Frontier.EMPTY;
         for (int size = 1; size <= 70; size++) {
-            var record = new BlockRecord(size, Hash.ZERO, size, 0, Hash.ZERO);
+            var record = new BlockRecord(size, Hash.ZERO, size, 0, Hash.ZERO, 0, Hash.ZERO);
             Frontier.Grown grown = frontier.append(record);
             frontier = grown.frontier();
             leaves.add(record.leaf());

@@ -42,6 +42,12 @@ public final class Reader {
         return Byte.toUnsignedInt(bytes[skip(Byte.BYTES)]);
     }
 
+    public boolean flag() {
+        int value = u8();
+        MalformedException.require(value <= 1, "a flag is 0 or 1");
+        return value == 1;
+    }
+
     public int u16() {
         return Short.toUnsignedInt((short) SHORTS.get(bytes, skip(Short.BYTES)));
     }

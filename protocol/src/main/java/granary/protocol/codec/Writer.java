@@ -26,6 +26,10 @@ public final class Writer {
         return this;
     }
 
+    public Writer flag(boolean value) {
+        return u8(value ? 1 : 0);
+    }
+
     public Writer u16(int value) {
         MalformedException.require(value >>> 16 == 0, "a number does not fit in two bytes");
         room(2).putShort((short) value);

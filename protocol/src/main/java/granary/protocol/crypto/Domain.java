@@ -17,7 +17,8 @@ public enum Domain {
     STATE(7),
     ENTRY(8),
     SHUFFLE(9),
-    DESCRIPTION(10);
+    DESCRIPTION(10),
+    RECORD_KEY(11);
 
     private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Domain::newSha256);
 

@@ -7,10 +7,11 @@ import granary.protocol.crypto.Domain;
 import granary.protocol.crypto.Hash;
 
 /** What running one block left in history. The record of height h is leaf h - 1 of the history tree. */
-public record BlockRecord(long height, Hash block, long timeMillis, int results, Hash resultsRoot)
+public record BlockRecord(
+        long height, Hash block, long timeMillis, int results, Hash resultsRoot, int entries, Hash entriesRoot)
         implements Encodable {
     public static BlockRecord read(Reader in) {
-        return new BlockRecord(in.i64(), Hash.read(in), in.i64(), in.i32(), Hash.read(in));
+        return new BlockRecord(in.i64(), Hash.read(in), in.i64(), in.i32(), Hash.read(in), in.i32(), Hash.read(in));
     }
 
     public Hash leaf() {
@@ -19,6 +20,12 @@ public record BlockRecord(long height, Hash block, long timeMillis, int results,
 
     @Override
     public void write(Writer out) {
-        out.i64(height).put(block).i64(timeMillis).i32(results).put(resultsRoot);
+        out.i64(height)
+                .put(block)
+                .i64(timeMillis)
+                .i32(results)
+                .put(resultsRoot)
+                .i32(entries)
+                .put(entriesRoot);
     }
 }

@@ -15,13 +15,33 @@ public enum Outcome {
     SAME_ACCOUNT(4, true),
     /** The payee's balance would overflow. */
     OVERFLOW(5, true),
-    /** The origin signed, but another payer did not. */
+    /** The origin signed, but somebody else who had to did not. */
     MISSING_SIGNER(6, true),
     /** Another body has used this origin's id. */
     CONFLICT(7, false),
     /** The origin's key is not among the signers. */
     WRONG_KEY(8, false),
-    UNKNOWN_ORIGIN(9, false);
+    UNKNOWN_ORIGIN(9, false),
+    /** An account does not hold the asset that the operation moves. */
+    WRONG_ASSET(10, true),
+    UNKNOWN_ASSET(11, true),
+    /** The asset's issuer did not sign, or the asset has none. */
+    NOT_ISSUER(12, true),
+    ACCOUNT_FROZEN(13, true),
+    ACCOUNT_CLOSED(14, true),
+    /** An account cannot be closed while it has a balance or a hold, or governs an asset. */
+    ACCOUNT_IN_USE(15, true),
+    /** The account or asset that was to be made is there already. */
+    ALREADY_EXISTS(16, true),
+    /** No account can have that number, or the issuer is not the defining member's account. */
+    NOT_PERMITTED(17, true),
+    /** It was never placed, or ended more than a day ago. */
+    UNKNOWN_HOLD(18, true),
+    /** The hold was posted in full, or released. */
+    HOLD_SPENT(19, true),
+    HOLD_EXPIRED(20, true),
+    /** The member has as many records on file as it may. */
+    REGISTER_FULL(21, true);
 
     private static final List<Outcome> BY_CODE = List.of(values());
 

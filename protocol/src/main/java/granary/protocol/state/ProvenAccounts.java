@@ -7,13 +7,13 @@ import granary.protocol.crypto.MerklePath;
 import java.util.List;
 
 /** A range's accounts and the path from their subtree to the accounts root. Past the last account, both are empty. */
-public record ProvenAccounts(AccountRange range, List<Account> accounts, MerklePath path) implements Encodable {
+public record ProvenAccounts(AccountRange range, List<AccountRow> accounts, MerklePath path) implements Encodable {
     public ProvenAccounts {
         accounts = List.copyOf(accounts);
     }
 
     public static ProvenAccounts read(Reader in) {
-        return new ProvenAccounts(AccountRange.read(in), in.each(in.u16(), Account::read), MerklePath.read(in));
+        return new ProvenAccounts(AccountRange.read(in), in.each(in.u16(), AccountRow::read), MerklePath.read(in));
     }
 
     @Override

@@ -5,7 +5,9 @@
  * seal = finalization + matching attestations
  *   state root
  *     accounts root -- account
+ *     register root -- assets, holds and the other accounts
  *     history root --- block record --- results root --- result
+ *                                   --- entries root --- entry
  * </pre>
  */
 @NullMarked

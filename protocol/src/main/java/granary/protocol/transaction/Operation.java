@@ -8,17 +8,126 @@ import granary.protocol.codec.Writer;
 /** One step of a transaction. Any numbers are well formed here: a bad amount or account is refused, with a receipt. */
 public sealed interface Operation extends Encodable {
     static Operation read(Reader in) {
-        MalformedException.require(in.u8() == Transfer.TAG, "unknown operation");
-        return new Transfer(in.i64(), in.i64(), in.i64());
+        return switch (in.u8()) {
+            case Transfer.TAG -> new Transfer(in.i64(), in.i64(), in.i64());
+            case DefineAsset.TAG -> new DefineAsset(AssetId.read(in), Goods.read(in), in.i64());
+            case Issue.TAG -> new Issue(AssetId.read(in), in.i64(), in.i64());
+            case Redeem.TAG -> new Redeem(AssetId.read(in), in.i64(), in.i64());
+            case OpenAccount.TAG -> new OpenAccount(in.i64(), AssetId.read(in), Keyring.read(in));
+            case SetStatus.TAG -> new SetStatus(in.i64(), AccountStatus.read(in));
+            case Rekey.TAG -> new Rekey(in.i64(), Keyring.read(in));
+            case PlaceHold.TAG -> new PlaceHold(in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64());
+            case PostHold.TAG -> new PostHold(HoldId.read(in), in.i64());
+            case ReleaseHold.TAG -> new ReleaseHold(HoldId.read(in));
+            default -> throw new MalformedException("unknown operation");
+        };
     }
 
-    /** Moves minor units. The key of {@code from} must be among the transaction's signers. */
+    /** Moves minor units between two accounts of one asset. The payer signs. */
     record Transfer(long from, long to, long amount) implements Operation {
         private static final int TAG = 1;
 
         @Override
         public void write(Writer out) {
             out.u8(TAG).i64(from).i64(to).i64(amount);
+        }
+    }
+
+    /** The member in the id signs, and so does the issuer: an account of that member, whose keys will govern the asset. */
+    record DefineAsset(AssetId asset, Goods goods, long issuer) implements Operation {
+        private static final int TAG = 2;
+
+        @Override
+        public void write(Writer out) {
+            out.u8(TAG).put(asset).put(goods).i64(issuer);
+        }
+    }
+
+    /** The asset's issuer signs. */
+    record Issue(AssetId asset, long to, long amount) implements Operation {
+        private static final int TAG = 3;
+
+        @Override
+        public void write(Writer out) {
+            out.u8(TAG).put(asset).i64(to).i64(amount);
+        }
+    }
+
+    /** The asset's issuer and the holder both sign. */
+    record Redeem(AssetId asset, long from, long amount) implements Operation {
+        private static final int TAG = 4;
+
+        @Override
+        public void write(Writer out) {
+            out.u8(TAG).put(asset).i64(from).i64(amount);
+        }
+    }
+
+    /** The number, divided by the number of members, leaves the member that signs and will manage the account. */
+    record OpenAccount(long account, AssetId asset, Keyring keys) implements Operation {
+        private static final int TAG = 5;
+
+        @Override
+        public void write(Writer out) {
+            out.u8(TAG).i64(account).put(asset).put(keys);
+        }
+    }
+
+    /** Freezes, thaws or closes. The account's member signs. */
+    record SetStatus(long account, AccountStatus status) implements Operation {
+        private static final int TAG = 6;
+
+        @Override
+        public void write(Writer out) {
+            out.u8(TAG).i64(account).u8(status.code());
+        }
+    }
+
+    /** The account's present keys sign. While it is frozen its member signs too, or a thief could lock the owner out. */
+    record Rekey(long account, Keyring keys) implements Operation {
+        private static final int TAG = 7;
+
+        @Override
+        public void write(Writer out) {
+            out.u8(TAG).i64(account).put(keys);
+        }
+    }
+
+    /** Sets an amount aside for {@code to}. The payer signs.
+     *
+     * @param poster the account whose keys may pay it out
+     * @param releaser the account whose keys may give it back
+     * @param expiresMillis the last ledger time at which either may, after which it goes back by itself; or {@link #NEVER}
+     */
+    record PlaceHold(long from, long to, long amount, long poster, long releaser, long expiresMillis)
+            implements Operation {
+        public static final long NEVER = 0;
+
+        private static final int TAG = 8;
+
+        @Override
+        public void write(Writer out) {
+            out.u8(TAG).i64(from).i64(to).i64(amount).i64(poster).i64(releaser).i64(expiresMillis);
+        }
+    }
+
+    /** Pays out some or all of a hold. Its poster signs. */
+    record PostHold(HoldId hold, long amount) implements Operation {
+        private static final int TAG = 9;
+
+        @Override
+        public void write(Writer out) {
+            out.u8(TAG).put(hold).i64(amount);
+        }
+    }
+
+    /** Gives back what is left of a hold. Its releaser signs. */
+    record ReleaseHold(HoldId hold) implements Operation {
+        private static final int TAG = 10;
+
+        @Override
+        public void write(Writer out) {
+            out.u8(TAG).put(hold);
         }
     }
 }

@@ -8,12 +8,14 @@ import granary.protocol.crypto.Signatures;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Signed;
 import granary.protocol.state.Absence;
-import granary.protocol.state.Account;
 import granary.protocol.state.AccountRange;
+import granary.protocol.state.AccountRow;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.BlockRecord;
+import granary.protocol.state.Entry;
 import granary.protocol.state.ProvenAccounts;
 import granary.protocol.state.ProvenBlock;
+import granary.protocol.state.ProvenEntry;
 import granary.protocol.state.ProvenResult;
 import granary.protocol.state.Receipt;
 import granary.protocol.state.Seal;
@@ -98,6 +100,19 @@ public final class ExecutionVerifier {
         return new Verified<>(receipts);
     }
 
+    /** Checks entries of one block. All hold, or none is believed. */
+    public Verdict<List<Entry>> entries(Verified<Seal> seal, ProvenBlock block, List<ProvenEntry> entries) {
+        BlockRecord record = block.record();
+        var joins = new JoinMemory();
+        boolean proven = block(seal, block).holds()
+                && entries.stream()
+                        .allMatch(one -> record.entriesRoot()
+                                .equals(one.path().rootFrom(one.entry().hash(), one.index(), record.entries(), joins)));
+        return Verified.unless(
+                proven ? null : Fault.BAD_PROOF,
+                entries.stream().map(ProvenEntry::entry).toList());
+    }
+
     public Verdict<Receipt> receipt(Receipt receipt) {
         return switch (seal(receipt.seal())) {
             case Rejected<Seal>(Fault fault) -> new Rejected<>(fault);
@@ -118,14 +133,14 @@ public final class ExecutionVerifier {
 
     private static boolean areInState(StateSummary state, ProvenAccounts proven) {
         AccountRange range = proven.range();
-        List<Account> accounts = proven.accounts();
+        List<AccountRow> accounts = proven.accounts();
         if (accounts.size() != range.size(state.accounts())) {
             return false;
         }
         if (accounts.isEmpty()) {
             return true;
         }
-        Hash subtree = new MerkleTree(accounts.stream().map(Account::leaf).toList()).root();
+        Hash subtree = new MerkleTree(accounts.stream().map(AccountRow::leaf).toList()).root();
         return proven.path()
                 .proves(subtree, range.index(), range.rangesAtLevel(state.accounts()), state.accountsRoot());
     }

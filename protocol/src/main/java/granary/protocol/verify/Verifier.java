@@ -14,6 +14,7 @@ public final class Verifier {
     private final StorageVerifier storage;
     private final OrderingVerifier ordering;
     private final ExecutionVerifier execution;
+    private final RegisterVerifier register;
     private final BatchVerifier batches;
 
     public Verifier(Genesis genesis, SignatureScheme scheme) {
@@ -21,6 +22,7 @@ public final class Verifier {
         storage = new StorageVerifier(genesis, scheme);
         ordering = new OrderingVerifier(genesis, scheme);
         execution = new ExecutionVerifier(genesis, scheme, ordering);
+        register = new RegisterVerifier(execution);
         batches = new BatchVerifier(genesis, scheme);
     }
 
@@ -38,6 +40,10 @@ public final class Verifier {
 
     public ExecutionVerifier execution() {
         return execution;
+    }
+
+    public RegisterVerifier register() {
+        return register;
     }
 
     public BatchVerifier batches() {

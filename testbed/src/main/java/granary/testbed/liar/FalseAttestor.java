@@ -139,10 +139,21 @@ final class FalseAttestor extends Liar {
         BlockRecord was = truth.block().record();
         Hash resultsRoot = Objects.requireNonNull(
                 result.path().rootFrom(result.result().leaf(), result.position(), was.results()));
-        var record = new BlockRecord(was.height(), was.block(), was.timeMillis(), was.results(), resultsRoot);
+        var record = new BlockRecord(
+                was.height(),
+                was.block(),
+                was.timeMillis(),
+                was.results(),
+                resultsRoot,
+                was.entries(),
+                was.entriesRoot());
         MerklePath path = truth.block().path();
         Hash historyRoot = Objects.requireNonNull(path.rootFrom(record.leaf(), record.height() - 1, seal.height()));
-        var state = new StateSummary(seal.state().accounts(), seal.state().accountsRoot(), historyRoot);
+        var state = new StateSummary(
+                seal.state().accounts(),
+                seal.state().accountsRoot(),
+                historyRoot,
+                seal.state().registerRoot());
         return new Outcomes(
                 sealOf(state, seal), List.of(new BlockResults(new ProvenBlock(record, path), List.of(result))));
     }
@@ -167,7 +178,7 @@ final class FalseAttestor extends Liar {
     }
 
     private static StateSummary falseState(Attestation truth) {
-        return new StateSummary(0, Hash.ZERO, truth.stateRoot());
+        return new StateSummary(0, Hash.ZERO, truth.stateRoot(), Hash.ZERO);
     }
 
     private static Attestation withState(Attestation truth, StateSummary state) {

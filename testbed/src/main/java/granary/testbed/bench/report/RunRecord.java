@@ -3,7 +3,7 @@ package granary.testbed.bench.report;
 import granary.client.Reading;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.state.Account;
+import granary.protocol.state.AccountRow;
 import granary.protocol.state.Attestation;
 import granary.testbed.bench.fault.ExecutedFault;
 import granary.testbed.bench.measure.ReadRecord;
@@ -34,7 +34,7 @@ public record RunRecord(
         public static Balances of(Reading all) {
             return new Balances(
                     all.seal().attestation(),
-                    all.accounts().stream().mapToLong(Account::balance).toArray());
+                    all.accounts().stream().mapToLong(AccountRow::balance).toArray());
         }
 
         public long height() {

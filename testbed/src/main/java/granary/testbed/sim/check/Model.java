@@ -101,6 +101,7 @@ public final class Model {
         for (Operation operation : body.operations()) {
             Outcome outcome = switch (operation) {
                 case Operation.Transfer transfer -> move(body, transfer, balances);
+                default -> Outcome.NOT_PERMITTED;
             };
             if (outcome != Outcome.SETTLED) {
                 return outcome;

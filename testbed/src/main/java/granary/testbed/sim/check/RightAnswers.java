@@ -4,8 +4,8 @@ import granary.client.Answer;
 import granary.client.Reading;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.Message;
-import granary.protocol.state.Account;
 import granary.protocol.state.AccountRange;
+import granary.protocol.state.AccountRow;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.ProvenAccounts;
 import granary.protocol.state.Receipt;
@@ -105,15 +105,15 @@ public final class RightAnswers {
                         >= key.id().closesMillis(verifier.genesis().timing());
     }
 
-    private void checkAccounts(SimProcess speaker, AccountRange range, List<Account> accounts, long height) {
+    private void checkAccounts(SimProcess speaker, AccountRange range, List<AccountRow> accounts, long height) {
         List<Long> numbers = LongStream.range(range.first(), range.first() + (1L << range.level()))
                 .takeWhile(model::exists)
                 .boxed()
                 .toList();
         Violation.unless(
-                accounts.stream().map(Account::number).toList().equals(numbers),
+                accounts.stream().map(AccountRow::number).toList().equals(numbers),
                 () -> speaker + " has the wrong accounts for " + range);
-        for (Account account : accounts) {
+        for (AccountRow account : accounts) {
             long balance = model.balance(account.number(), height);
             Violation.unless(
                     account.balance() == balance,

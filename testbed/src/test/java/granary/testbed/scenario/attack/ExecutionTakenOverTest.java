@@ -106,8 +106,9 @@ class ExecutionTakenOverTest {
     /** A history of one block with one result, hung from a true finalization. */
     private Outcomes settled(TransactionKey key, VoteCertificate finalization) {
         var result = new Result(key, Outcome.SETTLED);
-        var record = new BlockRecord(1, finalization.vote().block(), ledger.world.wallMillis(), 1, result.leaf());
-        var state = new StateSummary(0, Hash.ZERO, record.leaf());
+        var record = new BlockRecord(
+                1, finalization.vote().block(), ledger.world.wallMillis(), 1, result.leaf(), 0, Hash.ZERO);
+        var state = new StateSummary(0, Hash.ZERO, record.leaf(), Hash.ZERO);
         var lie = new Attestation(1, record.block(), record.timeMillis(), state.root(), record.resultsRoot());
         return new Outcomes(
                 new Seal(lie, ledger.keys.signedBy(Layer.EXECUTION, LIARS, lie), finalization, state),

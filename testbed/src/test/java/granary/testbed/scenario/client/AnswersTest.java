@@ -14,7 +14,7 @@ import granary.protocol.message.ClientMessage.Displaced;
 import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.Message;
 import granary.protocol.state.Absence;
-import granary.protocol.state.Account;
+import granary.protocol.state.AccountRow;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.ProvenAccounts;
 import granary.protocol.state.ProvenResult;
@@ -239,8 +239,8 @@ class AnswersTest {
     @Test
     void falseBalanceIsNotBelieved() {
         ProvenAccounts real = stage.chain.account(3);
-        Account account = real.accounts().getFirst();
-        var richer = new Account(3, account.member(), account.key(), account.balance() + 1, account.entries());
+        AccountRow account = real.accounts().getFirst();
+        var richer = new AccountRow(3, account.member(), account.key(), account.balance() + 1, account.entries());
         var lie = new ProvenAccounts(real.range(), List.of(richer), real.path());
         fourLiars(truth -> new Accounts(((Accounts) truth).request(), stage.chain.seal(), lie));
 

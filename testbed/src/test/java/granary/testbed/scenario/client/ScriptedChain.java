@@ -7,8 +7,8 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerkleTree;
 import granary.protocol.genesis.Layer;
 import granary.protocol.message.ClientMessage.BlockResults;
-import granary.protocol.state.Account;
 import granary.protocol.state.AccountRange;
+import granary.protocol.state.AccountRow;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.BlockRecord;
 import granary.protocol.state.Outcome;
@@ -37,7 +37,7 @@ final class ScriptedChain {
     private final List<Ran> blocks = new ArrayList<>();
     private final Map<TransactionKey, Place> places = new HashMap<>();
     private final Map<TransactionKey, TransactionKey> idUsers = new HashMap<>();
-    private final List<Account> accounts;
+    private final List<AccountRow> accounts;
     private MerkleTree history = new MerkleTree(List.of());
     private Seal seal;
 
@@ -46,7 +46,7 @@ final class ScriptedChain {
         accounts = IntStream.range(0, keys.accounts().count())
                 .mapToObj(number -> {
                     var opening = keys.accounts().get(number);
-                    return new Account(number, opening.member(), opening.key(), opening.balance(), Hash.ZERO);
+                    return new AccountRow(number, opening.member(), opening.key(), opening.balance(), Hash.ZERO);
                 })
                 .toList();
         append(timeMillis, List.of());
@@ -68,10 +68,11 @@ final class ScriptedChain {
         }
         var tree = new MerkleTree(results.stream().map(Result::leaf).toList());
         Hash digest = Domain.BLOCK_HEADER.hash(out -> out.i64(height));
-        blocks.add(new Ran(new BlockRecord(height, digest, timeMillis, results.size(), tree.root()), results, tree));
+        blocks.add(new Ran(
+                new BlockRecord(height, digest, timeMillis, results.size(), tree.root(), 0, Hash.ZERO), results, tree));
         history = new MerkleTree(
                 blocks.stream().map(block -> block.record().leaf()).toList());
-        var state = new StateSummary(accounts.size(), accountsTree().root(), history.root());
+        var state = new StateSummary(accounts.size(), accountsTree().root(), history.root(), Hash.ZERO);
         var attestation = new Attestation(height, digest, timeMillis, state.root(), tree.root());
         Vote vote = Vote.toFinalize(height, digest);
         var finalization = new VoteCertificate(vote, keys.quorum(Layer.ORDERING, vote));
@@ -109,7 +110,7 @@ final class ScriptedChain {
     }
 
     private MerkleTree accountsTree() {
-        return new MerkleTree(accounts.stream().map(Account::leaf).toList());
+        return new MerkleTree(accounts.stream().map(AccountRow::leaf).toList());
     }
 
     private static TransactionKey idOf(TransactionKey key) {

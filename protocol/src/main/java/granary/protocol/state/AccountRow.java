@@ -8,15 +8,22 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
 
 /**
- * One leaf of the accounts tree.
+ * One leaf of the accounts tree: a founding account, for as long as it has one key, is open and has no holds.
  *
  * @param entries the head of a hash chain over everything that changed the balance; zero before the first entry
  */
-public record Account(long number, int member, PublicKey key, long balance, Hash entries) implements Encodable {
+public record AccountRow(long number, int member, PublicKey key, long balance, Hash entries) implements Encodable {
     public static final int BYTES = 8 + 2 + PublicKey.BYTES + 8 + Hash.BYTES;
 
-    public static Account read(Reader in) {
-        return new Account(in.i64(), in.u16(), PublicKey.read(in), in.i64(), Hash.read(in));
+    /** In place of the balance, once the account has moved to the register. The row never changes again. */
+    public static final long MOVED = -1;
+
+    public static AccountRow read(Reader in) {
+        return new AccountRow(in.i64(), in.u16(), PublicKey.read(in), in.i64(), Hash.read(in));
+    }
+
+    public boolean hasMoved() {
+        return balance == MOVED;
     }
 
     public Hash leaf() {

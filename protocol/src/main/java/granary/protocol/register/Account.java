@@ -1,0 +1,67 @@
+package granary.protocol.register;
+
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Hash;
+import granary.protocol.state.AccountRow;
+import granary.protocol.transaction.AccountStatus;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Keyring;
+
+/**
+ * An account in full, wherever it is kept.
+ *
+ * @param issuer whether its keys govern an asset, in which case it can never be closed
+ * @param balance what it can spend
+ * @param held what its holds have set aside, apart from the balance
+ * @param entries the hash of its latest entry; zero before the first
+ */
+public record Account(
+        long number,
+        int member,
+        AssetId asset,
+        AccountStatus status,
+        boolean issuer,
+        Keyring keys,
+        long balance,
+        long held,
+        Hash entries)
+        implements Filed {
+    /** All that a row implies. The row must not have moved. */
+    public static Account of(AccountRow row) {
+        return new Account(
+                row.number(),
+                row.member(),
+                AssetId.UNIT,
+                AccountStatus.OPEN,
+                false,
+                Keyring.of(row.key()),
+                row.balance(),
+                0,
+                row.entries());
+    }
+
+    static Account read(long number, Reader in) {
+        return new Account(
+                number,
+                in.u16(),
+                AssetId.read(in),
+                AccountStatus.read(in),
+                in.flag(),
+                Keyring.read(in),
+                in.i64(),
+                in.i64(),
+                Hash.read(in));
+    }
+
+    @Override
+    public RecordKey key() {
+        return new RecordKey.OfAccount(number);
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.put(key()).u16(member).put(asset).u8(status.code()).flag(issuer).put(keys);
+        out.i64(balance).i64(held).put(entries);
+    }
+}

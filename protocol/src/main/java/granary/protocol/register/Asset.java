@@ -1,0 +1,28 @@
+package granary.protocol.register;
+
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Goods;
+
+/**
+ * An asset that a member has defined. {@link AssetId#UNIT} has no record.
+ *
+ * @param issuer the account whose keys alone can issue and redeem it
+ * @param issued less what was redeemed: the sum of all its balances and holds
+ */
+public record Asset(AssetId id, Goods goods, long issuer, long issued) implements Filed {
+    static Asset read(AssetId id, Reader in) {
+        return new Asset(id, Goods.read(in), in.i64(), in.i64());
+    }
+
+    @Override
+    public RecordKey key() {
+        return new RecordKey.OfAsset(id);
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.put(key()).put(goods).i64(issuer).i64(issued);
+    }
+}

@@ -1,0 +1,33 @@
+package granary.protocol.register;
+
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.transaction.AssetId;
+import java.util.List;
+
+/** The assets that a member has defined, oldest first. The register has no order by which they could be listed. */
+public record Catalogue(int member, List<AssetId> assets) implements Filed {
+    public static final int MAX_ASSETS = 1000;
+
+    public Catalogue {
+        assets = List.copyOf(assets);
+    }
+
+    public static Catalogue empty(int member) {
+        return new Catalogue(member, List.of());
+    }
+
+    static Catalogue read(int member, Reader in) {
+        return new Catalogue(member, in.each(in.u16(), AssetId::read));
+    }
+
+    @Override
+    public RecordKey key() {
+        return new RecordKey.OfCatalogue(member);
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.put(key()).u16(assets.size()).each(assets);
+    }
+}

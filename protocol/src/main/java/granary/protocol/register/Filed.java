@@ -1,0 +1,27 @@
+package granary.protocol.register;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.Reader;
+import granary.protocol.crypto.Domain;
+import granary.protocol.crypto.Hash;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.HoldId;
+
+/** A record in the register. Its layout starts with that of its key. */
+public sealed interface Filed extends Encodable permits Account, Asset, Hold, MemberBook, Catalogue {
+    RecordKey key();
+
+    static Filed read(Reader in) {
+        return switch (RecordKey.read(in)) {
+            case RecordKey.OfAccount(long number) -> Account.read(number, in);
+            case RecordKey.OfAsset(AssetId id) -> Asset.read(id, in);
+            case RecordKey.OfHold(HoldId id) -> Hold.read(id, in);
+            case RecordKey.OfBook(int member) -> MemberBook.read(member, in);
+            case RecordKey.OfCatalogue(int member) -> Catalogue.read(member, in);
+        };
+    }
+
+    default Hash leaf() {
+        return Domain.LEAF.hash(this);
+    }
+}

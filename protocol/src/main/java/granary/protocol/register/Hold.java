@@ -1,0 +1,72 @@
+package granary.protocol.register;
+
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Hash;
+import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.Operation;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * An amount set aside in one account for another. One that has ended stays on file for a day, so that whoever tries to
+ * use it is told why not.
+ *
+ * @param bodyHash of the transaction that placed it, for the entry that its expiry makes
+ * @param remaining zero once it has ended
+ * @param endedMillis zero until then
+ */
+public record Hold(HoldId id, Hash bodyHash, Operation.PlaceHold terms, State state, long remaining, long endedMillis)
+        implements Filed {
+    public static final long KEPT_MILLIS = 24 * 60 * 60 * 1000;
+
+    /** It is active while anything remains, whatever was posted. */
+    public enum State {
+        ACTIVE(0),
+        POSTED(1),
+        RELEASED(2),
+        EXPIRED(3);
+
+        private static final List<State> BY_CODE = List.of(values());
+
+        private final int code;
+
+        State(int code) {
+            this.code = code;
+        }
+
+        public static State read(Reader in) {
+            int code = in.u8();
+            MalformedException.require(code < BY_CODE.size(), "unknown state of a hold");
+            return BY_CODE.get(code);
+        }
+
+        public int code() {
+            return code;
+        }
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    static Hold read(HoldId id, Reader in) {
+        Hash bodyHash = Hash.read(in);
+        if (Operation.read(in) instanceof Operation.PlaceHold terms) {
+            return new Hold(id, bodyHash, terms, State.read(in), in.i64(), in.i64());
+        }
+        throw new MalformedException("a hold's terms are those of another operation");
+    }
+
+    @Override
+    public RecordKey key() {
+        return new RecordKey.OfHold(id);
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.put(key()).put(bodyHash).put(terms).u8(state.code()).i64(remaining).i64(endedMillis);
+    }
+}

@@ -1,0 +1,62 @@
+package granary.protocol.register;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Domain;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.HoldId;
+
+/** What a record is filed under. */
+public sealed interface RecordKey extends Encodable {
+    static RecordKey read(Reader in) {
+        return switch (in.u8()) {
+            case 1 -> new OfAccount(in.i64());
+            case 2 -> new OfAsset(AssetId.read(in));
+            case 3 -> new OfHold(HoldId.read(in));
+            case 4 -> new OfBook(in.u16());
+            case 5 -> new OfCatalogue(in.u16());
+            default -> throw new MalformedException("unknown kind of record");
+        };
+    }
+
+    default Slot slot() {
+        return new Slot(Domain.RECORD_KEY.hash(this));
+    }
+
+    record OfAccount(long number) implements RecordKey {
+        @Override
+        public void write(Writer out) {
+            out.u8(1).i64(number);
+        }
+    }
+
+    record OfAsset(AssetId id) implements RecordKey {
+        @Override
+        public void write(Writer out) {
+            out.u8(2).put(id);
+        }
+    }
+
+    record OfHold(HoldId id) implements RecordKey {
+        @Override
+        public void write(Writer out) {
+            out.u8(3).put(id);
+        }
+    }
+
+    record OfBook(int member) implements RecordKey {
+        @Override
+        public void write(Writer out) {
+            out.u8(4).u16(member);
+        }
+    }
+
+    record OfCatalogue(int member) implements RecordKey {
+        @Override
+        public void write(Writer out) {
+            out.u8(5).u16(member);
+        }
+    }
+}

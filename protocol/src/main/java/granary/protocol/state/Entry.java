@@ -1,0 +1,122 @@
+package granary.protocol.state;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Domain;
+import granary.protocol.crypto.Hash;
+import granary.protocol.transaction.TransactionKey;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * One thing that happened to one account. Entries are tied three ways: each holds the hash of its account's previous
+ * one, which makes a statement complete; each is numbered among its member's, which makes a feed complete; and each is a
+ * leaf under its block's record, which proves it alone.
+ *
+ * @param previous zero for an account's first
+ * @param sequence its place among all the entries of the account's member, from 0
+ * @param position of the transaction's result in the block, or {@link #NO_POSITION} when a hold expired
+ * @param step which of the transaction's operations made it. An expiry names the operation that placed the hold
+ * @param counterparty the other account of a transfer or hold, the issuer's for an issue or redemption, or {@link #NOBODY}
+ * @param amount the change in what the account can spend, which is then {@code balance}
+ * @param heldAmount the change in what is held, which is then {@code held}
+ */
+public record Entry(
+        Hash previous,
+        long account,
+        int member,
+        long sequence,
+        long height,
+        long timeMillis,
+        int position,
+        TransactionKey transaction,
+        int step,
+        Kind kind,
+        long counterparty,
+        long amount,
+        long heldAmount,
+        long balance,
+        long held)
+        implements Encodable {
+    public static final int BYTES = 168;
+    public static final int NO_POSITION = -1;
+    public static final long NOBODY = -1;
+
+    /** A transfer and the posting of a hold make two entries, first the payer's and then the payee's. The rest make one. */
+    public enum Kind {
+        TRANSFER(0),
+        ISSUE(1),
+        REDEEM(2),
+        HOLD(3),
+        POST(4),
+        RELEASE(5),
+        EXPIRY(6),
+        OPEN(7),
+        FREEZE(8),
+        THAW(9),
+        CLOSE(10),
+        REKEY(11);
+
+        private static final List<Kind> BY_CODE = List.of(values());
+
+        private final int code;
+
+        Kind(int code) {
+            this.code = code;
+        }
+
+        public static Kind read(Reader in) {
+            int code = in.u8();
+            MalformedException.require(code < BY_CODE.size(), "unknown kind of entry");
+            return BY_CODE.get(code);
+        }
+
+        public int code() {
+            return code;
+        }
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public static Entry read(Reader in) {
+        return new Entry(
+                Hash.read(in),
+                in.i64(),
+                in.u16(),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.i32(),
+                TransactionKey.read(in),
+                in.u8(),
+                Kind.read(in),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.i64());
+    }
+
+    /** The account's new head, and also this entry's leaf in its block's tree. */
+    public Hash hash() {
+        return Domain.ENTRY.hash(this);
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.put(previous)
+                .i64(account)
+                .u16(member)
+                .i64(sequence)
+                .i64(height)
+                .i64(timeMillis)
+                .i32(position);
+        out.put(transaction).u8(step).u8(kind.code()).i64(counterparty);
+        out.i64(amount).i64(heldAmount).i64(balance).i64(held);
+    }
+}

@@ -1,0 +1,38 @@
+package granary.protocol.transaction;
+
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import java.util.List;
+import java.util.Locale;
+
+/** Set by the account's member. */
+public enum AccountStatus {
+    OPEN(0),
+    /** It neither pays nor is paid. The holds that are on it already can still be posted and released. */
+    FROZEN(1),
+    /** Empty, for good. */
+    CLOSED(2);
+
+    private static final List<AccountStatus> BY_CODE = List.of(values());
+
+    private final int code;
+
+    AccountStatus(int code) {
+        this.code = code;
+    }
+
+    public static AccountStatus read(Reader in) {
+        int code = in.u8();
+        MalformedException.require(code < BY_CODE.size(), "unknown status of an account");
+        return BY_CODE.get(code);
+    }
+
+    public int code() {
+        return code;
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

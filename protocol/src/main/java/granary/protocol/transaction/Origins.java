@@ -1,0 +1,25 @@
+package granary.protocol.transaction;
+
+import granary.protocol.genesis.Genesis;
+import java.util.OptionalInt;
+
+/** A transaction draws on the ids of an account or, since a member may have no account yet, of a member itself. */
+public final class Origins {
+    /** Accounts' numbers stay below this, so that JSON and JavaScript carry them exactly. */
+    public static final long ACCOUNT_LIMIT = 1L << 53;
+
+    private static final long FIRST_MEMBER = 1L << 62;
+
+    private Origins() {}
+
+    public static long ofMember(int member) {
+        return FIRST_MEMBER + member;
+    }
+
+    /** The member that this origin is, if it is one. */
+    public static OptionalInt member(long origin, Genesis genesis) {
+        return origin >= FIRST_MEMBER && origin < ofMember(genesis.members().size())
+                ? OptionalInt.of((int) (origin - FIRST_MEMBER))
+                : OptionalInt.empty();
+    }
+}
