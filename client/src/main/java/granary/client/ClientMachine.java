@@ -68,7 +68,10 @@ public final class ClientMachine implements Machine {
 
     /** Reads at or above the floor. The answer is empty if no executor proved one in time. */
     public void read(AccountRange range, long timeoutMillis, Consumer<Optional<Reading>> answer) {
-        reads.read(range, bounded(timeoutMillis), answer);
+        reads.ask(
+                new RowsQuestion(range),
+                bounded(timeoutMillis),
+                rows -> answer.accept(rows.map(RowsQuestion.Proven::reading)));
     }
 
     /** The highest height that this client has seen saved or read. */
@@ -136,7 +139,7 @@ public final class ClientMachine implements Machine {
             case ClientMessage.Outcomes outcomes -> judge.outcomes(executor, outcomes);
             case ClientMessage.Absent(var absence) -> judge.absent(executor, absence);
             case ClientMessage.Displaced(var key) -> judge.displaced(executor, key);
-            case ClientMessage.Accounts accounts -> reads.accounts(executor, accounts);
+            case ClientMessage.Reply reply -> reads.reply(executor, reply);
             default -> links.caught(executor, Fault.UNEXPECTED_MESSAGE);
         }
     }

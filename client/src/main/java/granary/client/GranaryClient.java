@@ -10,6 +10,7 @@ import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.HostedClient;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
@@ -26,6 +27,11 @@ import java.util.function.Predicate;
  * threads. Each future completes on a virtual thread of its own, so what a caller chains to it may block.
  */
 public final class GranaryClient implements AutoCloseable {
+    /** A call of the machine whose answer is empty if nothing was proven in time. */
+    private interface Call<T> {
+        void make(ClientMachine machine, long timeoutMillis, Consumer<Optional<T>> answer);
+    }
+
     private final HostedClient<ClientMachine> hosted;
     private final AtomicLong floor = new AtomicLong();
 
@@ -87,21 +93,7 @@ public final class GranaryClient implements AutoCloseable {
 
     /** Reads at or above the {@link #floor}. Fails with a {@link TimeoutException} if no executor proves it in time. */
     public CompletableFuture<Reading> read(AccountRange range, Duration timeout) {
-        var future = new CompletableFuture<Reading>();
-        long timeoutMillis = TimeUnit.MILLISECONDS.convert(timeout);
-        Runnable unanswered =
-                () -> future.completeExceptionally(new TimeoutException("no executor proved a fresh answer"));
-        ask(
-                unanswered,
-                machine -> machine.read(
-                        range,
-                        timeoutMillis,
-                        reading -> finish(
-                                machine,
-                                unanswered,
-                                () -> Thread.startVirtualThread(
-                                        () -> reading.ifPresentOrElse(future::complete, unanswered)))));
-        return future;
+        return proven(timeout, (machine, millis, answer) -> machine.read(range, millis, answer));
     }
 
     /**
@@ -132,6 +124,20 @@ public final class GranaryClient implements AutoCloseable {
     @Override
     public void close() {
         hosted.close();
+    }
+
+    private <T> CompletableFuture<T> proven(Duration timeout, Call<T> call) {
+        var future = new CompletableFuture<T>();
+        long timeoutMillis = TimeUnit.MILLISECONDS.convert(timeout);
+        Runnable unanswered =
+                () -> future.completeExceptionally(new TimeoutException("no executor proved a fresh answer"));
+        Consumer<Optional<T>> complete =
+                answer -> Thread.startVirtualThread(() -> answer.ifPresentOrElse(future::complete, unanswered));
+        ask(
+                unanswered,
+                machine -> call.make(
+                        machine, timeoutMillis, answer -> finish(machine, unanswered, () -> complete.accept(answer))));
+        return future;
     }
 
     private void ask(Runnable ending, Consumer<ClientMachine> question) {

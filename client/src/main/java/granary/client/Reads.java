@@ -4,13 +4,8 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
-import granary.protocol.state.AccountRange;
-import granary.protocol.state.ProvenAccounts;
 import granary.protocol.state.Seal;
 import granary.protocol.verify.Fault;
-import granary.protocol.verify.Rejected;
-import granary.protocol.verify.Verdict;
-import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,18 +25,26 @@ final class Reads {
     private static final int MAX_ASKED_AT_ONCE = 64;
     private static final long SLOW_MILLIS = 200;
 
-    private static final class Open {
-        final ClientMessage.Read question;
-        final Consumer<Optional<Reading>> answer;
+    private static final class Open<R extends ClientMessage.Reply, T> {
+        final Question<R, T> question;
+        final long request;
+        final long floorHeight;
+        final Consumer<Optional<T>> answer;
         final Set<NodeId> asked = new TreeSet<>();
         Clock.Timer deadline = Clock.Timer.NONE;
         Clock.Timer hedge = Clock.Timer.NONE;
         long askedMillis;
         int round;
 
-        Open(ClientMessage.Read question, Consumer<Optional<Reading>> answer) {
+        Open(Question<R, T> question, long request, long floorHeight, Consumer<Optional<T>> answer) {
             this.question = question;
+            this.request = request;
+            this.floorHeight = floorHeight;
             this.answer = answer;
+        }
+
+        ClientMessage message() {
+            return question.message(request, floorHeight);
         }
     }
 
@@ -52,8 +55,8 @@ final class Reads {
     private final Floor floor;
     private final ExecutorChoice executors;
     private final Patience reading = new Patience(200, 500);
-    private final SequencedSet<Open> queued = new LinkedHashSet<>();
-    private final SortedMap<Long, Open> asked = new TreeMap<>();
+    private final SequencedSet<Open<?, ?>> queued = new LinkedHashSet<>();
+    private final SortedMap<Long, Open<?, ?>> asked = new TreeMap<>();
     private long nextRequest;
 
     Reads(Verifier verifier, Host host, Checks checks, Links links, Floor floor, ExecutorChoice executors) {
@@ -65,101 +68,106 @@ final class Reads {
         this.executors = executors;
     }
 
-    void read(AccountRange range, long timeoutMillis, Consumer<Optional<Reading>> answer) {
-        var read = new Open(new ClientMessage.Read(nextRequest++, range, floor.height()), answer);
+    /** The answer is empty if no executor proved one in time. */
+    <R extends ClientMessage.Reply, T> void ask(
+            Question<R, T> question, long timeoutMillis, Consumer<Optional<T>> answer) {
+        var read = new Open<>(question, nextRequest++, floor.height(), answer);
         read.deadline = host.clock().after(timeoutMillis, () -> finish(read, Optional.empty()));
         queued.add(read);
         askQueued();
     }
 
-    void accounts(NodeId executor, ClientMessage.Accounts reply) {
-        Open read = asked.get(reply.request());
+    void reply(NodeId executor, ClientMessage.Reply reply) {
+        Open<?, ?> read = asked.get(reply.request());
         if (read == null || !read.asked.contains(executor)) {
             return;
         }
-        ProvenAccounts accounts = reply.accounts();
-        if (!accounts.range().equals(read.question.range())) {
+        if (!read.question.replyType().isInstance(reply)) {
             reject(read, executor, Fault.BAD_PROOF);
-        } else if (reply.seal().height() < read.question.floorHeight()) {
+        } else if (reply.seal().height() < read.floorHeight) {
             reject(read, executor, Fault.STALE_READ);
         } else if (reply.seal().timeMillis() < host.clock().wallMillis() - MAX_SEAL_AGE_MILLIS) {
             // No lie: the ledger may be standing still, or our clock may be wrong.
             host.monitor().count("client.reads_too_old", 1);
         } else {
-            checks.underSeal(
-                    executor,
-                    reply.seal(),
-                    4 * accounts.accounts().size() + accounts.path().siblings().size(),
-                    () -> asked.containsKey(reply.request()),
-                    seal -> verifier.execution().accounts(seal, accounts),
-                    (seal, verdict) -> conclude(read, executor, seal, verdict));
+            check(read, executor, reply);
         }
     }
 
     void connected(NodeId executor) {
-        for (Open read : asked.values()) {
+        for (Open<?, ?> read : asked.values()) {
             if (read.asked.isEmpty() || read.asked.contains(executor)) {
                 read.asked.add(executor);
-                host.network().send(executor, read.question);
+                host.network().send(executor, read.message());
             }
         }
     }
 
     void disconnected(NodeId executor) {
-        for (Open read : asked.values()) {
+        for (Open<?, ?> read : asked.values()) {
             if (read.asked.remove(executor) && read.asked.isEmpty()) {
-                ask(read, executors.first(1));
+                send(read, executors.first(1));
             }
         }
     }
 
     private void askQueued() {
         while (asked.size() < MAX_ASKED_AT_ONCE && !queued.isEmpty()) {
-            Open read = queued.removeFirst();
-            asked.put(read.question.request(), read);
+            Open<?, ?> read = queued.removeFirst();
+            asked.put(read.request, read);
             read.askedMillis = host.clock().steadyMillis();
-            ask(read, executors.toAskFirst(read.askedMillis, reading.usualMillis() > SLOW_MILLIS));
+            send(read, executors.toAskFirst(read.askedMillis, reading.usualMillis() > SLOW_MILLIS));
         }
     }
 
-    private void ask(Open read, List<NodeId> whom) {
+    private void send(Open<?, ?> read, List<NodeId> whom) {
         read.asked.addAll(whom);
-        host.network().sendToAll(whom, read.question);
+        host.network().sendToAll(whom, read.message());
         read.hedge.cancel();
         read.hedge = host.clock().after(reading.millisAfter(read.round), () -> {
             read.round++;
             host.monitor().count("client.reads_hedged", 1);
             // After one hedge only the oldest read goes wider, and the others follow whoever answers it.
-            boolean widen = read.round == 1 || asked.firstKey() == read.question.request();
-            ask(read, executors.first(widen ? 2 * read.asked.size() + 1 : 1));
+            boolean widen = read.round == 1 || asked.firstKey() == read.request;
+            send(read, executors.first(widen ? 2 * read.asked.size() + 1 : 1));
         });
     }
 
-    private void reject(Open read, NodeId executor, Fault fault) {
+    private void reject(Open<?, ?> read, NodeId executor, Fault fault) {
         links.caught(executor, fault);
-        ask(read, executors.first(read.asked.size()));
+        send(read, executors.first(read.asked.size()));
     }
 
-    private void conclude(Open read, NodeId executor, Seal seal, Verdict<ProvenAccounts> verdict) {
-        if (!asked.containsKey(read.question.request())) {
+    private <R extends ClientMessage.Reply, T> void check(Open<R, T> read, NodeId executor, ClientMessage.Reply any) {
+        R reply = read.question.replyType().cast(any);
+        checks.underSeal(
+                executor,
+                reply.seal(),
+                read.question.hashes(reply),
+                () -> asked.containsKey(read.request),
+                seal -> read.question.check(verifier, seal, reply),
+                (seal, proven) -> conclude(read, executor, seal, proven));
+    }
+
+    private <T> void conclude(Open<?, T> read, NodeId executor, Seal seal, Optional<T> proven) {
+        if (!asked.containsKey(read.request)) {
             return;
         }
-        switch (verdict) {
-            case Rejected<ProvenAccounts>(Fault fault) -> reject(read, executor, fault);
-            case Verified<ProvenAccounts> proven -> {
-                reading.observe(host.clock().steadyMillis() - read.askedMillis);
-                executors.won(executor, read.asked);
-                floor.raise(seal.height());
-                finish(read, Optional.of(new Reading(seal, proven.value().accounts())));
-            }
+        if (proven.isEmpty()) {
+            reject(read, executor, Fault.BAD_PROOF);
+            return;
         }
+        reading.observe(host.clock().steadyMillis() - read.askedMillis);
+        executors.won(executor, read.asked);
+        floor.raise(seal.height());
+        finish(read, proven);
     }
 
-    private void finish(Open read, Optional<Reading> answer) {
+    private <T> void finish(Open<?, T> read, Optional<T> answer) {
         read.deadline.cancel();
         read.hedge.cancel();
         queued.remove(read);
-        asked.remove(read.question.request());
+        asked.remove(read.request);
         askQueued();
         read.answer.accept(answer);
     }

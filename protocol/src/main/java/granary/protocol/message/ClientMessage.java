@@ -55,5 +55,12 @@ public sealed interface ClientMessage extends Message {
     /** To an executor, which answers once it has a seal at or above the floor. */
     record Read(long request, AccountRange range, long floorHeight) implements ClientMessage {}
 
-    record Accounts(long request, Seal seal, ProvenAccounts accounts) implements ClientMessage {}
+    /** An executor's answer to a request, proven under a seal. */
+    sealed interface Reply extends ClientMessage {
+        long request();
+
+        Seal seal();
+    }
+
+    record Accounts(long request, Seal seal, ProvenAccounts accounts) implements Reply {}
 }
