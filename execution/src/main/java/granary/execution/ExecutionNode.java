@@ -157,6 +157,8 @@ public final class ExecutionNode implements NodeMachine {
                 withReplica(current -> current.clients().watch(client, watch));
             case ClientMessage.Read read ->
                 withReplica(current -> current.clients().read(client, read));
+            case OperatorMessage.RecordsRequest request ->
+                withReplica(current -> current.clients().records(client, request));
             case OperatorMessage.RootsRequest request -> operators.roots(client, request);
             case OperatorMessage.EvidenceRequest request -> operators.evidence(client, request);
             default -> host.monitor().blame(client, Fault.UNEXPECTED_MESSAGE);

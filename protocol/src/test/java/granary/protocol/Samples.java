@@ -177,6 +177,8 @@ public final class Samples {
                 new OperatorMessage.Status(3, NodeStatus.ready(2), new TreeMap<>(Map.of("view", 4L))),
                 new OperatorMessage.RootsRequest(4, 0),
                 new OperatorMessage.Roots(4, List.of(attestation)),
+                new OperatorMessage.RecordsRequest(6, 1),
+                new OperatorMessage.Records(6, SEAL, List.of(RECEIPT.block())),
                 new OperatorMessage.EvidenceRequest(5, 0),
                 new OperatorMessage.EvidenceItem(5, DOUBLE_VOTE),
                 new OperatorMessage.EvidenceItem(5, null));

@@ -4,9 +4,13 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.message.ChainMessage.Tip;
+import granary.protocol.message.ChainMessage.TipRequest;
 import granary.protocol.message.Message;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
+import granary.protocol.message.OperatorMessage.Records;
+import granary.protocol.message.OperatorMessage.RecordsRequest;
 import granary.protocol.message.OperatorMessage.Roots;
 import granary.protocol.message.OperatorMessage.RootsRequest;
 import granary.protocol.message.OperatorMessage.Status;
@@ -48,6 +52,15 @@ public final class Operator implements AutoCloseable {
 
     public CompletableFuture<Roots> roots(NodeId node, long fromHeight, Duration patience) {
         return ask(node, request -> new RootsRequest(request, fromHeight), Roots.class, patience);
+    }
+
+    /** Answered only once the executor has a seal above that height. Keep one such question open at each. */
+    public CompletableFuture<Records> records(NodeId executor, long aboveHeight, Duration patience) {
+        return ask(executor, request -> new RecordsRequest(request, aboveHeight), Records.class, patience);
+    }
+
+    public CompletableFuture<Tip> tip(NodeId orderer, Duration patience) {
+        return ask(orderer, TipRequest::new, Tip.class, patience);
     }
 
     public CompletableFuture<EvidenceItem> evidence(NodeId node, int index, Duration patience) {
@@ -101,6 +114,8 @@ public final class Operator implements AutoCloseable {
             switch (message) {
                 case Status status -> answer(sender, status.request(), message);
                 case Roots roots -> answer(sender, roots.request(), message);
+                case Records records -> answer(sender, records.request(), message);
+                case Tip tip -> answer(sender, tip.nonce(), message);
                 case EvidenceItem item -> answer(sender, item.request(), message);
                 default -> {}
             }

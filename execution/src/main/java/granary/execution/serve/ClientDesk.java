@@ -5,6 +5,7 @@ import granary.execution.ledger.RanBlock;
 import granary.execution.ledger.SealedHead;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.message.ClientMessage;
+import granary.protocol.message.OperatorMessage;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
@@ -15,11 +16,13 @@ public final class ClientDesk {
     private final Vantage vantage;
     private final Watches watches;
     private final Reads reads;
+    private final Chronicle chronicle;
 
     public ClientDesk(Identity identity, Host host, Archive archive, Archive.Restored restored, int recentBlocks) {
         clock = host.clock();
         vantage = new Vantage(restored.ledger(), restored.checkpoint().finalization() != null, recentBlocks);
         watches = new Watches(identity, host, archive, vantage);
+        chronicle = new Chronicle(identity.genesis(), host, vantage);
         reads = new Reads(identity.genesis(), host, vantage);
     }
 
@@ -35,7 +38,12 @@ public final class ClientDesk {
         reads.read(client, read);
     }
 
+    public void records(ClientId client, OperatorMessage.RecordsRequest request) {
+        chronicle.ask(client, request);
+    }
+
     public void disconnected(ClientId client) {
+        chronicle.disconnected(client);
         watches.disconnected(client);
     }
 
@@ -49,11 +57,13 @@ public final class ClientDesk {
         vantage.setSealed(sealed);
         watches.sealed();
         reads.sealed(sealed);
+        chronicle.sealed();
     }
 
     /** Renews each member's allowance, and tries again where a link had no room. */
     public void tick() {
         watches.tick();
         reads.tick();
+        chronicle.tick();
     }
 }

@@ -3,6 +3,8 @@ package granary.protocol.message;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Signed;
 import granary.protocol.state.Attestation;
+import granary.protocol.state.ProvenBlock;
+import granary.protocol.state.Seal;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,12 @@ public sealed interface OperatorMessage extends Message {
 
     /** A page in rising order of height, which is empty when there are no more. */
     record Roots(long request, List<Signed<Attestation>> attestations) implements OperatorMessage {}
+
+    /** To an executor, which keeps each connection's latest such request until it has a seal above this height. */
+    record RecordsRequest(long request, long aboveHeight) implements OperatorMessage {}
+
+    /** The records above that height and up to the seal's, in rising order: as many of the newest as are in memory. */
+    record Records(long request, Seal seal, List<ProvenBlock> blocks) implements OperatorMessage {}
 
     /** Asks for the item of evidence at this place in the node's list. */
     record EvidenceRequest(long request, int index) implements OperatorMessage {}

@@ -2,6 +2,7 @@ package granary.protocol.wire;
 
 import static granary.protocol.wire.Fields.pack;
 import static granary.protocol.wire.Fields.packAll;
+import static granary.protocol.wire.Fields.unpack;
 import static granary.protocol.wire.Fields.unpackAll;
 import static granary.protocol.wire.Fields.unpackIfAny;
 
@@ -10,11 +11,15 @@ import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
+import granary.protocol.message.OperatorMessage.Records;
+import granary.protocol.message.OperatorMessage.RecordsRequest;
 import granary.protocol.message.OperatorMessage.Roots;
 import granary.protocol.message.OperatorMessage.RootsRequest;
 import granary.protocol.message.OperatorMessage.Status;
 import granary.protocol.message.OperatorMessage.StatusRequest;
 import granary.protocol.state.Attestation;
+import granary.protocol.state.ProvenBlock;
+import granary.protocol.state.Seal;
 import granary.protocol.wire.generated.OperatorProto.Operator;
 import java.util.TreeMap;
 
@@ -36,6 +41,13 @@ final class OperatorWire {
                 out.setRequest(request).setRootsRequest(fromHeight);
             case Roots(var request, var attestations) ->
                 out.setRequest(request).setRoots(Operator.Roots.newBuilder().addAllAttestations(packAll(attestations)));
+            case RecordsRequest(var request, var aboveHeight) ->
+                out.setRequest(request).setRecordsRequest(aboveHeight);
+            case Records(var request, var seal, var blocks) ->
+                out.setRequest(request)
+                        .setRecords(Operator.Records.newBuilder()
+                                .setSeal(pack(seal))
+                                .addAllBlocks(packAll(blocks)));
             case EvidenceRequest(var request, var index) ->
                 out.setRequest(request).setEvidenceRequest(index);
             case EvidenceItem(var request, var evidence) ->
@@ -50,6 +62,12 @@ final class OperatorWire {
             case STATUS -> decodeStatus(request, in.getStatus());
             case ROOTS_REQUEST -> new RootsRequest(request, in.getRootsRequest());
             case ROOTS -> new Roots(request, unpackAll(in.getRoots().getAttestationsList(), Attestation::readSigned));
+            case RECORDS_REQUEST -> new RecordsRequest(request, in.getRecordsRequest());
+            case RECORDS ->
+                new Records(
+                        request,
+                        unpack(in.getRecords().getSeal(), Seal::read),
+                        unpackAll(in.getRecords().getBlocksList(), ProvenBlock::read));
             case EVIDENCE_REQUEST -> new EvidenceRequest(request, in.getEvidenceRequest());
             case EVIDENCE_ITEM -> new EvidenceItem(request, unpackIfAny(in.getEvidenceItem(), Evidence::read));
             case KIND_NOT_SET -> throw Fields.unknownKind();

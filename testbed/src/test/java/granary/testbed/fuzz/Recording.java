@@ -82,6 +82,7 @@ final class Recording implements Observer {
                 new OperatorMessage.Status(1, NodeStatus.ready(2), new TreeMap<>(Map.of("view", 4L))),
                 new OperatorMessage.RootsRequest(2, 1),
                 new OperatorMessage.Roots(2, List.of()),
+                new OperatorMessage.RecordsRequest(4, 1),
                 new OperatorMessage.EvidenceRequest(3, 0),
                 new OperatorMessage.EvidenceItem(3, evidence)));
     }

@@ -1,0 +1,72 @@
+package granary.execution.serve;
+
+import granary.execution.ledger.SealedHead;
+import granary.execution.limit.Allowance;
+import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.message.OperatorMessage.Records;
+import granary.protocol.message.OperatorMessage.RecordsRequest;
+import granary.protocol.port.Host;
+import granary.protocol.state.ProvenBlock;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/** Proves the records of the newest blocks, so that an onlooker can count what ran without fetching a transaction. */
+final class Chronicle {
+    private static final int MAX_BLOCKS = 256;
+
+    /** A seal weighs about as much as this many proven records. */
+    private static final int SEAL_WEIGHT = 4;
+
+    private final Host host;
+    private final Vantage vantage;
+    private final Allowance blocksPerTick;
+
+    /** One for each connection, and those are bounded. */
+    private final Map<ClientId, RecordsRequest> waiting = new LinkedHashMap<>();
+
+    Chronicle(Genesis genesis, Host host, Vantage vantage) {
+        this.host = host;
+        this.vantage = vantage;
+        blocksPerTick = new Allowance(genesis.members().size(), 2L * MAX_BLOCKS);
+    }
+
+    void ask(ClientId client, RecordsRequest request) {
+        if (!answer(client, request)) {
+            waiting.put(client, request);
+        }
+    }
+
+    void disconnected(ClientId client) {
+        waiting.remove(client);
+    }
+
+    void sealed() {
+        waiting.entrySet().removeIf(asked -> answer(asked.getKey(), asked.getValue()));
+    }
+
+    void tick() {
+        blocksPerTick.refill();
+        sealed();
+    }
+
+    private boolean answer(ClientId client, RecordsRequest request) {
+        SealedHead sealed = vantage.sealed();
+        if (sealed == null || !vantage.isOpen() || sealed.height() <= request.aboveHeight()) {
+            return false;
+        }
+        long count = Math.clamp(
+                sealed.height() - Math.max(request.aboveHeight(), vantage.firstRecentHeight() - 1), 0, MAX_BLOCKS);
+        if (!host.network().hasRoom(client) || !blocksPerTick.spend(client.member(), count + SEAL_WEIGHT)) {
+            return false;
+        }
+        List<ProvenBlock> blocks = LongStream.rangeClosed(sealed.height() - count + 1, sealed.height())
+                .mapToObj(
+                        height -> vantage.proveRecent(height, List.of(), sealed).block())
+                .toList();
+        host.network().send(client, new Records(request.request(), sealed.seal(), blocks));
+        return true;
+    }
+}
