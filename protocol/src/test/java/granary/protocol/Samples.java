@@ -50,6 +50,7 @@ import granary.protocol.state.Receipt;
 import granary.protocol.state.Result;
 import granary.protocol.state.Seal;
 import granary.protocol.state.StateSummary;
+import granary.protocol.statement.ChainQuery;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Operation;
@@ -171,6 +172,11 @@ public final class Samples {
                 new ClientMessage.Absent(signed(
                         NodeId.execution(2), new Absence(SHARED.getFirst().key()))),
                 new ClientMessage.Displaced(ALONE.key()),
+                new ClientMessage.FeedRequest(6, 0, 2, 3, 1000),
+                new ClientMessage.Feed(6, StatementSamples.feed(2, 2, 3, 4, 5)),
+                new ClientMessage.ChainRequest(7, new ChainQuery(5, 0, NOW_MILLIS, 4, batch), 3),
+                new ClientMessage.Chain(7, StatementSamples.PAST.chain()),
+                new ClientMessage.NotIndexed(7),
                 new ClientMessage.Read(2, AccountRange.of(3), 2),
                 new ClientMessage.Accounts(2, SEAL, ACCOUNT_3),
                 new OperatorMessage.StatusRequest(3),

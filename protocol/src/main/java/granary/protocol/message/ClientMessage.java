@@ -1,6 +1,7 @@
 package granary.protocol.message;
 
 import granary.protocol.codec.Bytes;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Signed;
 import granary.protocol.state.Absence;
 import granary.protocol.state.AccountRange;
@@ -8,6 +9,9 @@ import granary.protocol.state.ProvenAccounts;
 import granary.protocol.state.ProvenBlock;
 import granary.protocol.state.ProvenResult;
 import granary.protocol.state.Seal;
+import granary.protocol.statement.ChainPage;
+import granary.protocol.statement.ChainQuery;
+import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Fault;
 import java.util.List;
@@ -51,6 +55,30 @@ public sealed interface ClientMessage extends Message {
      * That result alone does not say so, since it may be the answer to a watch of the body that ran.
      */
     record Displaced(TransactionKey key) implements ClientMessage {}
+
+    /**
+     * To an executor that keeps the index. It answers under a seal at or above the floor, as soon as the member has an
+     * entry at the cursor, or with an empty page after the wait.
+     */
+    record FeedRequest(long request, int member, long cursor, long floorHeight, int waitMillis)
+            implements ClientMessage {
+        public static final int MAX_WAIT_MILLIS = 2000;
+
+        public FeedRequest {
+            MalformedException.require(member >>> 16 == 0 && cursor >= 0, "no such place in a feed");
+            MalformedException.require(waitMillis >= 0 && waitMillis <= MAX_WAIT_MILLIS, "the wait is too long");
+        }
+    }
+
+    record Feed(long request, FeedPage page) implements ClientMessage {}
+
+    /** To an executor that keeps the index. The floor is the height at which the query's head was read. */
+    record ChainRequest(long request, ChainQuery query, long floorHeight) implements ClientMessage {}
+
+    record Chain(long request, ChainPage page) implements ClientMessage {}
+
+    /** The executor keeps no index, or lacks some of the entries that were asked for. */
+    record NotIndexed(long request) implements ClientMessage {}
 
     /** To an executor, which answers once it has a seal at or above the floor. */
     record Read(long request, AccountRange range, long floorHeight) implements ClientMessage {}

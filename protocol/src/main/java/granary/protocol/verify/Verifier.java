@@ -15,6 +15,7 @@ public final class Verifier {
     private final OrderingVerifier ordering;
     private final ExecutionVerifier execution;
     private final RegisterVerifier register;
+    private final StatementVerifier statements;
     private final BatchVerifier batches;
 
     public Verifier(Genesis genesis, SignatureScheme scheme) {
@@ -23,6 +24,7 @@ public final class Verifier {
         ordering = new OrderingVerifier(genesis, scheme);
         execution = new ExecutionVerifier(genesis, scheme, ordering);
         register = new RegisterVerifier(execution);
+        statements = new StatementVerifier(execution, register);
         batches = new BatchVerifier(genesis, scheme);
     }
 
@@ -44,6 +46,10 @@ public final class Verifier {
 
     public RegisterVerifier register() {
         return register;
+    }
+
+    public StatementVerifier statements() {
+        return statements;
     }
 
     public BatchVerifier batches() {

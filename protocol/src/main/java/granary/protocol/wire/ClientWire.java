@@ -12,9 +12,14 @@ import granary.protocol.message.ClientMessage.Absent;
 import granary.protocol.message.ClientMessage.Accounts;
 import granary.protocol.message.ClientMessage.BlockResults;
 import granary.protocol.message.ClientMessage.Busy;
+import granary.protocol.message.ClientMessage.Chain;
+import granary.protocol.message.ClientMessage.ChainRequest;
 import granary.protocol.message.ClientMessage.Dispersed;
 import granary.protocol.message.ClientMessage.Displaced;
+import granary.protocol.message.ClientMessage.Feed;
+import granary.protocol.message.ClientMessage.FeedRequest;
 import granary.protocol.message.ClientMessage.Invalid;
+import granary.protocol.message.ClientMessage.NotIndexed;
 import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.ClientMessage.Read;
 import granary.protocol.message.ClientMessage.Submit;
@@ -25,6 +30,9 @@ import granary.protocol.state.ProvenAccounts;
 import granary.protocol.state.ProvenBlock;
 import granary.protocol.state.ProvenResult;
 import granary.protocol.state.Seal;
+import granary.protocol.statement.ChainPage;
+import granary.protocol.statement.ChainQuery;
+import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Fault;
 import granary.protocol.wire.generated.ClientProto.Client;
@@ -57,6 +65,23 @@ final class ClientWire {
                                 blocks.stream().map(ClientWire::encodeBlock).toList()));
             case Absent(var absence) -> out.setAbsent(pack(absence));
             case Displaced(var key) -> out.setDisplaced(pack(key));
+            case FeedRequest(var request, var member, var cursor, var floorHeight, var waitMillis) ->
+                out.setFeedRequest(Client.FeedRequest.newBuilder()
+                        .setRequest(request)
+                        .setMember(member)
+                        .setCursor(cursor)
+                        .setFloorHeight(floorHeight)
+                        .setWaitMillis(waitMillis));
+            case Feed(var request, var page) ->
+                out.setFeed(Client.Page.newBuilder().setRequest(request).setPage(pack(page)));
+            case ChainRequest(var request, var query, var floorHeight) ->
+                out.setChainRequest(Client.ChainRequest.newBuilder()
+                        .setRequest(request)
+                        .setQuery(pack(query))
+                        .setFloorHeight(floorHeight));
+            case Chain(var request, var page) ->
+                out.setChain(Client.Page.newBuilder().setRequest(request).setPage(pack(page)));
+            case NotIndexed(var request) -> out.setNotIndexed(request);
             case Read(var request, var range, var floorHeight) ->
                 out.setRead(Client.Read.newBuilder()
                         .setRequest(request)
@@ -94,6 +119,16 @@ final class ClientWire {
                                 .toList());
             case ABSENT -> new Absent(unpack(in.getAbsent(), Absence::readSigned));
             case DISPLACED -> new Displaced(unpack(in.getDisplaced(), TransactionKey::read));
+            case FEED_REQUEST -> decodeFeedRequest(in.getFeedRequest());
+            case FEED -> new Feed(in.getFeed().getRequest(), unpack(in.getFeed().getPage(), FeedPage::read));
+            case CHAIN_REQUEST ->
+                new ChainRequest(
+                        in.getChainRequest().getRequest(),
+                        unpack(in.getChainRequest().getQuery(), ChainQuery::read),
+                        in.getChainRequest().getFloorHeight());
+            case CHAIN ->
+                new Chain(in.getChain().getRequest(), unpack(in.getChain().getPage(), ChainPage::read));
+            case NOT_INDEXED -> new NotIndexed(in.getNotIndexed());
             case READ ->
                 new Read(
                         in.getRead().getRequest(),
@@ -106,6 +141,11 @@ final class ClientWire {
                         unpack(in.getAccounts().getAccounts(), ProvenAccounts::read));
             case KIND_NOT_SET -> throw Fields.unknownKind();
         };
+    }
+
+    private static ClientMessage decodeFeedRequest(Client.FeedRequest in) {
+        return new FeedRequest(
+                in.getRequest(), in.getMember(), in.getCursor(), in.getFloorHeight(), in.getWaitMillis());
     }
 
     private static Client.BlockResults encodeBlock(BlockResults block) {

@@ -1,0 +1,118 @@
+package granary.protocol.statement;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.register.Account;
+import granary.protocol.register.AccountProof;
+import granary.protocol.register.Asset;
+import granary.protocol.register.RecordKey;
+import granary.protocol.register.RecordProof;
+import granary.protocol.state.Entry;
+import granary.protocol.transaction.AssetId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Everything that happened to an account in a period of ledger time. It needs only the genesis file.
+ *
+ * @param toMillis the first moment that is not in the period
+ * @param assetProof of the account's asset, which gives the scale. {@link AssetId#UNIT} needs none
+ * @param chain from the last entry before the period, or else the account's first, to the last in the period
+ */
+public record AccountStatement(
+        long fromMillis, long toMillis, AccountProof accountProof, Optional<RecordProof> assetProof, ChainPage chain)
+        implements Encodable {
+    /** What an account can spend, and what is held apart from that. */
+    public record Position(long balance, long held) {
+        static Position before(Entry entry) {
+            return new Position(entry.balance() - entry.amount(), entry.held() - entry.heldAmount());
+        }
+
+        static Position after(Entry entry) {
+            return new Position(entry.balance(), entry.held());
+        }
+    }
+
+    public AccountStatement {
+        MalformedException.require(0 <= fromMillis && fromMillis <= toMillis, "the period ends before it begins");
+        AssetId asset = accountProof
+                .account()
+                .orElseThrow(() -> new MalformedException("there is no such account"))
+                .asset();
+        MalformedException.require(
+                asset.equals(AssetId.UNIT)
+                        ? assetProof.isEmpty()
+                        : assetProof
+                                .flatMap(RecordProof::record)
+                                .filter(record -> record.key().equals(new RecordKey.OfAsset(asset)))
+                                .isPresent(),
+                "the asset is not the account's");
+    }
+
+    public static AccountStatement read(Reader in) {
+        return new AccountStatement(
+                in.i64(),
+                in.i64(),
+                AccountProof.read(in),
+                in.flag() ? Optional.of(RecordProof.read(in)) : Optional.empty(),
+                ChainPage.read(in));
+    }
+
+    public long number() {
+        return accountProof.number();
+    }
+
+    /** As it stood at {@link #height}, which may be long after the period. */
+    public Account account() {
+        return accountProof.account().orElseThrow();
+    }
+
+    /** Of the seal over the account, which lies at or after the period's end unless a later entry proves that end. */
+    public long height() {
+        return accountProof.seal().height();
+    }
+
+    public AssetId assetId() {
+        return account().asset();
+    }
+
+    public int scale() {
+        return assetProof
+                .flatMap(RecordProof::record)
+                .map(asset -> ((Asset) asset).goods().scale())
+                .orElse(0);
+    }
+
+    /** Those in the period, oldest first. */
+    public List<Entry> entries() {
+        List<Entry> all = chain.entries();
+        return earlier().isPresent() ? all.subList(1, all.size()) : all;
+    }
+
+    /** The last entry before the period. */
+    public Optional<Entry> earlier() {
+        return chain.entries().stream().findFirst().filter(entry -> entry.timeMillis() < fromMillis);
+    }
+
+    public Position opening() {
+        return entries().isEmpty() ? closing() : Position.before(entries().getFirst());
+    }
+
+    public Position closing() {
+        if (!chain.entries().isEmpty()) {
+            return Position.after(chain.entries().getLast());
+        }
+        return chain.later()
+                .map(later -> Position.before(later.entry()))
+                .orElseGet(() -> new Position(account().balance(), account().held()));
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.i64(fromMillis).i64(toMillis).put(accountProof).flag(assetProof.isPresent());
+        assetProof.ifPresent(out::put);
+        out.put(chain);
+    }
+}

@@ -1,0 +1,25 @@
+package granary.protocol.statement;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.state.Entry;
+import granary.protocol.state.ProvenBlock;
+import granary.protocol.state.ProvenEntry;
+import granary.protocol.state.Seal;
+
+/** One entry, with all that ties it to a seal. */
+public record EntryProof(ProvenEntry proven, ProvenBlock block, Seal seal) implements Encodable {
+    public static EntryProof read(Reader in) {
+        return new EntryProof(ProvenEntry.read(in), ProvenBlock.read(in), Seal.read(in));
+    }
+
+    public Entry entry() {
+        return proven.entry();
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.put(proven).put(block).put(seal);
+    }
+}

@@ -1,0 +1,120 @@
+package granary.protocol.verify;
+
+import granary.protocol.crypto.Hash;
+import granary.protocol.register.RecordProof;
+import granary.protocol.state.Entry;
+import granary.protocol.state.Seal;
+import granary.protocol.statement.AccountStatement;
+import granary.protocol.statement.ChainPage;
+import granary.protocol.statement.ChainQuery;
+import granary.protocol.statement.EntryProof;
+import granary.protocol.statement.FeedPage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that feeds and statements are true and complete. Whose they are, and how fresh, is for the caller to check. */
+public final class StatementVerifier {
+    private final ExecutionVerifier execution;
+    private final RegisterVerifier register;
+
+    StatementVerifier(ExecutionVerifier execution, RegisterVerifier register) {
+        this.execution = execution;
+        this.register = register;
+    }
+
+    public Verdict<FeedPage> feed(FeedPage page) {
+        return switch (execution.seal(page.seal())) {
+            case Rejected<Seal>(Fault fault) -> new Rejected<>(fault);
+            case Verified<Seal> seal -> feed(seal, page);
+        };
+    }
+
+    /** For a caller that has a verified seal of the same state. The page comes back with that seal in place of its own. */
+    public Verdict<FeedPage> feed(Verified<Seal> seal, FeedPage page) {
+        var book = new RecordProof(page.book().key(), page.book().proven(), seal.value());
+        return Verified.unless(
+                faultInFeed(seal, page), new FeedPage(page.member(), page.cursor(), page.blocks(), book));
+    }
+
+    public Verdict<AccountStatement> statement(AccountStatement statement) {
+        var whole = ChainQuery.endOf(statement.account(), statement.fromMillis(), statement.toMillis());
+        ChainPage chain = statement.chain();
+        if (!register.account(statement.accountProof()).holds()
+                || !statement
+                        .assetProof()
+                        .map(register::record)
+                        .map(Verdict::holds)
+                        .orElse(true)) {
+            return new Rejected<>(Fault.BAD_PROOF);
+        }
+        Fault fault = faultInChain(whole, chain);
+        boolean reachesEnd =
+                chain.later().isPresent() || statement.accountProof().seal().timeMillis() >= statement.toMillis() - 1;
+        if (fault == null && (!reachesEnd || whole.after(chain).isPresent())) {
+            fault = Fault.WITHHELD_ENTRIES;
+        }
+        return Verified.unless(fault, statement);
+    }
+
+    /** One page on the way to a statement. The query's head must itself be proven. */
+    public Verdict<ChainPage> page(ChainQuery query, ChainPage page) {
+        Fault fault = faultInChain(query, page);
+        if (fault == null
+                && page.entries().size() < ChainPage.FULL
+                && query.after(page).isPresent()) {
+            fault = Fault.WITHHELD_ENTRIES;
+        }
+        return Verified.unless(fault, page);
+    }
+
+    private @Nullable Fault faultInFeed(Verified<Seal> seal, FeedPage page) {
+        if (page.size() > FeedPage.FULL
+                || !register.records(seal, page.book().key().slot(), page.book().proven())
+                        .holds()
+                || !page.blocks().stream()
+                        .allMatch(block -> execution
+                                .entries(seal, block.block(), block.entries())
+                                .holds())) {
+            return Fault.BAD_PROOF;
+        }
+        long sequence = page.cursor();
+        for (Entry entry : page.entries()) {
+            if (entry.member() != page.member() || entry.sequence() != sequence++) {
+                return Fault.FALSE_ENTRIES;
+            }
+        }
+        return page.size() == FeedPage.length(page.cursor(), page.total()) ? null : Fault.WITHHELD_ENTRIES;
+    }
+
+    private @Nullable Fault faultInChain(ChainQuery query, ChainPage page) {
+        if (!page.later().map(later -> follows(query, later)).orElse(true)) {
+            return Fault.BAD_PROOF;
+        }
+        Hash head = page.later().map(later -> later.entry().previous()).orElse(query.head());
+        List<Entry> entries = page.entries();
+        if (entries.isEmpty()) {
+            return head.equals(Hash.ZERO) ? null : Fault.WITHHELD_ENTRIES;
+        }
+        for (int i = entries.size() - 1; i >= 0; i--) {
+            Entry entry = entries.get(i);
+            boolean belongs =
+                    entry.timeMillis() < query.toMillis() && (i == 0 || entry.timeMillis() >= query.fromMillis());
+            if (!belongs || !entry.hash().equals(head)) {
+                return Fault.FALSE_ENTRIES;
+            }
+            head = entry.previous();
+        }
+        return null;
+    }
+
+    /** That it is the first after the period follows once the entry before it is seen to lie within. */
+    private boolean follows(ChainQuery query, EntryProof later) {
+        return query.isAtEnd()
+                && later.entry().account() == query.account()
+                && later.entry().timeMillis() >= query.toMillis()
+                && execution.seal(later.seal()) instanceof Verified<Seal> seal
+                && execution
+                        .entries(seal, later.block(), List.of(later.proven()))
+                        .holds();
+    }
+}
