@@ -1,0 +1,58 @@
+/** Trees in the shape of RFC 6962: neighbours are paired level by level, and a node without one moves up unchanged. */
+import type { Hex } from '../codec/bytes.ts';
+import { hash, list, u8, type ValueOf } from '../codec/layout.ts';
+import { join, ZERO_HASH } from './hash.ts';
+
+/** The siblings on the way from a leaf to the root, lowest first. */
+export const Path = list(u8, hash);
+export type Path = ValueOf<typeof Path>;
+
+/**
+ * Undefined if no path of this length starts at that index in a tree of that size. A path pins the leaf's index only if
+ * the number of leaves comes from something that is signed.
+ */
+export function rootFrom(path: Path, leaf: Hex, index: number, leaves: number): Hex | undefined {
+  if (index < 0 || index >= leaves) return undefined;
+  let node = leaf;
+  let used = 0;
+  for (let at = index, last = leaves - 1; last > 0; at = half(at), last = half(last)) {
+    if (neighbourOf(at) <= last) {
+      const sibling = path[used++];
+      if (sibling === undefined) return undefined;
+      node = at % 2 === 0 ? join(node, sibling) : join(sibling, node);
+    }
+  }
+  return used === path.length ? node : undefined;
+}
+
+export class MerkleTree {
+  readonly root: Hex;
+  readonly #levels: (readonly Hex[])[] = [];
+
+  constructor(leaves: readonly Hex[]) {
+    let level = leaves;
+    for (; level.length > 1; level = above(level)) this.#levels.push(level);
+    this.root = level[0] ?? ZERO_HASH;
+  }
+
+  path(leaf: number): Path {
+    return this.#levels.flatMap((level, height) => level[neighbourOf(leaf >> height)] ?? []);
+  }
+}
+
+function above(level: readonly Hex[]): Hex[] {
+  return level.flatMap((left, at) => {
+    if (at % 2 === 1) return [];
+    const right = level[at + 1];
+    return right === undefined ? left : join(left, right);
+  });
+}
+
+// Bitwise operators would cut a height to 32 bits.
+function half(index: number): number {
+  return Math.floor(index / 2);
+}
+
+function neighbourOf(index: number): number {
+  return index % 2 === 0 ? index + 1 : index - 1;
+}

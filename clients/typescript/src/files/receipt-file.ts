@@ -1,0 +1,80 @@
+import { fromHex, toHex } from '../codec/bytes.ts';
+import { type JsonObject, objectIn, printJson, textIn } from '../codec/json.ts';
+import { decode, encode } from '../codec/layout.ts';
+import type { Genesis } from '../ledger/genesis.ts';
+import { Operation } from '../ledger/operation.ts';
+import { Transaction } from '../ledger/transaction.ts';
+import { checkReceipt, type Outcome, ProvenResult, type Receipt } from '../proof/receipt.ts';
+import { ProvenBlock, Seal } from '../proof/seal.ts';
+import { checkShown, type Finding, find, instant, openFile } from './proof-file.ts';
+
+const FORMAT = 'granary-receipt-1';
+
+/** What a receipt file proves: who paid what to whom, and how and when it ended. */
+export interface ReceiptFile {
+  readonly transaction: Transaction;
+  readonly outcome: Outcome;
+  readonly height: number;
+  readonly position: number;
+  readonly timeMillis: number;
+  readonly receipt: Receipt;
+}
+
+/** Checks the text of a receipt file, as `granary verify` does, with no network. */
+export function verifyReceiptFile(genesis: Genesis, text: string): Finding<ReceiptFile> {
+  return find((trail) => {
+    const shown = openFile(genesis, FORMAT, text);
+    const proof = (name: string) => fromHex(textIn(objectIn(shown, 'proof'), name));
+    const transaction = Transaction.parse(proof('transaction'));
+    const receipt = {
+      proven: decode(ProvenResult, proof('result')),
+      block: decode(ProvenBlock, proof('block')),
+      seal: decode(Seal, proof('seal')),
+    };
+    const outcome = checkReceipt(genesis, transaction.key, receipt, trail);
+    transaction.verify(genesis);
+    trail('every signer of the transaction signed it');
+    checkShown(shown, fields(genesis, transaction, receipt));
+    trail('every field of the file says what the proof shows');
+    const { height, timeMillis } = receipt.block.record;
+    return { transaction, outcome, height, position: receipt.proven.position, timeMillis, receipt };
+  });
+}
+
+/** The text of a receipt file, which `granary verify` and the console can check. */
+export function writeReceiptFile(genesis: Genesis, transaction: Transaction, receipt: Receipt): string {
+  return `${printJson(fields(genesis, transaction, receipt))}\n`;
+}
+
+function fields(genesis: Genesis, transaction: Transaction, { proven, block, seal }: Receipt): JsonObject {
+  const { key } = transaction;
+  const isOwn = proven.result.key.bodyHash === key.bodyHash;
+  const outcome = isOwn ? proven.result.outcome : 'conflict';
+  return {
+    format: FORMAT,
+    network: genesis.network,
+    id: key.id,
+    origin: key.origin,
+    outcome: outcome === 'settled' ? outcome : `refused:${outcome}`,
+    height: BigInt(block.record.height),
+    position: BigInt(proven.position),
+    time: instant(block.record.timeMillis),
+    operations: transaction.body.operations.map(operationFields),
+    body_hash: key.bodyHash,
+    ...(isOwn ? {} : { id_used_by: proven.result.key.bodyHash }),
+    sealed_height: BigInt(seal.attestation.height),
+    state_root: seal.attestation.stateRoot,
+    proof: {
+      transaction: toHex(transaction.bytes),
+      result: toHex(encode(ProvenResult, proven)),
+      block: toHex(encode(ProvenBlock, block)),
+      seal: toHex(encode(Seal, seal)),
+    },
+  };
+}
+
+function operationFields(operation: Operation): JsonObject {
+  return operation.type === 'transfer'
+    ? { from: operation.from, to: operation.to, amount: operation.amount }
+    : { bytes: toHex(encode(Operation, operation)) };
+}

@@ -1,0 +1,44 @@
+import { decode } from '../codec/layout.ts';
+import type { ProofError } from '../errors.ts';
+import type { Genesis } from '../ledger/genesis.ts';
+import type { TransactionKey } from '../ledger/id.ts';
+import { checkExpiry, checkReceipt, type Outcome, Receipt } from '../proof/receipt.ts';
+import { Signatures } from '../proof/seal.ts';
+
+interface Saved {
+  readonly key: TransactionKey;
+  readonly height: number;
+  readonly position: number;
+  readonly receipt: Receipt;
+}
+
+/** What a proof says became of a transaction. Each is final. */
+export type ProvenAnswer =
+  | (Saved & { readonly status: 'settled' })
+  /** It changed nothing, and never will. A new attempt needs a new id. */
+  | (Saved & { readonly status: 'refused'; readonly outcome: Exclude<Outcome, 'settled'> })
+  /** It did not run and never will, as these executors signed. Send it with a new id. */
+  | { readonly status: 'expired'; readonly key: TransactionKey; readonly executors: Signatures };
+
+export type Answer =
+  | ProvenAnswer
+  /** These bytes are forged or for another network, by the client's own check. They were not sent. */
+  | { readonly status: 'invalid'; readonly key: TransactionKey; readonly cause: ProofError }
+  /**
+   * It may have run, or may yet. Submit the same transaction again, never a new one. The cause is a NoAnswerError, a
+   * GatewayLiedError, or whatever the floor's store threw.
+   */
+  | { readonly status: 'unknown'; readonly key: TransactionKey; readonly cause: Error };
+
+/** @param claim the gateway's word for the outcome, which only says how to read the proof */
+export function checkAnswer(genesis: Genesis, key: TransactionKey, claim: unknown, proof: Uint8Array): ProvenAnswer {
+  if (claim === 'expired') {
+    const executors = decode(Signatures, proof);
+    checkExpiry(genesis, key, executors);
+    return { status: 'expired', key, executors };
+  }
+  const receipt = decode(Receipt, proof);
+  const outcome = checkReceipt(genesis, key, receipt);
+  const saved = { key, height: receipt.block.record.height, position: receipt.proven.position, receipt };
+  return outcome === 'settled' ? { status: outcome, ...saved } : { status: 'refused', outcome, ...saved };
+}

@@ -1,0 +1,182 @@
+import { toBase64 } from '../codec/bytes.ts';
+import { encode } from '../codec/layout.ts';
+import { holds, NoAnswerError, ProofError } from '../errors.ts';
+import type { AssetId } from '../ledger/asset.ts';
+import type { Entry } from '../ledger/entry.ts';
+import type { Genesis } from '../ledger/genesis.ts';
+import { TransactionKey } from '../ledger/id.ts';
+import type { HoldId } from '../ledger/operation.ts';
+import { type Account, type Asset, emptyBook, type Hold, type MemberBook, RecordKey } from '../ledger/records.ts';
+import type { Transaction } from '../ledger/transaction.ts';
+import type { FeedPage } from '../proof/feed.ts';
+import { type Reading, verifyAccount, verifyFeedPage, verifyRecord } from '../proof/offline.ts';
+import { type Answer, checkAnswer } from './answer.ts';
+import { Floor, type FloorStore } from './floor.ts';
+import { Link } from './link.ts';
+
+const USUAL_TIMEOUT_MILLIS = 30_000;
+/** Wide enough for a clock that is somewhat off. What the reader has seen saved is guarded by the floor instead. */
+const MAX_SEAL_AGE_MILLIS = 30_000;
+
+export interface ClientOptions {
+  readonly genesis: Genesis;
+  /** Such as `http://127.0.0.1:8080`. It is not trusted, and needs no token: the client signs for itself. */
+  readonly gateway: string | URL;
+  /** Keeps the floor across restarts. Without one it lasts as long as the client. */
+  readonly floor?: FloorStore;
+  readonly fetch?: typeof fetch;
+  /** Unix milliseconds, by which a seal is judged too old. */
+  readonly now?: () => number;
+}
+
+export interface CallOptions {
+  /** How long to keep trying: 30 s unless given. */
+  readonly timeoutMillis?: number;
+  readonly signal?: AbortSignal;
+}
+
+/**
+ * Talks to a gateway, and believes nothing but proofs that lead to the genesis file.
+ *
+ * A read is proven at or above the floor as it was when the read began, under a seal at most 30 s old. It rejects with
+ * GatewayLiedError or NoAnswerError. `submit` and `outcome` never reject for anything that a gateway does, since an
+ * exception is easily taken for "it did not happen": without a proof, their answer is `unknown`.
+ */
+export class GranaryClient {
+  readonly genesis: Genesis;
+  readonly #link: Link;
+  readonly #floor: Floor;
+  readonly #now: () => number;
+
+  constructor(options: ClientOptions) {
+    const send = options.fetch ?? fetch;
+    this.genesis = options.genesis;
+    // A browser's fetch refuses to be called as a method of anything else.
+    this.#link = new Link(options.gateway, (url, init) => send(url, init));
+    this.#floor = new Floor(options.floor);
+    this.#now = options.now ?? Date.now;
+  }
+
+  /** The highest height that this client, or one that shares its store, has seen saved or read. */
+  floor(): Promise<number> {
+    return this.#floor.height();
+  }
+
+  /** Makes later reads reflect a height that was seen elsewhere, such as in a receipt that the payer sent. */
+  raiseFloor(height: number): Promise<void> {
+    return this.#floor.raise(height);
+  }
+
+  /** Sends a transaction until its outcome is proven. Sending it again, at any time, is safe and gets the same. */
+  async submit(transaction: Transaction, options?: CallOptions): Promise<Answer> {
+    try {
+      transaction.verify(this.genesis);
+    } catch (cause) {
+      if (cause instanceof ProofError) return { status: 'invalid', key: transaction.key, cause };
+      throw cause;
+    }
+    const body = JSON.stringify({ transaction: toBase64(transaction.bytes) });
+    return this.#answer(transaction.key, { path: '/v1/transactions', body }, options);
+  }
+
+  /** Watches without sending. A payee gets a payment's receipt so, with the key in its entry. */
+  async outcome(key: TransactionKey, options?: CallOptions): Promise<Answer> {
+    encode(TransactionKey, key);
+    return this.#answer(key, { path: `/v1/transactions/${key.origin}/${key.id}/${key.bodyHash}` }, options);
+  }
+
+  /** The value is undefined if it is proven that there is no such account. */
+  async account(number: bigint | number, options?: CallOptions): Promise<Reading<Account | undefined>> {
+    const asked = BigInt(number);
+    const believe = (proof: Uint8Array) => verifyAccount(this.genesis, asked, proof);
+    return this.#read(`account ${asked}`, `/v1/accounts/${asked}`, believe, options);
+  }
+
+  asset(id: AssetId, options?: CallOptions): Promise<Reading<Asset | undefined>> {
+    return this.#record({ type: 'asset', id }, `asset ${id}`, `/v1/assets/${id}`, options);
+  }
+
+  hold(id: HoldId, options?: CallOptions): Promise<Reading<Hold | undefined>> {
+    return this.#record({ type: 'hold', id }, `hold ${id}`, `/v1/holds/${id}`, options);
+  }
+
+  /** How long a member's feed is, and the highest account that it has opened (see `nextAccount`). */
+  async book(member: number, options?: CallOptions): Promise<Reading<MemberBook>> {
+    const read = await this.#record({ type: 'book', member }, `member ${member}`, `/v1/members/${member}`, options);
+    return { ...read, value: read.value ?? emptyBook(member) };
+  }
+
+  /** Up to 1,024 of a member's entries. The cursor is the number of entries that came before: 0 at first. */
+  feed(member: number, cursor: number, options?: CallOptions): Promise<Reading<FeedPage>> {
+    const believe = (proof: Uint8Array) => verifyFeedPage(this.genesis, member, cursor, proof);
+    return this.#read(`member ${member}'s feed`, `/v1/members/${member}/entries?cursor=${cursor}`, believe, options);
+  }
+
+  /** A member's entries as they come, until the signal aborts. To resume, give the last one's `sequence + 1`. */
+  async *follow(member: number, cursor: number, options?: CallOptions): AsyncGenerator<Entry, void> {
+    for (let next = cursor; !options?.signal?.aborted; ) {
+      try {
+        const { value: page } = await this.feed(member, next, options);
+        next = page.nextCursor;
+        yield* page.entries;
+      } catch (error) {
+        if (!(error instanceof NoAnswerError && options?.signal?.aborted)) throw error;
+      }
+    }
+  }
+
+  async #record<K extends Exclude<RecordKey, { type: 'account' }>>(
+    key: K,
+    about: string,
+    path: string,
+    options?: CallOptions,
+  ) {
+    // A name that the caller got wrong must fail here, and not later as though the gateway had lied.
+    encode(RecordKey, key);
+    return this.#read(about, path, (proof) => verifyRecord(this.genesis, key, proof), options);
+  }
+
+  async #read<T>(about: string, path: string, verify: (proof: Uint8Array) => Reading<T>, options?: CallOptions) {
+    const floor = await this.#floor.height();
+    const believe = (proof: Uint8Array) => {
+      const read = verify(proof);
+      holds(read.height >= floor, 'stale-read', `it is from height ${read.height}, but height ${floor} has been seen`);
+      // No lie: the ledger may be standing still, or our clock may be wrong.
+      if (read.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS) throw new NoAnswerError('its proof is over 30 s old');
+      return read;
+    };
+    const atFloor = `${path}${path.includes('?') ? '&' : '?'}floor=${floor}`;
+    const read = await within(options, (deadline) => this.#link.ask({ about, path: atFloor, believe }, deadline));
+    await this.#floor.raise(read.height);
+    return read;
+  }
+
+  async #answer(key: TransactionKey, request: { path: string; body?: string }, options?: CallOptions): Promise<Answer> {
+    const about = `transaction ${key.id}`;
+    const believe = (proof: Uint8Array, reply: Record<string, unknown>) =>
+      checkAnswer(this.genesis, key, reply.status, proof);
+    try {
+      const answer = await within(options, (deadline) => this.#link.ask({ ...request, about, believe }, deadline));
+      if (answer.status !== 'expired') await this.#floor.raise(answer.height);
+      return answer;
+    } catch (cause) {
+      return { status: 'unknown', key, cause: cause instanceof Error ? cause : new Error(String(cause)) };
+    }
+  }
+}
+
+async function within<T>(options: CallOptions | undefined, run: (deadline: AbortSignal) => Promise<T>): Promise<T> {
+  const { timeoutMillis = USUAL_TIMEOUT_MILLIS, signal } = options ?? {};
+  const deadline = new AbortController();
+  const end = () => deadline.abort();
+  // A longer delay would overflow the timer, which then fires at once.
+  const timer = setTimeout(end, Math.min(timeoutMillis, 2 ** 31 - 1));
+  if (signal?.aborted) end();
+  signal?.addEventListener('abort', end);
+  try {
+    return await run(deadline.signal);
+  } finally {
+    clearTimeout(timer);
+    signal?.removeEventListener('abort', end);
+  }
+}

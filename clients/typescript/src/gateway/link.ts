@@ -1,0 +1,107 @@
+import { fromBase64 } from '../codec/bytes.ts';
+import { GatewayLiedError, isVerdict, NoAnswerError, type Problem, wellFormed } from '../errors.ts';
+
+const MAX_REPLY_BYTES = 256 * 2 ** 20;
+const FIRST_PAUSE_MILLIS = 50;
+const LONGEST_PAUSE_MILLIS = 2000;
+
+export interface Question<T> {
+  /** For messages, such as "account 7". */
+  readonly about: string;
+  readonly path: string;
+  /** Makes it a POST. */
+  readonly body?: string;
+  /** Verifies a proof. It throws a verdict if that is false, and NoAnswerError if it is true but will not do. */
+  believe(proof: Uint8Array, reply: Readonly<Record<string, unknown>>): T;
+}
+
+/** HTTP to one gateway. Nothing but a reply's `proof` can end a question with an answer. */
+export class Link {
+  readonly #base: string;
+
+  constructor(
+    gateway: string | URL,
+    private readonly send: typeof fetch,
+  ) {
+    this.#base = new URL(gateway).href.replace(/\/$/, '');
+  }
+
+  /** Sends the very same request until it has a proven answer. Throws GatewayLiedError or NoAnswerError. */
+  async ask<T>(question: Question<T>, deadline: AbortSignal): Promise<T> {
+    let last = new NoAnswerError('it did not reply');
+    for (let pauseMillis = FIRST_PAUSE_MILLIS; !deadline.aborted; pauseMillis *= 2) {
+      try {
+        return await this.#askOnce(question, deadline);
+      } catch (error) {
+        if (isVerdict(error)) throw new GatewayLiedError(question.about, error);
+        if (!(error instanceof NoAnswerError)) throw error;
+        if (!deadline.aborted) last = error;
+        if (!isWorthRetrying(error.problem)) break;
+      }
+      await pause(Math.min(pauseMillis, LONGEST_PAUSE_MILLIS), deadline);
+    }
+    throw new NoAnswerError(`the gateway proved nothing about ${question.about}: ${last.message}`, last.problem);
+  }
+
+  async #askOnce<T>(question: Question<T>, deadline: AbortSignal): Promise<T> {
+    const { status, reply } = await this.#exchange(question, deadline);
+    if (reply.proof === undefined || reply.proof === null) {
+      const problem = { status, type: textOf(reply.type), detail: textOf(reply.detail) };
+      throw new NoAnswerError(`it replied ${status}${problem.detail ? `, "${problem.detail}"` : ''}`, problem);
+    }
+    wellFormed(typeof reply.proof === 'string', 'the proof is not text');
+    return question.believe(fromBase64(reply.proof), reply);
+  }
+
+  async #exchange({ path, body }: Question<unknown>, signal: AbortSignal) {
+    const post = body === undefined ? {} : { method: 'POST', body, headers: { 'Content-Type': 'application/json' } };
+    try {
+      const response = await this.send(this.#base + path, { ...post, signal, cache: 'no-store', redirect: 'error' });
+      return { status: response.status, reply: fieldsOf(await boundedText(response)) };
+    } catch (error) {
+      const { message, cause } = error as Error;
+      throw new NoAnswerError(cause instanceof Error ? `${message} (${cause.message})` : message);
+    }
+  }
+}
+
+function isWorthRetrying(problem: Problem | undefined): boolean {
+  return problem === undefined || problem.status < 400 || problem.status >= 500 || [408, 429].includes(problem.status);
+}
+
+async function boundedText(response: Response): Promise<string> {
+  let bytes = 0;
+  const bounded = new TransformStream<Uint8Array, Uint8Array>({
+    transform(chunk, controller) {
+      bytes += chunk.length;
+      if (bytes > MAX_REPLY_BYTES) throw new Error('the reply is too long');
+      controller.enqueue(chunk);
+    },
+  });
+  return new Response(response.body?.pipeThrough(bounded)).text();
+}
+
+/** What is not a JSON object, such as a proxy's error page, has no fields. */
+function fieldsOf(text: string): Record<string, unknown> {
+  try {
+    return { ...JSON.parse(text) };
+  } catch {
+    return {};
+  }
+}
+
+function textOf(value: unknown): string | undefined {
+  return typeof value === 'string' ? value.slice(0, 500) : undefined;
+}
+
+function pause(millis: number, deadline: AbortSignal): Promise<void> {
+  return new Promise((resolve) => {
+    const end = () => {
+      clearTimeout(timer);
+      deadline.removeEventListener('abort', end);
+      resolve();
+    };
+    const timer = setTimeout(end, deadline.aborted ? 0 : millis);
+    deadline.addEventListener('abort', end);
+  });
+}

@@ -1,0 +1,34 @@
+export { fromBase64, fromHex, type Hex, toBase64, toHex } from './codec/bytes.ts';
+export { type Signer, signerFromSeed, verifySignature } from './crypto/ed25519.ts';
+export {
+  type Fault,
+  GatewayLiedError,
+  GranaryError,
+  MalformedError,
+  NoAnswerError,
+  type Problem,
+  ProofError,
+} from './errors.ts';
+export type { Finding } from './files/proof-file.ts';
+export { type ReceiptFile, verifyReceiptFile, writeReceiptFile } from './files/receipt-file.ts';
+export type { Answer } from './gateway/answer.ts';
+export { type CallOptions, type ClientOptions, GranaryClient } from './gateway/client.ts';
+export type { FloorStore } from './gateway/floor.ts';
+export { type AssetId, formatAmount, type Goods, parseAmount, UNIT } from './ledger/asset.ts';
+export type { Entry } from './ledger/entry.ts';
+export { Genesis } from './ledger/genesis.ts';
+export { newTransactionId, type TransactionId, type TransactionKey, windowOf } from './ledger/id.ts';
+export {
+  type AccountStatus,
+  type HoldId,
+  holdId,
+  type Keyring,
+  type Operation,
+  originOfMember,
+} from './ledger/operation.ts';
+export { type Account, type Asset, type Hold, type MemberBook, nextAccount } from './ledger/records.ts';
+export { type Body, type BodyParts, newBody, sign, signAll, Transaction } from './ledger/transaction.ts';
+export type { FeedPage } from './proof/feed.ts';
+export { type Reading, verifyAccount, verifyFeedPage, verifyRecord } from './proof/offline.ts';
+export type { Outcome, Receipt } from './proof/receipt.ts';
+export type { Seal } from './proof/seal.ts';

@@ -1,0 +1,188 @@
+import { fromHex, type Hex, toHex } from '../codec/bytes.ts';
+import { allowOnly, type JsonObject, numberIn, objectIn, objectsIn, parseJson, textIn } from '../codec/json.ts';
+import type { ValueOf } from '../codec/layout.ts';
+import { count, encode, hash, i32, type Layout, list, publicKey, struct, text, u8, u16 } from '../codec/layout.ts';
+import { verifySignature } from '../crypto/ed25519.ts';
+import { hashOf } from '../crypto/hash.ts';
+import { wellFormed } from '../errors.ts';
+
+const VERSION = 1;
+const EPOCH = 0;
+const DAY_MILLIS = 86_400_000;
+const STATEMENT_KINDS = { transactions: 1, vote: 4, attestation: 5, absence: 6, genesis: 7 } as const;
+
+export type StatementKind = keyof typeof STATEMENT_KINDS;
+
+const Timing = struct({ idWindowMillis: count, idSkewMillis: count, batchLifetimeMillis: count });
+export type Timing = ValueOf<typeof Timing>;
+
+const Member = struct({ name: text(i32), clientKey: publicKey });
+export type Member = ValueOf<typeof Member>;
+
+const Seats = list(u16, struct({ member: u16, key: publicKey }));
+type Seats = ValueOf<typeof Seats>;
+
+const Founding = struct({
+  version: u8,
+  name: text(i32),
+  createdMillis: count,
+  timing: Timing,
+  members: list(u16, Member),
+  ordering: Seats,
+  storage: Seats,
+  execution: Seats,
+  accounts: i32,
+  accountsHash: hash,
+});
+type Founding = ValueOf<typeof Founding>;
+
+export interface Committee {
+  readonly keys: readonly Hex[];
+  /** How many signatures make a finalization, a seal, or the proof of an expiry. */
+  readonly quorum: number;
+}
+
+/** The founding record, and the only thing that this package takes on trust. Never fetch it from a gateway. */
+export class Genesis {
+  /** The hash that names the network. */
+  readonly network: Hex;
+  readonly name: string;
+  readonly createdMillis: number;
+  readonly timing: Timing;
+  readonly members: readonly Member[];
+  readonly foundingAccounts: number;
+  readonly ordering: Committee;
+  readonly execution: Committee;
+
+  private constructor(founding: Founding) {
+    const { ordering, execution } = founding;
+    this.network = hashOf('genesis', Founding, founding);
+    this.name = founding.name;
+    this.createdMillis = founding.createdMillis;
+    this.timing = founding.timing;
+    this.members = founding.members;
+    this.foundingAccounts = founding.accounts;
+    this.ordering = committee(ordering, ordering.length - Math.floor((ordering.length - 1) / 3));
+    this.execution = committee(execution, Math.floor(execution.length / 3) + 1);
+  }
+
+  /** Reads the text of `genesis.json`, and refuses it unless every member has signed it. */
+  static parse(json: string): Genesis {
+    const { genesis, missing } = Genesis.inspect(json);
+    wellFormed(missing.length === 0, `the genesis file lacks a valid signature from ${missing.join(', ')}`);
+    return genesis;
+  }
+
+  /** Reads a genesis file whoever has signed it, and names the members whose signature is absent or false. */
+  static inspect(json: string): { genesis: Genesis; missing: string[] } {
+    const file = parseJson(json);
+    const genesis = new Genesis(checkFounding(readFounding(file)));
+    wellFormed(
+      genesis.network === textIn(file, 'network'),
+      'its contents do not hash to the network that it names, so it has been changed',
+    );
+    const signatures = readSignatures(file, genesis.members.length);
+    const agreement = genesis.bytesToSign('genesis', hash, genesis.network);
+    const missing = genesis.members.filter(({ clientKey }, member) => {
+      const signature = signatures.get(member);
+      return signature === undefined || !verifySignature(clientKey, agreement, signature);
+    });
+    return { genesis, missing: missing.map((member) => member.name) };
+  }
+
+  /** The first four bytes of the network, with which every transaction begins. */
+  get networkTag(): Hex {
+    return this.network.slice(0, 8);
+  }
+
+  bytesToSign<T>(kind: StatementKind, layout: Layout<T>, statement: NoInfer<T>): Uint8Array {
+    const signed = struct({ kind: u8, version: u8, network: hash, epoch: count, statement: layout });
+    return encode(signed, {
+      kind: STATEMENT_KINDS[kind],
+      version: VERSION,
+      network: this.network,
+      epoch: EPOCH,
+      statement,
+    });
+  }
+}
+
+function committee(seats: Seats, quorum: number): Committee {
+  return { keys: seats.map((seat) => seat.key), quorum };
+}
+
+function readFounding(file: JsonObject): Founding {
+  const layers = ['ordering', 'storage', 'execution'];
+  const header = ['protocol_version', 'network', 'name', 'created_millis', 'timing', 'accounts', 'accounts_hash'];
+  allowOnly(file, ...header, 'members', ...layers, 'signatures');
+  const timing = objectIn(file, 'timing');
+  allowOnly(timing, 'id_window_millis', 'id_skew_millis', 'batch_lifetime_millis');
+  return {
+    version: numberIn(file, 'protocol_version'),
+    name: textIn(file, 'name'),
+    createdMillis: numberIn(file, 'created_millis'),
+    timing: {
+      idWindowMillis: numberIn(timing, 'id_window_millis'),
+      idSkewMillis: numberIn(timing, 'id_skew_millis'),
+      batchLifetimeMillis: numberIn(timing, 'batch_lifetime_millis'),
+    },
+    members: objectsIn(file, 'members').map((member) => {
+      allowOnly(member, 'name', 'client_key');
+      return { name: textIn(member, 'name'), clientKey: hexIn(member, 'client_key', 32) };
+    }),
+    ordering: readSeats(file, 'ordering'),
+    storage: readSeats(file, 'storage'),
+    execution: readSeats(file, 'execution'),
+    accounts: numberIn(file, 'accounts'),
+    accountsHash: hexIn(file, 'accounts_hash', 32),
+  };
+}
+
+function readSeats(file: JsonObject, layer: string): Seats {
+  const seats = objectsIn(file, layer);
+  wellFormed(seats.length >= 4 && seats.length <= 255, `the ${layer} layer needs between 4 and 255 nodes`);
+  return seats.map((seat) => {
+    allowOnly(seat, 'member', 'key', 'host', 'port');
+    return { member: numberIn(seat, 'member'), key: hexIn(seat, 'key', 32) };
+  });
+}
+
+function readSignatures(file: JsonObject, members: number): Map<number, Hex> {
+  const entries = file.signatures === undefined ? [] : objectsIn(file, 'signatures');
+  return new Map(
+    entries.map((entry) => {
+      allowOnly(entry, 'member', 'signature');
+      const member = numberIn(entry, 'member');
+      wellFormed(member >= 0 && member < members, "a signature is no member's");
+      return [member, hexIn(entry, 'signature', 64)];
+    }),
+  );
+}
+
+function checkFounding(founding: Founding): Founding {
+  const { members, timing } = founding;
+  const seats = [...founding.ordering, ...founding.storage, ...founding.execution];
+  const keys = [...members.map((member) => member.clientKey), ...seats.map((seat) => seat.key)];
+  wellFormed(founding.version === VERSION, 'it is for another version of the protocol');
+  wellFormed(founding.createdMillis >= 0, 'the creation time cannot be negative');
+  wellFormed(founding.accounts > 0, 'there must be at least one account');
+  wellFormed(within(timing.idWindowMillis, 1, DAY_MILLIS), 'the id window must be between 1 ms and a day');
+  wellFormed(within(timing.idSkewMillis, 0, timing.idWindowMillis), 'the id skew must be between 0 and the window');
+  wellFormed(within(timing.batchLifetimeMillis, 1, 30_000), 'the batch lifetime must be between 1 ms and 30 s');
+  wellFormed(new Set(keys).size === keys.length, 'a key is used twice');
+  wellFormed(
+    seats.every((seat) => within(seat.member, 0, members.length - 1)),
+    'a node belongs to no member',
+  );
+  return founding;
+}
+
+function hexIn(parent: JsonObject, name: string, length: number): Hex {
+  const bytes = fromHex(textIn(parent, name));
+  wellFormed(bytes.length === length, `"${name}" is not ${2 * length} hex digits`);
+  return toHex(bytes);
+}
+
+function within(value: number, least: number, most: number): boolean {
+  return value >= least && value <= most;
+}

@@ -1,0 +1,90 @@
+/** What the register holds: everything but the founding accounts that are still plain rows of the table. */
+import {
+  converted,
+  count,
+  flag,
+  hash,
+  i32,
+  i64,
+  type Layout,
+  list,
+  oneOf,
+  struct,
+  u16,
+  union,
+  type ValueOf,
+} from '../codec/layout.ts';
+import { wellFormed } from '../errors.ts';
+import { AssetId, Goods } from './asset.ts';
+import type { Genesis } from './genesis.ts';
+import { AccountStatus, HoldId, Keyring, Operation } from './operation.ts';
+
+type PlaceHold = Extract<Operation, { type: 'place-hold' }>;
+
+const HoldTerms: Layout<PlaceHold> = converted(
+  Operation,
+  (operation) => {
+    wellFormed(operation.type === 'place-hold', "a hold's terms are those of another operation");
+    return operation;
+  },
+  (terms) => terms,
+);
+
+export const RecordKey = union('kind of record', 1, {
+  account: struct({ number: i64 }),
+  asset: struct({ id: AssetId }),
+  hold: struct({ id: HoldId }),
+  book: struct({ member: u16 }),
+  catalogue: struct({ member: u16 }),
+});
+export type RecordKey = ValueOf<typeof RecordKey>;
+
+/** A record begins with the fields of its key, and so can be written as a `RecordKey` too. */
+export const Filed = union('kind of record', 1, {
+  account: struct({
+    number: i64,
+    member: u16,
+    asset: AssetId,
+    status: AccountStatus,
+    issuer: flag,
+    keys: Keyring,
+    balance: i64,
+    held: i64,
+    entries: hash,
+  }),
+  asset: struct({ id: AssetId, goods: Goods, issuer: i64, issued: i64 }),
+  hold: struct({
+    id: HoldId,
+    bodyHash: hash,
+    terms: HoldTerms,
+    state: oneOf('state of a hold', 0, ['active', 'posted', 'released', 'expired']),
+    remaining: i64,
+    endedMillis: count,
+  }),
+  book: struct({ member: u16, entries: count, records: i32, highestAccount: i64 }),
+  catalogue: struct({ member: u16, assets: list(u16, AssetId) }),
+});
+export type Filed = ValueOf<typeof Filed>;
+
+export type FiledUnder<K extends RecordKey> = Extract<Filed, { type: K['type'] }>;
+
+/** `balance` is what it can spend, and `held` lies apart from that. `entries` is the hash of its latest entry. */
+export type Account = Extract<Filed, { type: 'account' }>;
+/** `issued` is the sum of all its balances and holds. */
+export type Asset = Extract<Filed, { type: 'asset' }>;
+export type Hold = Extract<Filed, { type: 'hold' }>;
+/** `entries` is the length of the member's feed. */
+export type MemberBook = Extract<Filed, { type: 'book' }>;
+export type Catalogue = Extract<Filed, { type: 'catalogue' }>;
+
+export function emptyBook(member: number): MemberBook {
+  return { type: 'book', member, entries: 0, records: 0, highestAccount: -1n };
+}
+
+/** The lowest number above all its accounts so far that a member may open. */
+export function nextAccount(genesis: Genesis, book: MemberBook): bigint {
+  const members = BigInt(genesis.members.length);
+  const founding = BigInt(genesis.foundingAccounts);
+  const lowest = book.highestAccount < founding ? founding : book.highestAccount + 1n;
+  return lowest + ((BigInt(book.member) + members - (lowest % members)) % members);
+}

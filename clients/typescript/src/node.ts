@@ -1,0 +1,86 @@
+/** What needs a file system, and so is not in the browser's bundle. */
+import { mkdir, open, readdir, readFile, rm, stat } from 'node:fs/promises';
+import { dirname, join } from 'node:path';
+import { sha256 } from '@noble/hashes/sha2.js';
+import { fromHex, type Hex } from './codec/bytes.ts';
+import { parseJson, textIn } from './codec/json.ts';
+import { encode, hash, i32, i64, struct, text } from './codec/layout.ts';
+import { type Signer, signerFromSeed } from './crypto/ed25519.ts';
+import { wellFormed } from './errors.ts';
+import type { FloorStore } from './gateway/floor.ts';
+import { Genesis } from './ledger/genesis.ts';
+
+export async function readGenesis(file: string): Promise<Genesis> {
+  return Genesis.parse(await readFile(file, 'utf8'));
+}
+
+/** A key as the `granary` command writes it: 64 hex digits, in a file that only its owner can read. */
+export async function readKey(file: string): Promise<Signer> {
+  return signerFromSeed(fromHex(await readSecret(file)));
+}
+
+/**
+ * Keeps one network's floor in a folder, as the name of an empty file. A higher one is made before a lower one is
+ * removed, so processes can share the folder without a lock, and no crash can lower the floor.
+ */
+export function folderFloor(folder: string): FloorStore {
+  const heights = async () => {
+    const made = await mkdir(folder, { recursive: true });
+    if (made !== undefined) await sync(dirname(made), 'r');
+    return (await readdir(folder)).filter((name) => /^\d+$/.test(name)).map(Number);
+  };
+  return {
+    load: async () => Math.max(0, ...(await heights())),
+    async raise(height) {
+      const lower = (await heights()).filter((kept) => kept < height);
+      await sync(join(folder, String(height)), 'a');
+      await sync(folder, 'r');
+      await Promise.all(lower.map((kept) => rm(join(folder, String(kept)), { force: true })));
+    },
+  };
+}
+
+/** A network that `./granary up` made. Its keys all follow from one secret; a real member keeps its own. */
+export interface DemoNetwork {
+  readonly genesis: Genesis;
+  readonly gateway: string;
+  accountKey(account: bigint | number): Signer;
+  memberKey(member: number): Signer;
+}
+
+const DemoSeed = struct({ secret: hash, purpose: text(i32), number: i64 });
+
+export async function openDemo(dir = '.granary'): Promise<DemoNetwork> {
+  const genesis = await readGenesis(join(dir, 'genesis.json'));
+  const secret = await readSecret(join(dir, 'secret'));
+  const plan = parseJson(await readFile(join(dir, 'plan.json'), 'utf8'));
+  const address = (await readFile(join(dir, 'gateway', 'address'), 'utf8')).trim();
+  const key = (purpose: string, number: bigint) =>
+    signerFromSeed(sha256(encode(DemoSeed, { secret, purpose, number })));
+  return {
+    genesis,
+    gateway: address.includes('://') ? address : `http://${address}`,
+    accountKey: (account) =>
+      textIn(plan, 'signing').toLowerCase() === 'shared'
+        ? key('member', BigInt(account) % BigInt(genesis.members.length))
+        : key('account', BigInt(account)),
+    memberKey: (member) => key('client', BigInt(member)),
+  };
+}
+
+async function readSecret(file: string): Promise<Hex> {
+  const isPrivate = process.platform === 'win32' || ((await stat(file)).mode & 0o077) === 0;
+  wellFormed(isPrivate, `the key file ${file} is open to others than its owner. Run: chmod 600 ${file}`);
+  const secret = (await readFile(file, 'utf8')).trim();
+  wellFormed(/^[0-9a-fA-F]{64}$/.test(secret), `the key file ${file} must hold 64 hexadecimal digits`);
+  return secret;
+}
+
+async function sync(path: string, flags: 'a' | 'r'): Promise<void> {
+  const handle = await open(path, flags);
+  try {
+    await handle.sync();
+  } finally {
+    await handle.close();
+  }
+}

@@ -1,0 +1,48 @@
+import { count, i32, list, struct, u16, type ValueOf } from '../codec/layout.ts';
+import { Path, rootFrom } from '../crypto/merkle.ts';
+import { holds } from '../errors.ts';
+import { Entry, entryHash } from '../ledger/entry.ts';
+import type { Genesis } from '../ledger/genesis.ts';
+import { checkRecord, RecordProof } from './register.ts';
+import { checkBlock, ProvenBlock, type Seal } from './seal.ts';
+
+const PAGE_ENTRIES = 1024;
+
+export const ProvenEntry = struct({ entry: Entry, index: i32, path: Path });
+export type ProvenEntry = ValueOf<typeof ProvenEntry>;
+
+export const FeedProof = struct({
+  member: u16,
+  cursor: count,
+  blocks: list(u16, struct({ block: ProvenBlock, entries: list(u16, ProvenEntry) })),
+  book: RecordProof,
+});
+export type FeedProof = ValueOf<typeof FeedProof>;
+
+/** A member's entries from a cursor on, with no gap and no repeat. */
+export interface FeedPage {
+  readonly entries: readonly Entry[];
+  readonly nextCursor: number;
+  /** Whether there were more entries under the same seal. */
+  readonly hasMore: boolean;
+}
+
+export function checkFeed(genesis: Genesis, member: number, cursor: number, proof: FeedProof): FeedPage {
+  holds(proof.member === member && proof.cursor === cursor, 'wrong-subject', 'it is another page of a feed');
+  const length = checkRecord(genesis, { type: 'book', member }, proof.book)?.entries ?? 0;
+  const entries = proof.blocks.flatMap((proven) => checkEntries(proof.book.seal, proven.block, proven.entries));
+  const areInSequence = entries.every((entry, at) => entry.member === member && entry.sequence === cursor + at);
+  // The member's book says how long its feed is, so a tail that is withheld shows too.
+  holds(areInSequence && entries.length === Math.min(PAGE_ENTRIES, Math.max(0, length - cursor)), 'incomplete');
+  const nextCursor = cursor + entries.length;
+  return { entries, nextCursor, hasMore: nextCursor < length };
+}
+
+/** The seal must have been checked. */
+export function checkEntries(seal: Seal, block: ProvenBlock, proven: readonly ProvenEntry[]): Entry[] {
+  checkBlock(seal, block);
+  return proven.map(({ entry, index, path }) => {
+    holds(rootFrom(path, entryHash(entry), index, block.record.entries) === block.record.entriesRoot, 'bad-proof');
+    return entry;
+  });
+}

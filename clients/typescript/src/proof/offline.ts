@@ -1,0 +1,59 @@
+/** Checks of the `proof` that a gateway's answers carry. They know no floor and no clock: look at the reading's height. */
+import { fromBase64 } from '../codec/bytes.ts';
+import { decode } from '../codec/layout.ts';
+import type { Genesis } from '../ledger/genesis.ts';
+import type { Account, FiledUnder, RecordKey } from '../ledger/records.ts';
+import { AccountProof, checkAccount } from './account.ts';
+import { checkFeed, type FeedPage, FeedProof } from './feed.ts';
+import { checkRecord, RecordProof } from './register.ts';
+import type { Seal } from './seal.ts';
+
+/** What was so at one height, and the proof of it, which anybody can check with the genesis file. */
+export interface Reading<T> {
+  readonly value: T;
+  readonly height: number;
+  readonly timeMillis: number;
+  readonly seal: Seal;
+  readonly proof: Uint8Array;
+}
+
+/** @param proof its bytes, or those in base64. Throws ProofError or MalformedError unless it holds. */
+export function verifyAccount(
+  genesis: Genesis,
+  number: bigint | number,
+  proof: Uint8Array | string,
+): Reading<Account | undefined> {
+  const bytes = bytesOf(proof);
+  const decoded = decode(AccountProof, bytes);
+  return reading(checkAccount(genesis, BigInt(number), decoded), decoded.seal, bytes);
+}
+
+/** The same for a record, such as `{ type: 'asset', id: 'USD@41' }`. An account's absence takes `verifyAccount`. */
+export function verifyRecord<K extends Exclude<RecordKey, { type: 'account' }>>(
+  genesis: Genesis,
+  key: K,
+  proof: Uint8Array | string,
+): Reading<FiledUnder<K> | undefined> {
+  const bytes = bytesOf(proof);
+  const decoded = decode(RecordProof, bytes);
+  return reading(checkRecord(genesis, key, decoded), decoded.seal, bytes);
+}
+
+export function verifyFeedPage(
+  genesis: Genesis,
+  member: number,
+  cursor: number,
+  proof: Uint8Array | string,
+): Reading<FeedPage> {
+  const bytes = bytesOf(proof);
+  const decoded = decode(FeedProof, bytes);
+  return reading(checkFeed(genesis, member, cursor, decoded), decoded.book.seal, bytes);
+}
+
+function reading<T>(value: T, seal: Seal, proof: Uint8Array): Reading<T> {
+  return { value, height: seal.attestation.height, timeMillis: seal.attestation.timeMillis, seal, proof };
+}
+
+function bytesOf(proof: Uint8Array | string): Uint8Array {
+  return typeof proof === 'string' ? fromBase64(proof) : proof;
+}

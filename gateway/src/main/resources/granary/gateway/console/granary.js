@@ -1,0 +1,3945 @@
+// Generated from clients/typescript by "npm run bundle". Do not edit.
+
+// node_modules/@scure/base/index.js
+var freeze = (fn) => Object.freeze(fn());
+function isBytes(a) {
+  return a instanceof Uint8Array || ArrayBuffer.isView(a) && a.constructor.name === "Uint8Array" && "BYTES_PER_ELEMENT" in a && a.BYTES_PER_ELEMENT === 1;
+}
+function abytes(b) {
+  if (!isBytes(b))
+    throw new TypeError("Uint8Array expected");
+}
+function afn(input) {
+  if (typeof input !== "function")
+    throw new TypeError("function expected");
+  return true;
+}
+function astr(label, input) {
+  if (typeof input !== "string")
+    throw new TypeError(`${label}: string expected`);
+  return true;
+}
+function anumber(n, title = "number") {
+  if (typeof n !== "number")
+    throw new TypeError(`${title}: expected number, got ${typeof n}`);
+  if (!Number.isSafeInteger(n))
+    throw new RangeError(`${title}: expected safe integer, got ${n}`);
+}
+function chain(...args) {
+  const id = (a) => a;
+  const wrap = (a, b) => (c) => a(b(c));
+  const encode2 = args.map((x) => x.encode).reduceRight(wrap, id);
+  const decode2 = args.map((x) => x.decode).reduce(wrap, id);
+  return { encode: encode2, decode: decode2 };
+}
+function normalize(fn) {
+  afn(fn);
+  return { encode: (from) => from, decode: (to) => fn(to) };
+}
+var powers = /* @__PURE__ */ (() => {
+  let res = [];
+  for (let i = 0; i < 40; i++)
+    res.push(2 ** i);
+  return res;
+})();
+var asciiDecoder = /* @__PURE__ */ (() => {
+  try {
+    const decoder = new TextDecoder();
+    return decoder.decode(Uint8Array.of(65, 48, 43, 127)) === "A0+\x7F" ? decoder : void 0;
+  } catch (e) {
+    return void 0;
+  }
+})();
+var B2S_CHUNK = 8192;
+function charcodesToString(codes) {
+  const len = codes.length;
+  if (asciiDecoder !== void 0 && len >= 12)
+    return asciiDecoder.decode(codes);
+  if (len <= B2S_CHUNK)
+    return String.fromCharCode.apply(null, codes);
+  let res = "";
+  for (let i = 0; i < len; i += B2S_CHUNK)
+    res += String.fromCharCode.apply(null, codes.subarray(i, i + B2S_CHUNK));
+  return res;
+}
+function radix2(bits) {
+  anumber(bits);
+  if (bits <= 0 || bits > 8)
+    throw new RangeError("radix2: bits should be in (0..8]");
+  const mask = powers[bits] - 1;
+  return {
+    encode: (bytes2) => {
+      abytes(bytes2);
+      const len = bytes2.length;
+      const res = new Uint8Array(Math.ceil(len * 8 / bits));
+      let carry = 0;
+      let pos = 0;
+      let j = 0;
+      for (let i = 0; i < len; ) {
+        if (i + 2 < len) {
+          carry = carry << 24 | bytes2[i] << 16 | bytes2[i + 1] << 8 | bytes2[i + 2];
+          pos += 24;
+          i += 3;
+        } else {
+          carry = (carry << 8 | bytes2[i]) & 65535;
+          pos += 8;
+          i++;
+        }
+        for (; ; ) {
+          pos -= bits;
+          res[j++] = carry >> pos & mask;
+          if (pos < bits)
+            break;
+        }
+      }
+      if (pos > 0)
+        res[j] = carry << bits - pos & mask;
+      return res;
+    },
+    decode: (digits) => {
+      const len = digits.length;
+      const res = new Uint8Array(Math.floor(len * bits / 8));
+      let carry = 0;
+      let pos = 0;
+      let j = 0;
+      for (let i = 0; i < len; i++) {
+        carry = (carry << bits | digits[i]) & 65535;
+        pos += bits;
+        for (; pos >= 8; pos -= 8)
+          res[j++] = carry >> pos - 8 & 255;
+      }
+      carry = carry << 8 - pos & 255;
+      if (pos >= bits)
+        throw new Error("Excess padding");
+      if (carry > 0)
+        throw new Error(`Non-zero padding: ${carry}`);
+      return res;
+    }
+  };
+}
+function alphabet(letters, aliases) {
+  const len = letters.length;
+  if (len > 128)
+    throw new Error("alphabet: max 128 letters");
+  const encTable = new Uint8Array(len);
+  const decTable = new Int8Array(128).fill(-1);
+  for (let i = 0; i < len; i++) {
+    const code = letters.charCodeAt(i);
+    if (letters.codePointAt(i) !== code || code > 127)
+      throw new Error("alphabet: single-char ASCII letters only");
+    encTable[i] = code;
+    decTable[code] = i;
+  }
+  if (aliases !== void 0) {
+    for (const alias of Object.keys(aliases)) {
+      const code = alias.charCodeAt(0);
+      const target = decTable[aliases[alias].charCodeAt(0)];
+      if (alias.length !== 1 || code > 127 || target === void 0 || target === -1)
+        throw new Error(`alphabet: invalid alias ${alias}`);
+      decTable[code] = target;
+    }
+  }
+  return {
+    encode: (digits) => {
+      const codes = new Uint8Array(digits.length);
+      for (let i = 0; i < digits.length; i++) {
+        const d = digits[i];
+        const code = encTable[d];
+        if (code === void 0)
+          throw new Error(`alphabet.encode: invalid digit ${d}`);
+        codes[i] = code;
+      }
+      return charcodesToString(codes);
+    },
+    decode: (input) => {
+      astr("decode", input);
+      const slen = input.length;
+      const digits = new Uint8Array(slen);
+      for (let i = 0; i < slen; i++) {
+        const code = input.charCodeAt(i);
+        const digit = code < 128 ? decTable[code] : -1;
+        if (digit === -1)
+          throw new Error(`Unknown letter "${input[i]}". Allowed: ${letters}`);
+        digits[i] = digit;
+      }
+      return digits;
+    }
+  };
+}
+function padding(bits, chr = "=") {
+  anumber(bits);
+  astr("padding", chr);
+  return {
+    encode(data) {
+      while (data.length * bits % 8)
+        data += chr;
+      return data;
+    },
+    decode(input) {
+      astr("decode", input);
+      let end = input.length;
+      if (end * bits % 8)
+        throw new Error("padding: invalid length");
+      for (; end > 0 && input[end - 1] === chr; end--) {
+        const byte = (end - 1) * bits;
+        if (byte % 8 === 0)
+          throw new Error("padding: excess padding");
+      }
+      return input.slice(0, end);
+    }
+  };
+}
+var hasBase64Builtin = /* @__PURE__ */ (() => typeof Uint8Array.from([]).toBase64 === "function" && typeof Uint8Array.fromBase64 === "function")();
+var ASCII_WHITESPACE = /[\t\n\f\r ]/;
+var decodeBase64Builtin = (s, isUrl) => {
+  astr("base64", s);
+  const alphabet2 = isUrl ? "base64url" : "base64";
+  if (s.length > 0 && ASCII_WHITESPACE.test(s))
+    throw new Error("invalid base64");
+  return Uint8Array.fromBase64(s, { alphabet: alphabet2, lastChunkHandling: "strict" });
+};
+var base64Fallback = /* @__PURE__ */ freeze(() => chain(radix2(6), alphabet("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"), padding(6)));
+var base64 = /* @__PURE__ */ freeze(() => hasBase64Builtin ? {
+  encode(b) {
+    abytes(b);
+    return b.toBase64();
+  },
+  decode(s) {
+    return decodeBase64Builtin(s, false);
+  }
+} : base64Fallback);
+var hexFallback = /* @__PURE__ */ freeze(() => chain(
+  radix2(4),
+  // Case-insensitive decode via table aliases instead of a toLowerCase pass.
+  alphabet("0123456789abcdef", { A: "a", B: "b", C: "c", D: "d", E: "e", F: "f" }),
+  normalize((s) => {
+    astr("hex", s);
+    if (s.length % 2 !== 0)
+      throw new TypeError(`hex.decode: odd-length string (${s.length})`);
+    return s;
+  })
+));
+var hasHexBuiltin = /* @__PURE__ */ (() => (
+  // Require both directions before enabling the native hex path so encode/decode stay symmetric.
+  typeof Uint8Array.from([]).toHex === "function" && typeof Uint8Array.fromHex === "function"
+))();
+var hexBuiltin = {
+  // Keep local type guards so the native path preserves library-level input errors.
+  // Native toHex emits lowercase hex, matching the fallback alphabet and Node's hex strings.
+  encode(data) {
+    abytes(data);
+    return data.toHex();
+  },
+  // Native fromHex accepts either hex case and rejects odd-length / non-hex syntax.
+  decode(s) {
+    astr("hex", s);
+    return Uint8Array.fromHex(s);
+  }
+};
+var hex = /* @__PURE__ */ freeze(() => hasHexBuiltin ? hexBuiltin : hexFallback);
+
+// src/errors.ts
+var GranaryError = class extends Error {
+  name = "GranaryError";
+};
+var MalformedError = class extends GranaryError {
+  name = "MalformedError";
+};
+var EXPLANATIONS = {
+  malformed: "the bytes are truncated or not in the ledger's format",
+  "bad-signature": "a signature is not valid for this network",
+  "unknown-signer": "a signer is not in the committee",
+  "too-few-signatures": "there are too few signatures",
+  "wrong-network": "the transaction is for another network",
+  "not-finalized": "the finalization is not of that block",
+  "bad-proof": "the proof does not lead to the signed root",
+  "wrong-subject": "the proof is about something other than what was asked",
+  "stale-read": "the answer is older than what the reader has seen",
+  incomplete: "entries are missing, repeated or out of order",
+  misreported: "what the answer says is not what its proof shows"
+};
+var ProofError = class extends GranaryError {
+  constructor(fault, detail = EXPLANATIONS[fault]) {
+    super(detail);
+    this.fault = fault;
+  }
+  fault;
+  name = "ProofError";
+};
+var GatewayLiedError = class extends GranaryError {
+  name = "GatewayLiedError";
+  fault;
+  constructor(question, cause) {
+    super(`the gateway lied about ${question}: ${cause.message}`, { cause });
+    this.fault = cause instanceof ProofError ? cause.fault : "malformed";
+  }
+};
+var NoAnswerError = class extends GranaryError {
+  constructor(message, problem) {
+    super(message);
+    this.problem = problem;
+  }
+  problem;
+  name = "NoAnswerError";
+};
+function wellFormed(condition, complaint) {
+  if (!condition) throw new MalformedError(complaint);
+}
+function holds(condition, fault, detail) {
+  if (!condition) throw new ProofError(fault, detail);
+}
+function isVerdict(error) {
+  return error instanceof ProofError || error instanceof MalformedError;
+}
+
+// src/codec/bytes.ts
+function toHex(bytes2) {
+  return hex.encode(bytes2);
+}
+function fromHex(text2) {
+  try {
+    return hex.decode(text2);
+  } catch {
+    throw new MalformedError("a value is not hexadecimal");
+  }
+}
+function toBase64(bytes2) {
+  return base64.encode(bytes2);
+}
+function fromBase64(text2) {
+  try {
+    return base64.decode(text2);
+  } catch {
+    throw new MalformedError("a value is not base64");
+  }
+}
+function toUtf8(text2) {
+  return new TextEncoder().encode(text2);
+}
+function fromUtf8(bytes2) {
+  try {
+    return new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes2);
+  } catch {
+    return void 0;
+  }
+}
+
+// node_modules/@noble/hashes/_u64.js
+var fromNumH = (n) => n / 2 ** 32 | 0;
+var fromNumL = (n) => n >>> 0;
+function setU64FromNum(view, byteOffset, n, isLE) {
+  const h = fromNumH(n);
+  const l = fromNumL(n);
+  view.setUint32(byteOffset, isLE ? l : h, isLE);
+  view.setUint32(byteOffset + 4, isLE ? h : l, isLE);
+}
+
+// node_modules/@noble/hashes/utils.js
+function isBytes2(a) {
+  return a instanceof Uint8Array || ArrayBuffer.isView(a) && a.constructor.name === "Uint8Array" && "BYTES_PER_ELEMENT" in a && a.BYTES_PER_ELEMENT === 1;
+}
+var atitle = (title) => title ? `"${title}" ` : "";
+function anumber2(n, title = "") {
+  if (typeof n !== "number")
+    throw new TypeError(atitle(title) + "expected number, got " + typeof n);
+  if (!Number.isSafeInteger(n) || n < 0)
+    throw new RangeError(atitle(title) + "expected integer >= 0, got " + n);
+  return n;
+}
+function abool(value, title = "") {
+  if (typeof value !== "boolean")
+    throw new TypeError(atitle(title) + "expected boolean, got type=" + typeof value);
+  return value;
+}
+function abytes2(value, length, title = "") {
+  if (isBytes2(value) && (length === void 0 || value.length === length))
+    return value;
+  if (length !== void 0)
+    anumber2(length, "length");
+  const bytes2 = isBytes2(value);
+  const ofLen = length !== void 0 ? ` of length ${length}` : "";
+  const got = bytes2 ? `length=${value.length}` : `type=${typeof value}`;
+  const message = atitle(title) + "expected Uint8Array" + ofLen + ", got " + got;
+  if (!bytes2)
+    throw new TypeError(message);
+  throw new RangeError(message);
+}
+function aexists(instance, checkFinished = true) {
+  if (checkFinished !== true && checkFinished !== false)
+    throw new TypeError('"checkFinished" expected boolean, got type=' + typeof checkFinished);
+  if (instance.destroyed)
+    throw new Error("hash was destroyed");
+  if (checkFinished && instance.finished)
+    throw new Error("digest() was already called");
+}
+function aoutput(out, instance) {
+  abytes2(out, void 0, "output");
+  const min = instance.outputLen;
+  if (!(out.length >= min)) {
+    throw new RangeError('"output" expected length >= ' + min);
+  }
+}
+function clean(...arrays) {
+  for (let i = 0; i < arrays.length; i++) {
+    arrays[i].fill(0);
+  }
+}
+function createView(arr) {
+  return new DataView(arr.buffer, arr.byteOffset, arr.byteLength);
+}
+var hasHexBuiltin2 = /* @__PURE__ */ (() => (
+  // @ts-ignore
+  typeof Uint8Array.from([]).toHex === "function" && typeof Uint8Array.fromHex === "function"
+))();
+var hexes = /* @__PURE__ */ Array.from({ length: 256 }, (_, i) => i.toString(16).padStart(2, "0"));
+function bytesToHex(bytes2) {
+  abytes2(bytes2);
+  if (hasHexBuiltin2)
+    return bytes2.toHex();
+  const batch = [];
+  let hex2 = "";
+  for (const byte of bytes2) {
+    batch.push(hexes[byte]);
+    if (batch.length === 4096) {
+      hex2 += batch.join("");
+      batch.length = 0;
+    }
+  }
+  return hex2 + batch.join("");
+}
+function asciiToBase16(ch) {
+  return ch >= 48 && ch <= 57 ? ch - 48 : ch >= 65 && ch <= 70 ? ch - (65 - 10) : ch >= 97 && ch <= 102 ? ch - (97 - 10) : void 0;
+}
+function hexToBytes(hex2) {
+  if (typeof hex2 !== "string")
+    throw new TypeError("hex string expected, got " + typeof hex2);
+  if (hasHexBuiltin2) {
+    try {
+      return Uint8Array.fromHex(hex2);
+    } catch (error) {
+      if (error instanceof SyntaxError)
+        throw new RangeError(error.message);
+      throw error;
+    }
+  }
+  const hl = hex2.length;
+  const al = hl / 2;
+  if (hl % 2)
+    throw new RangeError("hex string expected, got unpadded hex of length " + hl);
+  const array = new Uint8Array(al);
+  for (let ai = 0, hi = 0; ai < al; ai++, hi += 2) {
+    const n1 = asciiToBase16(hex2.charCodeAt(hi));
+    const n2 = asciiToBase16(hex2.charCodeAt(hi + 1));
+    if (n1 === void 0 || n2 === void 0) {
+      const char = hex2[hi] + hex2[hi + 1];
+      throw new RangeError('hex string expected, got non-hex character "' + char + '" at index ' + hi);
+    }
+    array[ai] = n1 * 16 + n2;
+  }
+  return array;
+}
+function concatBytes(...arrays) {
+  let sum = 0;
+  for (let i = 0; i < arrays.length; i++) {
+    const a = arrays[i];
+    abytes2(a);
+    sum += a.length;
+  }
+  const res = new Uint8Array(sum);
+  for (let i = 0, pad = 0; i < arrays.length; i++) {
+    const a = arrays[i];
+    res.set(a, pad);
+    pad += a.length;
+  }
+  return res;
+}
+function _wrapShortHash(stateful, maxLen, direct, onlyDefaultOpts = false) {
+  const U8_PROTOTYPE = Uint8Array.prototype;
+  const GET_PROTOTYPE = Object.getPrototypeOf;
+  const IS_VIEW = ArrayBuffer.isView;
+  const HAS_OWN = Object.prototype.hasOwnProperty;
+  const GET_TAG = Object.getOwnPropertyDescriptor(GET_PROTOTYPE(U8_PROTOTYPE), Symbol.toStringTag).get;
+  const oneShot = (msg, opts) => (
+    // These intrinsic checks cannot invoke input-controlled code: Proxies fail isView before
+    // getPrototypeOf, while subclasses, Buffer, cross-realm views, and forged metadata stay on the
+    // stateful path. Passing all checks guarantees a plain Uint8Array, so abytes(msg) is skipped.
+    onlyDefaultOpts && opts !== void 0 || !IS_VIEW(msg) || GET_PROTOTYPE(msg) !== U8_PROTOTYPE || GET_TAG.call(msg) !== "Uint8Array" || HAS_OWN.call(msg, "length") || HAS_OWN.call(msg, "buffer") || HAS_OWN.call(msg, "byteOffset") || HAS_OWN.call(msg, "byteLength") || msg.length > maxLen ? stateful(msg, opts) : direct(msg, msg.length)
+  );
+  return Object.freeze(Object.assign(oneShot, stateful));
+}
+function _initHasher(hashC, hashCons, info) {
+  const tmp = hashCons(void 0);
+  hashC.outputLen = tmp.outputLen;
+  hashC.blockLen = tmp.blockLen;
+  hashC.canXOF = tmp.canXOF;
+  hashC.create = (opts) => hashCons(opts);
+  if (info)
+    Object.assign(hashC, info);
+  return Object.freeze(hashC);
+}
+function _createHasher(hashCons, info) {
+  const hashC = (msg, opts) => {
+    const h = hashCons(opts);
+    try {
+      return h.update(msg).digest();
+    } catch (error) {
+      h.destroy();
+      throw error;
+    }
+  };
+  return _initHasher(hashC, hashCons, info);
+}
+function randomBytes(bytesLength = 32) {
+  anumber2(bytesLength, "bytesLength");
+  const cr = typeof globalThis === "object" ? globalThis.crypto : null;
+  if (typeof cr?.getRandomValues !== "function")
+    throw new Error("crypto.getRandomValues must be defined");
+  if (bytesLength > 65536)
+    throw new RangeError(`"bytesLength" expected <= 65536, got ${bytesLength}`);
+  return cr.getRandomValues(new Uint8Array(bytesLength));
+}
+var oidNist = (suffix) => ({
+  // Current NIST hashAlgs suffixes used here fit in one DER subidentifier octet.
+  // Larger suffix values would need base-128 OID encoding and a different length byte.
+  oid: Uint8Array.from([6, 9, 96, 134, 72, 1, 101, 3, 4, 2, suffix])
+});
+
+// node_modules/@noble/hashes/_md.js
+var HashMD = class {
+  blockLen;
+  outputLen;
+  canXOF = false;
+  padOffset;
+  isLE;
+  // For partial updates less than block size
+  buffer;
+  view;
+  finished = false;
+  length = 0;
+  pos = 0;
+  destroyed = false;
+  constructor(blockLen, outputLen, padOffset, isLE) {
+    anumber2(blockLen, "blockLen");
+    anumber2(outputLen, "outputLen");
+    anumber2(padOffset, "padOffset");
+    abool(isLE, "isLE");
+    this.blockLen = blockLen;
+    this.outputLen = outputLen;
+    this.padOffset = padOffset;
+    this.isLE = isLE;
+    this.buffer = new Uint8Array(blockLen);
+    this.view = createView(this.buffer);
+  }
+  update(data) {
+    aexists(this);
+    abytes2(data);
+    const { view, buffer, blockLen } = this;
+    const len = data.length;
+    let processed = false;
+    for (let pos = 0; pos < len; ) {
+      const take = Math.min(blockLen - this.pos, len - pos);
+      if (take === blockLen) {
+        if (len - pos < 2 * blockLen && data.byteLength - pos >= blockLen) {
+          buffer.set(len === blockLen ? data : data.subarray(pos, pos + blockLen));
+          this.process(view, 0);
+          buffer.fill(0);
+          pos += blockLen;
+          processed = true;
+          continue;
+        }
+        const dataView = createView(data);
+        for (; blockLen <= len - pos; pos += blockLen)
+          this.process(dataView, pos);
+        processed = true;
+        continue;
+      }
+      buffer.set(pos === 0 && take === len ? data : data.subarray(pos, pos + take), this.pos);
+      this.pos += take;
+      pos += take;
+      if (this.pos === blockLen) {
+        this.process(view, 0);
+        this.pos = 0;
+        processed = true;
+      }
+    }
+    this.length += data.length;
+    if (processed)
+      this.roundClean();
+    return this;
+  }
+  digestInto(out) {
+    aexists(this);
+    aoutput(out, this);
+    this.finished = true;
+    const { buffer, view, blockLen, isLE } = this;
+    let { pos } = this;
+    buffer[pos++] = 128;
+    buffer.fill(0, pos);
+    if (this.padOffset > blockLen - pos) {
+      this.process(view, 0);
+      buffer.fill(0);
+    }
+    setU64FromNum(view, blockLen - 8, this.length * 8, isLE);
+    this.process(view, 0);
+    this.roundClean();
+    const len = this.outputLen;
+    const outLen = len / 4;
+    const state = this.get();
+    if (len % 4 || outLen > state.length)
+      throw new Error("invalid outputLen");
+    for (let i = 0, p = 0; i < outLen; i++, p += 4) {
+      const w = state[i];
+      if (isLE) {
+        out[p] = w;
+        out[p + 1] = w >>> 8;
+        out[p + 2] = w >>> 16;
+        out[p + 3] = w >>> 24;
+      } else {
+        out[p] = w >>> 24;
+        out[p + 1] = w >>> 16;
+        out[p + 2] = w >>> 8;
+        out[p + 3] = w;
+      }
+    }
+  }
+  digest() {
+    const { buffer, outputLen } = this;
+    this.digestInto(buffer);
+    const res = buffer.slice(0, outputLen);
+    this.destroy();
+    return res;
+  }
+  _cloneIntoMeta(to) {
+    const { buffer, length, finished, destroyed, pos } = this;
+    to.destroyed = destroyed;
+    to.finished = finished;
+    to.length = length;
+    to.pos = pos;
+    if (pos)
+      to.buffer.set(buffer);
+    return to;
+  }
+  clone() {
+    return this._cloneInto();
+  }
+};
+function _primeRoots(out, fn, check) {
+  let h = 0;
+  for (let p = 2, i = 0; i < out.length; p++) {
+    let d = 2;
+    while (p % d)
+      d++;
+    if (d === p) {
+      const w = fn(p) % 1 * 2 ** 32 | 0;
+      out[i++] = w;
+      h = (h << 5) - h + w | 0;
+    }
+  }
+  if (h !== check)
+    throw new Error("invalid SHA2 constants");
+  return out;
+}
+var SHA256_IV = /* @__PURE__ */ _primeRoots(
+  /* @__PURE__ */ new Uint32Array(8),
+  Math.sqrt,
+  -1516613119
+);
+var SHA512_IV = /* @__PURE__ */ Uint32Array.from([
+  1779033703,
+  4089235720,
+  3144134277,
+  2227873595,
+  1013904242,
+  4271175723,
+  2773480762,
+  1595750129,
+  1359893119,
+  2917565137,
+  2600822924,
+  725511199,
+  528734635,
+  4215389547,
+  1541459225,
+  327033209
+]);
+
+// node_modules/@noble/hashes/sha2.js
+var SHA256_K = /* @__PURE__ */ _primeRoots(
+  /* @__PURE__ */ new Int32Array(64),
+  Math.cbrt,
+  -366505483
+);
+var SHA256_W = /* @__PURE__ */ new Int32Array(/* @__PURE__ */ new ArrayBuffer(64));
+var sha256OneShotBusy = false;
+function setBig32(out, pos, word) {
+  out[pos] = word >>> 24;
+  out[pos + 1] = word >>> 16;
+  out[pos + 2] = word >>> 8;
+  out[pos + 3] = word;
+}
+var SHA256_S = /* @__PURE__ */ new Int32Array(8);
+function sha256Compress(S, W) {
+  let A = S[0], B = S[1], C = S[2], D = S[3], E = S[4], F = S[5], G = S[6], H = S[7];
+  let T1 = 0, T2 = 0;
+  for (let i = 0; i < 64; i += 2) {
+    const j = i & 15;
+    let w0 = W[j];
+    if (i >= 16) {
+      const W15 = W[j + 1 & 15], W2 = W[j + 14 & 15];
+      w0 = (w0 + ((W15 >>> 7 | W15 << 25) ^ (W15 >>> 18 | W15 << 14) ^ W15 >>> 3) | 0) + (W[j + 9 & 15] + ((W2 >>> 17 | W2 << 15) ^ (W2 >>> 19 | W2 << 13) ^ W2 >>> 10) | 0) | 0;
+      W[j] = w0;
+    }
+    T1 = ((H + SHA256_K[i] | 0) + w0 | 0) + (G ^ E & (F ^ G)) | 0;
+    T1 = T1 + ((E >>> 6 | E << 26) ^ (E >>> 11 | E << 21) ^ (E >>> 25 | E << 7)) | 0;
+    T2 = ((A >>> 2 | A << 30) ^ (A >>> 13 | A << 19) ^ (A >>> 22 | A << 10)) + (A & B ^ C & (A ^ B)) | 0;
+    H = G;
+    G = F;
+    F = E;
+    E = D + T1 | 0;
+    D = C;
+    C = B;
+    B = A;
+    A = T1 + T2 | 0;
+    const j1 = i + 1 & 15;
+    let w1 = W[j1];
+    if (i >= 16) {
+      const W15 = W[j1 + 1 & 15], W2 = W[j1 + 14 & 15];
+      w1 = (w1 + ((W15 >>> 7 | W15 << 25) ^ (W15 >>> 18 | W15 << 14) ^ W15 >>> 3) | 0) + (W[j1 + 9 & 15] + ((W2 >>> 17 | W2 << 15) ^ (W2 >>> 19 | W2 << 13) ^ W2 >>> 10) | 0) | 0;
+      W[j1] = w1;
+    }
+    T1 = ((H + SHA256_K[i + 1] | 0) + w1 | 0) + (G ^ E & (F ^ G)) | 0;
+    T1 = T1 + ((E >>> 6 | E << 26) ^ (E >>> 11 | E << 21) ^ (E >>> 25 | E << 7)) | 0;
+    T2 = ((A >>> 2 | A << 30) ^ (A >>> 13 | A << 19) ^ (A >>> 22 | A << 10)) + (A & B ^ C & (A ^ B)) | 0;
+    H = G;
+    G = F;
+    F = E;
+    E = D + T1 | 0;
+    D = C;
+    C = B;
+    B = A;
+    A = T1 + T2 | 0;
+  }
+  S[0] = A + S[0] | 0;
+  S[1] = B + S[1] | 0;
+  S[2] = C + S[2] | 0;
+  S[3] = D + S[3] | 0;
+  S[4] = E + S[4] | 0;
+  S[5] = F + S[5] | 0;
+  S[6] = G + S[6] | 0;
+  S[7] = H + S[7] | 0;
+}
+function sha256OneShotCore(input, len, IV, outputLen, W, S) {
+  S.set(IV);
+  for (let start = 0; ; start += 64) {
+    const blockLen = Math.min(64, Math.max(0, len - start));
+    let pos = 0;
+    for (; pos + 4 <= blockLen; pos += 4) {
+      const offset = start + pos;
+      W[pos >>> 2] = input[offset] << 24 | input[offset + 1] << 16 | input[offset + 2] << 8 | input[offset + 3];
+    }
+    for (let i = pos >>> 2; i < 16; i++)
+      W[i] = 0;
+    let word = 0;
+    let shift = 24;
+    for (; pos < blockLen; pos++, shift -= 8)
+      word |= input[start + pos] << shift;
+    if (len >= start && blockLen < 64)
+      W[pos >>> 2] = word | 128 << shift;
+    const last = len - start < 56;
+    if (last)
+      W[15] = len * 8;
+    sha256Compress(S, W);
+    if (last)
+      break;
+  }
+  const out = new Uint8Array(outputLen);
+  for (let pos = 0; pos < outputLen; pos += 4)
+    setBig32(out, pos, S[pos >>> 2]);
+  return out;
+}
+function sha256HashOneShot(input, len, IV, outputLen) {
+  const shared = !sha256OneShotBusy;
+  const W = shared ? SHA256_W : new Int32Array(16);
+  const S = shared ? SHA256_S : new Int32Array(8);
+  if (shared)
+    sha256OneShotBusy = true;
+  try {
+    return sha256OneShotCore(input, len, IV, outputLen, W, S);
+  } finally {
+    for (let i = 0; i < 16; i++)
+      W[i] = 0;
+    for (let i = 0; i < 8; i++)
+      S[i] = 0;
+    if (shared)
+      sha256OneShotBusy = false;
+  }
+}
+function sha256Wrap(stateful, IV) {
+  const outputLen = stateful.outputLen;
+  return _wrapShortHash(stateful, 119, (input, len) => sha256HashOneShot(input, len, IV, outputLen));
+}
+var SHA2_32B = class extends HashMD {
+  // Chaining value in one Int32Array(8), updated in place by the shared sha256Compress().
+  S;
+  constructor(outputLen, IV) {
+    super(64, outputLen, 8, false);
+    const S = new Int32Array(8);
+    S.set(IV);
+    this.S = S;
+  }
+  get() {
+    return this.S;
+  }
+  _cloneInto(to) {
+    (to ||= new this.constructor()).S.set(this.S);
+    return this._cloneIntoMeta(to);
+  }
+  process(view, offset) {
+    for (let i = 0; i < 16; i++, offset += 4)
+      SHA256_W[i] = view.getInt32(offset, false);
+    sha256Compress(this.S, SHA256_W);
+  }
+  roundClean() {
+    for (let i = 0; i < 16; i++)
+      SHA256_W[i] = 0;
+  }
+  destroy() {
+    this.destroyed = true;
+    this.buffer.fill(0);
+    for (let i = 0; i < 8; i++)
+      this.S[i] = 0;
+  }
+};
+var _SHA256 = class extends SHA2_32B {
+  constructor() {
+    super(32, SHA256_IV);
+  }
+};
+var SHA512_K = /* @__PURE__ */ (() => {
+  const K = new Uint32Array(160);
+  const big = BigInt;
+  const _2n4 = big(2);
+  const _3n2 = big(3);
+  const _2_32n = big(2 ** 32);
+  for (let p = 2, i = 0; i < 160; p++) {
+    let d = 2;
+    while (p % d)
+      d++;
+    if (d < p)
+      continue;
+    const n = big(p) << big(192);
+    let y = big(Math.ceil(Math.cbrt(p) * 2 ** 40)) << big(24);
+    let x;
+    do {
+      x = y;
+      y = (_2n4 * x + n / (x * x)) / _3n2;
+    } while (y < x);
+    K[i++] = Number(x / _2_32n);
+    K[i++] = Number(x % _2_32n);
+  }
+  return K;
+})();
+var SHA512_W_H = /* @__PURE__ */ new Uint32Array(16);
+var SHA512_W_L = /* @__PURE__ */ new Uint32Array(16);
+var SHA512_S = /* @__PURE__ */ new Int32Array(16);
+var sha512OneShotBusy = false;
+function sha512Compress(S, Wh, Wl) {
+  let Ah = S[0] | 0;
+  let Al = S[1] | 0;
+  let Bh = S[2] | 0;
+  let Bl = S[3] | 0;
+  let Ch = S[4] | 0;
+  let Cl = S[5] | 0;
+  let Dh = S[6] | 0;
+  let Dl = S[7] | 0;
+  let Eh = S[8] | 0;
+  let El = S[9] | 0;
+  let Fh = S[10] | 0;
+  let Fl = S[11] | 0;
+  let Gh = S[12] | 0;
+  let Gl = S[13] | 0;
+  let Hh = S[14] | 0;
+  let Hl = S[15] | 0;
+  for (let i = 0; i < 80; i++) {
+    const j = i & 15;
+    if (i >= 16) {
+      const xh = Wh[j + 1 & 15];
+      const xl = Wl[j + 1 & 15];
+      const yh = Wh[j + 14 & 15];
+      const yl = Wl[j + 14 & 15];
+      const s0h = xh >>> 1 ^ xl << 31 ^ xh >>> 8 ^ xl << 24 ^ xh >>> 7;
+      const s0l = xh << 31 ^ xl >>> 1 ^ xh << 24 ^ xl >>> 8 ^ xh << 25 ^ xl >>> 7;
+      const s1h = yh >>> 19 ^ yl << 13 ^ yh << 3 ^ yl >>> 29 ^ yh >>> 6;
+      const s1l = yh << 13 ^ yl >>> 19 ^ yh >>> 29 ^ yl << 3 ^ yh << 26 ^ yl >>> 6;
+      const lo = Wl[j + 9 & 15] + Wl[j] + (s0l >>> 0) + (s1l >>> 0);
+      Wh[j] = Wh[j + 9 & 15] + Wh[j] + s0h + s1h + (lo / 2 ** 32 | 0);
+      Wl[j] = lo;
+    }
+    const S1h = Eh >>> 14 ^ El << 18 ^ Eh >>> 18 ^ El << 14 ^ Eh << 23 ^ El >>> 9;
+    const S1l = Eh << 18 ^ El >>> 14 ^ Eh << 14 ^ El >>> 18 ^ Eh >>> 9 ^ El << 23;
+    const t1l = (Hl >>> 0) + SHA512_K[2 * i + 1] + Wl[j] + ((Gl ^ El & (Fl ^ Gl)) >>> 0) + (S1l >>> 0);
+    const T1h = Hh + SHA512_K[2 * i] + Wh[j] + (Gh ^ Eh & (Fh ^ Gh)) + S1h;
+    const S0h = Ah >>> 28 ^ Al << 4 ^ Ah << 30 ^ Al >>> 2 ^ Ah << 25 ^ Al >>> 7;
+    const S0l = Ah << 4 ^ Al >>> 28 ^ Ah >>> 2 ^ Al << 30 ^ Ah >>> 7 ^ Al << 25;
+    const MAJh = Ah & Bh ^ Ch & (Ah ^ Bh);
+    const MAJl = Al & Bl ^ Cl & (Al ^ Bl);
+    Hh = Gh;
+    Hl = Gl;
+    Gh = Fh;
+    Gl = Fl;
+    Fh = Eh;
+    Fl = El;
+    const el = (Dl >>> 0) + t1l;
+    Eh = Dh + T1h + (el / 2 ** 32 | 0) | 0;
+    El = el | 0;
+    Dh = Ch;
+    Dl = Cl;
+    Ch = Bh;
+    Cl = Bl;
+    Bh = Ah;
+    Bl = Al;
+    const al = t1l + (S0l >>> 0) + (MAJl >>> 0);
+    Ah = T1h + S0h + MAJh + (al / 2 ** 32 | 0) | 0;
+    Al = al | 0;
+  }
+  let l = (S[1] >>> 0) + (Al >>> 0);
+  S[0] += Ah + (l / 2 ** 32 | 0);
+  S[1] = l;
+  l = (S[3] >>> 0) + (Bl >>> 0);
+  S[2] += Bh + (l / 2 ** 32 | 0);
+  S[3] = l;
+  l = (S[5] >>> 0) + (Cl >>> 0);
+  S[4] += Ch + (l / 2 ** 32 | 0);
+  S[5] = l;
+  l = (S[7] >>> 0) + (Dl >>> 0);
+  S[6] += Dh + (l / 2 ** 32 | 0);
+  S[7] = l;
+  l = (S[9] >>> 0) + (El >>> 0);
+  S[8] += Eh + (l / 2 ** 32 | 0);
+  S[9] = l;
+  l = (S[11] >>> 0) + (Fl >>> 0);
+  S[10] += Fh + (l / 2 ** 32 | 0);
+  S[11] = l;
+  l = (S[13] >>> 0) + (Gl >>> 0);
+  S[12] += Gh + (l / 2 ** 32 | 0);
+  S[13] = l;
+  l = (S[15] >>> 0) + (Hl >>> 0);
+  S[14] += Hh + (l / 2 ** 32 | 0);
+  S[15] = l;
+}
+function sha512PaddedWord(input, len, pos) {
+  if (pos + 4 <= len)
+    return input[pos] << 24 | input[pos + 1] << 16 | input[pos + 2] << 8 | input[pos + 3];
+  let word = 0;
+  for (let k = 0; k < 4 && pos + k <= len; k++)
+    word |= (pos + k < len ? input[pos + k] : 128) << 24 - 8 * k;
+  return word;
+}
+function sha512OneShotCore(input, len, IV, outputLen, S, Wh, Wl) {
+  S.set(IV);
+  const end = len < 112 ? 128 : 256;
+  for (let block = 0; block < end; block += 128) {
+    for (let i = 0; i < 16; i++) {
+      Wh[i] = sha512PaddedWord(input, len, block + i * 8);
+      Wl[i] = sha512PaddedWord(input, len, block + i * 8 + 4);
+    }
+    if (block + 128 === end)
+      Wl[15] = len * 8;
+    sha512Compress(S, Wh, Wl);
+  }
+  const out = new Uint8Array(outputLen);
+  for (let pos = 0; pos < outputLen; pos += 4)
+    setBig32(out, pos, S[pos >>> 2]);
+  return out;
+}
+function sha512HashOneShot(input, len, IV, outputLen) {
+  const shared = !sha512OneShotBusy;
+  const S = shared ? SHA512_S : new Int32Array(16);
+  const Wh = shared ? SHA512_W_H : new Uint32Array(16);
+  const Wl = shared ? SHA512_W_L : new Uint32Array(16);
+  if (shared)
+    sha512OneShotBusy = true;
+  try {
+    return sha512OneShotCore(input, len, IV, outputLen, S, Wh, Wl);
+  } finally {
+    clean(S, Wh, Wl);
+    if (shared)
+      sha512OneShotBusy = false;
+  }
+}
+function sha512Wrap(stateful, IV) {
+  const outputLen = stateful.outputLen;
+  return _wrapShortHash(stateful, 239, (input, len) => sha512HashOneShot(input, len, IV, outputLen));
+}
+var SHA2_64B = class extends HashMD {
+  // Chaining value as sixteen high/low u32 halves: Ah, Al, Bh, Bl, ..., Hh, Hl. The shared
+  // compressor updates it in place, so `process()` copies no state in or out. Int32Array matches
+  // the compressor's other callers (one element type at every call site).
+  S;
+  constructor(outputLen, IV) {
+    super(128, outputLen, 16, false);
+    this.S = new Int32Array(IV);
+  }
+  get() {
+    return this.S;
+  }
+  _cloneInto(to) {
+    (to ||= new this.constructor()).S.set(this.S);
+    return this._cloneIntoMeta(to);
+  }
+  process(view, offset) {
+    for (let i = 0; i < 16; i++, offset += 8) {
+      SHA512_W_H[i] = view.getUint32(offset);
+      SHA512_W_L[i] = view.getUint32(offset + 4);
+    }
+    sha512Compress(this.S, SHA512_W_H, SHA512_W_L);
+  }
+  roundClean() {
+    clean(SHA512_W_H, SHA512_W_L);
+  }
+  destroy() {
+    this.destroyed = true;
+    clean(this.buffer, this.S);
+  }
+};
+var _SHA512 = class extends SHA2_64B {
+  constructor() {
+    super(64, SHA512_IV);
+  }
+};
+var sha256 = /* @__PURE__ */ sha256Wrap(
+  /* @__PURE__ */ _createHasher(() => new _SHA256(), /* @__PURE__ */ oidNist(1)),
+  SHA256_IV
+);
+var sha512 = /* @__PURE__ */ sha512Wrap(
+  /* @__PURE__ */ _createHasher(() => new _SHA512(), /* @__PURE__ */ oidNist(3)),
+  SHA512_IV
+);
+
+// node_modules/@noble/curves/utils.js
+function aarray(item, title, inner = () => {
+}) {
+  if (!Array.isArray(item))
+    throw new TypeError(`"${title}" expected array, got type=${typeof item}`);
+  for (let i = 0; i < item.length; i++)
+    inner(item[i], `${title}[${i}]`);
+  return item;
+}
+var abytes3 = (value, length, title) => abytes2(value, length, title);
+var anumber3 = anumber2;
+function aobject(value, title = "object") {
+  if (value === null || typeof value !== "object" || Array.isArray(value) || ArrayBuffer.isView(value) || Object.prototype.toString.call(value) !== "[object Object]")
+    throw new TypeError(title === "object" ? "expected valid options object" : `"${title}" expected object, got type=${typeof value}`);
+  return value;
+}
+var hasOwn = (o, k) => Object.prototype.hasOwnProperty.call(o, k);
+function _getOwnOption(options, key) {
+  const o = options;
+  if (hasOwn(o, key))
+    return options[key];
+  if (!(key in o))
+    return void 0;
+  for (let p = Object.getPrototypeOf(o); p !== null; p = Object.getPrototypeOf(p)) {
+    if (!hasOwn(p, key))
+      continue;
+    if (p === Object.prototype)
+      return void 0;
+    throw new TypeError(`param "${String(key)}" is invalid: expected own property`);
+  }
+  return void 0;
+}
+function afunction(value, title) {
+  if (typeof value !== "function")
+    throw new TypeError(`"${title}" is invalid: expected function, got ${typeof value}`);
+  return value;
+}
+var bytesToHex2 = bytesToHex;
+var concatBytes2 = (...arrays) => concatBytes(...arrays);
+var hexToBytes2 = (hex2) => hexToBytes(hex2);
+var isBytes3 = isBytes2;
+var randomBytes2 = (bytesLength) => randomBytes(bytesLength);
+var _0n = /* @__PURE__ */ BigInt(0);
+var _1n = /* @__PURE__ */ BigInt(1);
+var atitle2 = (title) => title ? `"${title}" ` : "";
+function abool2(value, title = "") {
+  if (typeof value !== "boolean")
+    throw new TypeError(atitle2(title) + "expected boolean, got type=" + typeof value);
+  return value;
+}
+function abignumber(n) {
+  if (typeof n === "bigint") {
+    if (!isPosBig(n))
+      throw new RangeError("positive bigint expected, got " + n);
+  } else
+    anumber3(n);
+  return n;
+}
+function asafenumber(value, title = "") {
+  if (typeof value !== "number") {
+    const prefix = title && `"${title}" `;
+    throw new TypeError(prefix + "expected number, got type=" + typeof value);
+  }
+  if (!Number.isSafeInteger(value)) {
+    const prefix = title && `"${title}" `;
+    throw new RangeError(prefix + "expected safe integer, got " + value);
+  }
+}
+function hexToNumber(hex2) {
+  if (typeof hex2 !== "string")
+    throw new TypeError("hex string expected, got " + typeof hex2);
+  return hex2 === "" ? _0n : BigInt("0x" + hex2);
+}
+function bytesToNumberBE(bytes2) {
+  return hexToNumber(bytesToHex(bytes2));
+}
+function bytesToNumberLE(bytes2) {
+  return hexToNumber(bytesToHex(copyBytes(abytes2(bytes2)).reverse()));
+}
+function numberToBytesBE(n, len) {
+  anumber2(len);
+  if (len === 0)
+    throw new Error("zero output length is invalid");
+  n = abignumber(n);
+  const expectedLen = len * 2;
+  const hex2 = n.toString(16);
+  if (hex2.length > expectedLen)
+    throw new RangeError("number is too large");
+  return hexToBytes(hex2.padStart(expectedLen, "0"));
+}
+function numberToBytesLE(n, len) {
+  return numberToBytesBE(n, len).reverse();
+}
+function copyBytes(bytes2) {
+  return Uint8Array.from(abytes3(bytes2));
+}
+function isPosBig(n) {
+  return typeof n === "bigint" && _0n <= n;
+}
+function inRange(n, min, max) {
+  return isPosBig(n) && isPosBig(min) && isPosBig(max) && min <= n && n < max;
+}
+function aInRange(title, n, min, max) {
+  if (!inRange(n, min, max))
+    throw new RangeError("expected valid " + title + ": " + min + " <= n < " + max + ", got " + n);
+}
+function bitLen(n) {
+  if (n < _0n)
+    throw new Error("expected non-negative bigint, got " + n);
+  return n === _0n ? 0 : n.toString(2).length;
+}
+var bitMask = (n) => {
+  anumber3(n, "n");
+  return (_1n << BigInt(n)) - _1n;
+};
+function validateObject(object, fields2 = {}, optFields = {}, title = "object") {
+  aobject(object, title);
+  aobject(fields2, "fields");
+  aobject(optFields, "optFields");
+  function checkField(fieldName, expectedType, isOpt) {
+    const label = title === "object" ? `param "${String(fieldName)}"` : `"${title}.${String(fieldName)}"`;
+    let val;
+    if (!isOpt && expectedType === "function") {
+      val = object[fieldName];
+    } else {
+      try {
+        val = _getOwnOption(object, fieldName);
+      } catch {
+        throw new TypeError(`${label} is invalid: expected own property`);
+      }
+    }
+    if (isOpt && val === void 0)
+      return;
+    const current = typeof val;
+    if (current !== expectedType || val === null)
+      throw new TypeError(`${label} is invalid: expected ${expectedType}, got ${current}`);
+  }
+  const iter = (f, isOpt) => Object.entries(f).forEach(([k, v]) => checkField(k, v, isOpt));
+  iter(fields2, false);
+  iter(optFields, true);
+}
+
+// node_modules/@noble/curves/abstract/modular.js
+var _0n2 = /* @__PURE__ */ BigInt(0);
+var _1n2 = /* @__PURE__ */ BigInt(1);
+var _2n = /* @__PURE__ */ BigInt(2);
+var _3n = /* @__PURE__ */ BigInt(3);
+var _4n = /* @__PURE__ */ BigInt(4);
+var _5n = /* @__PURE__ */ BigInt(5);
+var _7n = /* @__PURE__ */ BigInt(7);
+var _8n = /* @__PURE__ */ BigInt(8);
+var _9n = /* @__PURE__ */ BigInt(9);
+var _15n = /* @__PURE__ */ BigInt(15);
+var _16n = /* @__PURE__ */ BigInt(16);
+var POW_WINDOWED_MIN = /* @__PURE__ */ BigInt("0x10000000000000000");
+function mod(a, b) {
+  if (b <= _0n2)
+    throw new Error("mod: expected positive modulus, got " + b);
+  const result = a % b;
+  return result >= _0n2 ? result : b + result;
+}
+function pow(num, power, modulo) {
+  if (modulo <= _1n2)
+    throw new Error("pow: expected modulus > 1, got " + modulo);
+  if (typeof power !== "bigint")
+    throw new TypeError("invalid exponent: expected bigint, got " + typeof power);
+  if (power < _0n2)
+    throw new Error("invalid exponent, negatives unsupported");
+  if (power === _0n2)
+    return _1n2;
+  if (power === _1n2)
+    return num;
+  let d = num % modulo;
+  if (d < _0n2)
+    d += modulo;
+  if (power < POW_WINDOWED_MIN) {
+    let p2 = _1n2;
+    while (power > _0n2) {
+      if (power & _1n2)
+        p2 = p2 * d % modulo;
+      d = d * d % modulo;
+      power >>= _1n2;
+    }
+    return p2;
+  }
+  const digits = [];
+  while (power > _0n2) {
+    digits.push(Number(power & _15n));
+    power >>= _4n;
+  }
+  const table = new Array(16);
+  table[0] = _1n2;
+  table[1] = d;
+  for (let i = 2; i < 16; i++)
+    table[i] = table[i - 1] * d % modulo;
+  let p = table[digits[digits.length - 1]];
+  for (let w = digits.length - 2; w >= 0; w--) {
+    p = p * p % modulo;
+    p = p * p % modulo;
+    p = p * p % modulo;
+    p = p * p % modulo;
+    const digit = digits[w];
+    if (digit !== 0)
+      p = p * table[digit] % modulo;
+  }
+  return p;
+}
+function pow2(x, power, modulo) {
+  if (modulo <= _1n2)
+    throw new Error("pow2: expected modulus > 1, got " + modulo);
+  if (power < _0n2)
+    throw new Error("pow2: expected non-negative exponent, got " + power);
+  let res = x;
+  while (power-- > _0n2) {
+    res *= res;
+    res %= modulo;
+  }
+  return res;
+}
+function invert(number, modulo) {
+  if (number === _0n2)
+    throw new Error("invert: expected non-zero number");
+  if (modulo <= _1n2)
+    throw new Error("invert: expected modulus > 1, got " + modulo);
+  let a = mod(number, modulo);
+  let b = modulo;
+  let x = _0n2, u = _1n2;
+  while (a !== _0n2) {
+    const q = b / a;
+    const r = b - a * q;
+    const m = x - u * q;
+    b = a, a = r, x = u, u = m;
+  }
+  const gcd = b;
+  if (gcd !== _1n2)
+    throw new Error("invert: does not exist");
+  return mod(x, modulo);
+}
+function assertIsSquare(Fp2, root, n) {
+  const F = Fp2;
+  if (!F.eql(F.sqr(root), n))
+    throw new Error("Cannot find square root");
+}
+function aoddModulus(order, fnName) {
+  if ((order & _1n2) === _0n2)
+    throw new Error(fnName + ": expected odd modulus, got " + order);
+}
+function sqrt3mod4(Fp2, n) {
+  const F = Fp2;
+  const p1div4 = (F.ORDER + _1n2) / _4n;
+  const root = F.pow(n, p1div4);
+  assertIsSquare(F, root, n);
+  return root;
+}
+function sqrt5mod8(Fp2, n) {
+  const F = Fp2;
+  const p5div8 = (F.ORDER - _5n) / _8n;
+  const n2 = F.mul(n, _2n);
+  const v = F.pow(n2, p5div8);
+  const nv = F.mul(n, v);
+  const i = F.mul(F.mul(nv, _2n), v);
+  const root = F.mul(nv, F.sub(i, F.ONE));
+  assertIsSquare(F, root, n);
+  return root;
+}
+function sqrt9mod16(P) {
+  const Fp_ = Field(P);
+  const tn = tonelliShanks(P);
+  const c1 = tn(Fp_, Fp_.neg(Fp_.ONE));
+  const c2 = tn(Fp_, c1);
+  const c3 = tn(Fp_, Fp_.neg(c1));
+  const c4 = (P + _7n) / _16n;
+  return ((Fp2, n) => {
+    const F = Fp2;
+    let tv1 = F.pow(n, c4);
+    let tv2 = F.mul(tv1, c1);
+    const tv3 = F.mul(tv1, c2);
+    const tv4 = F.mul(tv1, c3);
+    const e1 = F.eql(F.sqr(tv2), n);
+    const e2 = F.eql(F.sqr(tv3), n);
+    tv1 = F.cmov(tv1, tv2, e1);
+    tv2 = F.cmov(tv4, tv3, e2);
+    const e3 = F.eql(F.sqr(tv2), n);
+    const root = F.cmov(tv1, tv2, e3);
+    assertIsSquare(F, root, n);
+    return root;
+  });
+}
+function tonelliShanks(P) {
+  if (P < _3n)
+    throw new Error("sqrt is not defined for small field");
+  aoddModulus(P, "tonelliShanks");
+  let Q = P - _1n2;
+  let S = 0;
+  while (Q % _2n === _0n2) {
+    Q /= _2n;
+    S++;
+  }
+  let Z = _2n;
+  const _Fp = Field(P);
+  while (FpLegendre(_Fp, Z) === 1) {
+    if (Z++ > 1e3)
+      throw new Error("Cannot find square root: probably non-prime P");
+  }
+  if (S === 1)
+    return sqrt3mod4;
+  let cc = _Fp.pow(Z, Q);
+  const Q1div2 = (Q + _1n2) / _2n;
+  return function tonelliSlow(Fp2, n) {
+    const F = Fp2;
+    if (F.is0(n))
+      return n;
+    if (FpLegendre(F, n) !== 1)
+      throw new Error("Cannot find square root");
+    let M = S;
+    let c = F.mul(F.ONE, cc);
+    let t = F.pow(n, Q);
+    let R = F.pow(n, Q1div2);
+    while (!F.eql(t, F.ONE)) {
+      if (F.is0(t))
+        throw new Error("Cannot find square root: probably non-prime P");
+      let i = 1;
+      let t_tmp = F.sqr(t);
+      while (!F.eql(t_tmp, F.ONE)) {
+        i++;
+        t_tmp = F.sqr(t_tmp);
+        if (i === M)
+          throw new Error("Cannot find square root");
+      }
+      const exponent = _1n2 << BigInt(M - i - 1);
+      const b = F.pow(c, exponent);
+      M = i;
+      c = F.sqr(b);
+      t = F.mul(t, c);
+      R = F.mul(R, b);
+    }
+    return R;
+  };
+}
+function FpSqrt(P) {
+  aoddModulus(P, "Fp.sqrt");
+  if (P % _4n === _3n)
+    return sqrt3mod4;
+  if (P % _8n === _5n)
+    return sqrt5mod8;
+  if (P % _16n === _9n)
+    return sqrt9mod16(P);
+  return tonelliShanks(P);
+}
+var isNegativeLE = (num, modulo) => (mod(num, modulo) & _1n2) === _1n2;
+var FIELD_FIELDS = [
+  "create",
+  "isValid",
+  "is0",
+  "neg",
+  "inv",
+  "sqrt",
+  "sqr",
+  "eql",
+  "add",
+  "sub",
+  "mul",
+  "pow",
+  "div",
+  "addN",
+  "subN",
+  "mulN",
+  "sqrN"
+];
+function validateField(field) {
+  aobject(field, "field");
+  if (typeof field.ORDER !== "bigint")
+    throw new TypeError('param "ORDER" is invalid: expected bigint, got ' + typeof field.ORDER);
+  asafenumber(field.BYTES, "BYTES");
+  asafenumber(field.BITS, "BITS");
+  for (const name of FIELD_FIELDS)
+    afunction(field[name], "field." + name);
+  if (field.BYTES < 1 || field.BITS < 1)
+    throw new Error("invalid field: expected BYTES/BITS > 0");
+  if (field.ORDER <= _1n2)
+    throw new Error("invalid field: expected ORDER > 1, got " + field.ORDER);
+  return field;
+}
+function FpInvertBatch(Fp2, nums, passZero = false) {
+  validateField(Fp2);
+  aarray(nums, "nums");
+  abool2(passZero, "passZero");
+  const F = Fp2;
+  const inverted = new Array(nums.length).fill(passZero ? F.ZERO : void 0);
+  const multipliedAcc = nums.reduce((acc, num, i) => {
+    if (F.is0(num))
+      return acc;
+    inverted[i] = acc;
+    return F.mul(acc, num);
+  }, F.ONE);
+  const invertedAcc = F.inv(multipliedAcc);
+  nums.reduceRight((acc, num, i) => {
+    if (F.is0(num))
+      return acc;
+    inverted[i] = F.mul(acc, inverted[i]);
+    return F.mul(acc, num);
+  }, invertedAcc);
+  return inverted;
+}
+function FpLegendre(Fp2, n) {
+  validateField(Fp2);
+  const F = Fp2;
+  aoddModulus(F.ORDER, "FpLegendre");
+  const p1mod2 = (F.ORDER - _1n2) / _2n;
+  const powered = F.pow(n, p1mod2);
+  const yes = F.eql(powered, F.ONE);
+  const zero = F.eql(powered, F.ZERO);
+  const no = F.eql(powered, F.neg(F.ONE));
+  if (!yes && !zero && !no)
+    throw new Error("invalid Legendre symbol result");
+  return yes ? 1 : zero ? 0 : -1;
+}
+function nLength(n, nBitLength) {
+  if (nBitLength !== void 0)
+    anumber3(nBitLength);
+  if (n <= _0n2)
+    throw new Error("invalid n length: expected positive n, got " + n);
+  if (nBitLength !== void 0 && nBitLength < 1)
+    throw new Error("invalid n length: expected positive bit length, got " + nBitLength);
+  const bits = bitLen(n);
+  if (nBitLength !== void 0 && nBitLength < bits)
+    throw new Error(`invalid n length: expected nBitLength (${nBitLength}) >= bitLen(n) (${bits})`);
+  const _nBitLength = nBitLength !== void 0 ? nBitLength : bits;
+  const nByteLength = Math.ceil(_nBitLength / 8);
+  return { nBitLength: _nBitLength, nByteLength };
+}
+var FIELD_SQRT = /* @__PURE__ */ new WeakMap();
+var _Field = class {
+  ORDER;
+  BITS;
+  BYTES;
+  isLE;
+  ZERO = _0n2;
+  ONE = _1n2;
+  _lengths;
+  _mod;
+  constructor(ORDER, opts = {}) {
+    if (ORDER <= _1n2)
+      throw new Error("invalid field: expected ORDER > 1, got " + ORDER);
+    let _nbitLength = void 0;
+    this.isLE = false;
+    validateObject(opts, {}, {
+      BITS: "number",
+      sqrt: "function",
+      isLE: "boolean",
+      allowedLengths: "object",
+      modFromBytes: "boolean"
+    });
+    const BITS = _getOwnOption(opts, "BITS");
+    const sqrt = _getOwnOption(opts, "sqrt");
+    const isLE = _getOwnOption(opts, "isLE");
+    const allowedLengths = _getOwnOption(opts, "allowedLengths");
+    const modFromBytes = _getOwnOption(opts, "modFromBytes");
+    if (typeof BITS === "number")
+      _nbitLength = BITS;
+    if (typeof sqrt === "function")
+      Object.defineProperty(this, "sqrt", { value: sqrt, enumerable: true });
+    if (typeof isLE === "boolean")
+      this.isLE = isLE;
+    if (allowedLengths)
+      this._lengths = Object.freeze(allowedLengths.slice());
+    if (typeof modFromBytes === "boolean")
+      this._mod = modFromBytes;
+    const { nBitLength, nByteLength } = nLength(ORDER, _nbitLength);
+    if (nByteLength > 2048)
+      throw new Error("invalid field: expected ORDER of <= 2048 bytes");
+    this.ORDER = ORDER;
+    this.BITS = nBitLength;
+    this.BYTES = nByteLength;
+    Object.freeze(this);
+  }
+  create(num) {
+    return mod(num, this.ORDER);
+  }
+  isValid(num) {
+    if (typeof num !== "bigint")
+      throw new TypeError("invalid field element: expected bigint, got " + typeof num);
+    return _0n2 <= num && num < this.ORDER;
+  }
+  is0(num) {
+    return num === _0n2;
+  }
+  // is valid and invertible
+  isValidNot0(num) {
+    return !this.is0(num) && this.isValid(num);
+  }
+  isOdd(num) {
+    return (num & _1n2) === _1n2;
+  }
+  neg(num) {
+    return mod(-num, this.ORDER);
+  }
+  eql(lhs, rhs) {
+    return lhs === rhs;
+  }
+  sqr(num) {
+    return mod(num * num, this.ORDER);
+  }
+  add(lhs, rhs) {
+    return mod(lhs + rhs, this.ORDER);
+  }
+  sub(lhs, rhs) {
+    return mod(lhs - rhs, this.ORDER);
+  }
+  mul(lhs, rhs) {
+    return mod(lhs * rhs, this.ORDER);
+  }
+  pow(num, power) {
+    return pow(num, power, this.ORDER);
+  }
+  div(lhs, rhs) {
+    return mod(lhs * invert(rhs, this.ORDER), this.ORDER);
+  }
+  // Same as above, but doesn't normalize
+  sqrN(num) {
+    return num * num;
+  }
+  addN(lhs, rhs) {
+    return lhs + rhs;
+  }
+  subN(lhs, rhs) {
+    return lhs - rhs;
+  }
+  mulN(lhs, rhs) {
+    return lhs * rhs;
+  }
+  inv(num) {
+    return invert(num, this.ORDER);
+  }
+  sqrt(num) {
+    let sqrt = FIELD_SQRT.get(this);
+    if (!sqrt)
+      FIELD_SQRT.set(this, sqrt = FpSqrt(this.ORDER));
+    return sqrt(this, num);
+  }
+  toBytes(num) {
+    return this.isLE ? numberToBytesLE(num, this.BYTES) : numberToBytesBE(num, this.BYTES);
+  }
+  fromBytes(bytes2, skipValidation = false) {
+    abytes3(bytes2);
+    abool2(skipValidation, "skipValidation");
+    const { _lengths: allowedLengths, BYTES: BYTES2, isLE, ORDER, _mod: modFromBytes } = this;
+    if (allowedLengths) {
+      if (bytes2.length < 1 || !allowedLengths.includes(bytes2.length) || bytes2.length > BYTES2) {
+        throw new Error("Field.fromBytes: expected " + allowedLengths + " bytes, got " + bytes2.length);
+      }
+      const padded = new Uint8Array(BYTES2);
+      padded.set(bytes2, isLE ? 0 : padded.length - bytes2.length);
+      bytes2 = padded;
+    }
+    if (bytes2.length !== BYTES2)
+      throw new Error("Field.fromBytes: expected " + BYTES2 + " bytes, got " + bytes2.length);
+    let scalar = isLE ? bytesToNumberLE(bytes2) : bytesToNumberBE(bytes2);
+    if (modFromBytes)
+      scalar = mod(scalar, ORDER);
+    if (!skipValidation) {
+      if (!this.isValid(scalar))
+        throw new Error("invalid field element: outside of range 0..ORDER");
+    }
+    return scalar;
+  }
+  // TODO: we don't need it here, move out to separate fn
+  invertBatch(lst) {
+    return FpInvertBatch(this, lst, true);
+  }
+  // We can't move this out because Fp6, Fp12 implement it
+  // and it's unclear what to return in there.
+  cmov(a, b, condition) {
+    abool2(condition, "condition");
+    return condition ? b : a;
+  }
+};
+function Field(ORDER, opts = {}) {
+  Object.freeze(_Field.prototype);
+  return new _Field(ORDER, opts);
+}
+
+// node_modules/@noble/curves/abstract/curve.js
+var _0n3 = /* @__PURE__ */ BigInt(0);
+var _1n3 = /* @__PURE__ */ BigInt(1);
+var _4n2 = /* @__PURE__ */ BigInt(4);
+var BLIND_BYTES = 16;
+var BLIND_BITS = 128;
+var FW_WINDOW = 5;
+var TABLE_BYTES_MAX = /* @__PURE__ */ (() => 2 ** 31)();
+function validatePointCons(Point) {
+  const pc = Point;
+  if (typeof pc !== "function")
+    throw new TypeError('"Point" expected constructor, got type=' + typeof Point);
+  afunction(pc.fromAffine, "Point.fromAffine");
+  afunction(pc.fromBytes, "Point.fromBytes");
+  afunction(pc.fromHex, "Point.fromHex");
+  aobject(pc.BASE, "Point.BASE");
+  aobject(pc.ZERO, "Point.ZERO");
+  validateField(pc.Fp);
+  validateField(pc.Fn);
+}
+function normalizeZ(c, points) {
+  validatePointCons(c);
+  validateMSMPoints(points, c);
+  const invertedZs = FpInvertBatch(c.Fp, points.map((p) => p.Z));
+  return points.map((p, i) => c.fromAffine(p.toAffine(invertedZs[i])));
+}
+function validateW(W, bits, min = 1) {
+  anumber3(W, "windowSize");
+  if (W < min || W > bits)
+    throw new RangeError("invalid window size, expected [" + min + ".." + bits + "], got W=" + W);
+}
+function validateTableBytes(numPoints, fpBytes) {
+  const bytes2 = numPoints * (4 * fpBytes + 128);
+  if (bytes2 > TABLE_BYTES_MAX)
+    throw new RangeError("invalid window size: table would need ~" + Math.ceil(bytes2 / 2 ** 20) + " MiB, max " + TABLE_BYTES_MAX / 2 ** 20 + " MiB");
+}
+function probeRandomBytes(randomBytes3, length) {
+  if (randomBytes3 === void 0)
+    return void 0;
+  afunction(randomBytes3, "randomBytes");
+  try {
+    const probe = randomBytes3(length);
+    if (!isBytes3(probe) || probe.length !== length)
+      return void 0;
+  } catch {
+    return void 0;
+  }
+  return randomBytes3;
+}
+function validateMSMPoints(points, c) {
+  aarray(points, "points");
+  points.forEach((p, i) => {
+    if (!(p instanceof c))
+      throw new Error("invalid point at index " + i);
+  });
+}
+function validateMSMScalars(scalars, field, maxScalar) {
+  if (!Array.isArray(scalars))
+    throw new Error("array of scalars expected");
+  scalars.forEach((s, i) => {
+    const ok = maxScalar === void 0 ? field.isValid(s) : isPosBig(s) && s < maxScalar;
+    if (!ok)
+      throw new Error("invalid scalar at index " + i);
+  });
+}
+var pointWindowSizes = /* @__PURE__ */ new WeakMap();
+function getWindowSize(P) {
+  return pointWindowSizes.get(P) || 1;
+}
+function oddMultiples(p, size) {
+  const dbl = p.double();
+  const t = [p];
+  for (let j = 1; j < size; j++)
+    t.push(t[j - 1].add(dbl));
+  return t;
+}
+function wnafDigits(n, W) {
+  const size = 2 ** W;
+  const half2 = size / 2;
+  const mask = BigInt(size - 1);
+  const d = [];
+  while (n > _0n3) {
+    let w = 0;
+    if (n & _1n3) {
+      w = Number(n & mask);
+      if (w >= half2)
+        w -= size;
+      n -= BigInt(w);
+    }
+    d.push(w);
+    n >>= _1n3;
+  }
+  return d;
+}
+function signedWindowDigits(n, W, windows) {
+  const size = 2 ** W;
+  const half2 = size / 2;
+  const mask = BigInt(size - 1);
+  const shiftBy = BigInt(W);
+  const d = [];
+  for (let w = 0; w < windows; w++) {
+    let v = Number(n & mask);
+    n >>= shiftBy;
+    if (v > half2) {
+      v -= size;
+      n += _1n3;
+    }
+    d.push(v);
+  }
+  if (n !== _0n3)
+    throw new Error("invalid wnaf");
+  return d;
+}
+function wnafWalk(zero, tables, digits) {
+  let max = 0;
+  for (const d of digits)
+    max = Math.max(max, d.length);
+  let acc = zero;
+  for (let bit = max - 1; bit >= 0; bit--) {
+    if (bit !== max - 1)
+      acc = acc.double();
+    for (let i = 0; i < digits.length; i++) {
+      const w = digits[i][bit];
+      if (w) {
+        const item = tables[i][Math.abs(w) - 1 >> 1];
+        acc = acc.add(w < 0 ? item.negate() : item);
+      }
+    }
+  }
+  return acc;
+}
+var ScalarMultiplier = class {
+  Point;
+  BASE;
+  ZERO;
+  randomBytes;
+  wnafPrecomputes = /* @__PURE__ */ new WeakMap();
+  baseCanBeBlinded;
+  bits;
+  // Parametrized with a given Point class (not individual point)
+  constructor(Point, randomBytes3) {
+    validatePointCons(Point);
+    this.randomBytes = probeRandomBytes(randomBytes3, BLIND_BYTES);
+    this.Point = Point;
+    this.BASE = Point.BASE;
+    this.ZERO = Point.ZERO;
+    this.bits = Point.Fn.BITS;
+  }
+  /**
+   * Creates a signed fixed-window wNAF precomputation table: for every window w, the
+   * multiples `[1..2^(W−1)]⋅2^(w⋅W)⋅P`, flattened. All doublings are baked into the table,
+   * so cached multiplication is additions-only. `windows = ceil(bits/W) + 1`: the extra
+   * window absorbs the final carry of signed-digit recoding.
+   * For a 256-bit curve and W=6, the table is 44⋅32 = 1408 points.
+   * @param point - Point instance
+   * @param W - window size
+   * @param bits - scalar bitlength the table must cover
+   */
+  buildWnafTable(point, W, bits) {
+    const windows = Math.ceil(bits / W) + 1;
+    const half2 = 2 ** (W - 1);
+    const comp = [];
+    let base = point;
+    for (let w = 0; w < windows; w++) {
+      let acc = base;
+      for (let i = 0; i < half2; i++) {
+        comp.push(acc);
+        acc = acc.add(base);
+      }
+      base = comp[comp.length - 1].double();
+    }
+    return { W, bits, windows, comp };
+  }
+  /**
+   * Implements ec multiplication using precomputed signed fixed-window wNAF tables.
+   * Constant-time: fixed window count with one table addition per window — zero digits feed
+   * the fake accumulator — and no doublings; the lookup scans the whole window slice.
+   * Scalar bounds are validated by the public entry points ({@link ScalarMultiplier.mulCT},
+   * {@link ScalarMultiplier.mulCTBlinded}, {@link ScalarMultiplier.mulUnsafe});
+   * signedWindowDigits throws if `n` exceeds the table.
+   * @returns real and fake (for const-time) points
+   */
+  wnafCachedCT(precomputes, n) {
+    const { W, windows, comp } = precomputes;
+    const half2 = 2 ** (W - 1);
+    const digits = signedWindowDigits(n, W, windows);
+    let p = this.ZERO;
+    let f = this.BASE;
+    for (let w = 0; w < windows; w++) {
+      const digit = digits[w];
+      const start = w * half2;
+      const idx = Math.abs(digit) - 1;
+      let sel = comp[start];
+      for (let i = 1; i < half2; i++)
+        sel = i === idx ? comp[start + i] : sel;
+      const neg = sel.negate();
+      if (digit === 0)
+        f = f.add(comp[start]);
+      else
+        p = p.add(digit < 0 ? neg : sel);
+    }
+    return { p, f };
+  }
+  // Cache key is point identity plus (W, bits); at most two entries exist per point (public-width
+  // `Fn.BITS` and blinded `Fn.BITS + BLIND_BITS`). Callers must not reuse the same point with
+  // incompatible `transform(...)` layouts and expect a separate cache entry.
+  getWnafPrecomputes(W, point, bits, transform) {
+    let entries = this.wnafPrecomputes.get(point);
+    let comp = entries?.find((entry) => entry.W === W && entry.bits === bits);
+    if (!comp) {
+      comp = this.buildWnafTable(point, W, bits);
+      if (typeof transform === "function")
+        comp = { ...comp, comp: transform(comp.comp) };
+      if (!entries) {
+        entries = [];
+        this.wnafPrecomputes.set(point, entries);
+      }
+      entries.push(comp);
+    }
+    return comp;
+  }
+  assertPoint(point) {
+    if (!(point instanceof this.Point))
+      throw new TypeError('"point" expected Point instance, got type=' + typeof point);
+  }
+  // Shared prologue of the constant-time entry points. Rejects scalar 0: in key/signature-style
+  // callers a zero scalar means broken upstream plumbing, and concrete Points already reject it.
+  // Uses inRange instead of Fn.isValidNot0: validateField() only certifies the arithmetic subset.
+  validateMulInput(point, scalar) {
+    this.assertPoint(point);
+    if (!inRange(scalar, _1n3, this.Point.Fn.ORDER))
+      throw new Error("invalid scalar");
+  }
+  // Constant-time dispatch shared by mulCT / mulCTBlinded. Un-precomputed points (W===1, e.g.
+  // ECDH peer keys) skip building a throwaway cached table in favor of a small fixed-window
+  // multiply. `n` must be < 2^bits.
+  runCT(point, n, bits, transform) {
+    const W = getWindowSize(point);
+    if (W === 1)
+      return this.fixedWindowCT(point, n, bits);
+    return this.wnafCachedCT(this.getWnafPrecomputes(W, point, bits, transform), n);
+  }
+  mulCT(point, scalar, transform) {
+    this.validateMulInput(point, scalar);
+    return this.runCT(point, scalar, this.bits, transform);
+  }
+  mulCTBlinded(point, scalar, transform) {
+    this.validateMulInput(point, scalar);
+    if (this.randomBytes === void 0)
+      throw new Error("randomBytes is required for scalar blinding");
+    const bits = this.Point.Fn.BITS + BLIND_BITS;
+    const blind = this.randomBytes(BLIND_BYTES);
+    if (!isBytes3(blind) || blind.length !== BLIND_BYTES)
+      throw new Error("randomBytes returned invalid byte array");
+    blind[0] = blind[0] & 63 | 128;
+    const n = scalar + bytesToNumberBE(blind) * this.Point.Fn.ORDER;
+    return this.runCT(point, n, bits, transform);
+  }
+  /**
+   * Constant-time multiplication `n*point` for an un-precomputed point, via a small fixed window.
+   * A cached wNAF table only pays off when reused; a flat 2^FW_WINDOW table (`size-1` adds) is
+   * far cheaper to build for a single use. The point-operation sequence is independent of `n`:
+   * build the table, then per window exactly FW_WINDOW doublings, a data-oblivious scan over
+   * every table entry, and one addition (adds the identity when the window digit is 0 — never
+   * skipped).
+   *
+   * `n` must be `< 2^bits`. Assumes complete addition (adding the identity costs the same as any
+   * add), which holds for the Weierstrass/Edwards point types used here. The table is left in
+   * projective form (no normalizeZ): normalizing this small a table costs more than the
+   * mixed-add savings it would buy for a single multiply.
+   * @returns real point `p`; `f` duplicates it only to match {@link wnafCachedCT}'s return shape
+   * (this path needs no fake accumulator — its op-count is already scalar-independent).
+   */
+  fixedWindowCT(point, n, bits) {
+    const W = FW_WINDOW;
+    const size = 1 << W;
+    const mask = bitMask(W);
+    const table = new Array(size);
+    table[0] = this.ZERO;
+    for (let i = 1; i < size; i++)
+      table[i] = table[i - 1].add(point);
+    const windows = Math.ceil(bits / W);
+    let acc = this.ZERO;
+    for (let window = windows - 1; window >= 0; window--) {
+      if (window !== windows - 1)
+        for (let d = 0; d < W; d++)
+          acc = acc.double();
+      const digit = Number(n >> BigInt(window * W) & mask);
+      let sel = table[0];
+      for (let i = 1; i < size; i++)
+        sel = i === digit ? table[i] : sel;
+      acc = acc.add(sel);
+    }
+    return { p: acc, f: acc };
+  }
+  shouldBlind(point, cofactor) {
+    if (this.randomBytes === void 0)
+      return false;
+    if (cofactor === _1n3)
+      return true;
+    if (point !== this.BASE)
+      return false;
+    if (this.baseCanBeBlinded === void 0)
+      this.baseCanBeBlinded = this.mulUnsafe(this.BASE, this.Point.Fn.ORDER).is0();
+    return this.baseCanBeBlinded;
+  }
+  mulSecret(point, scalar, cofactor, transform) {
+    return this.shouldBlind(point, cofactor) ? this.mulCTBlinded(point, scalar, transform) : this.mulCT(point, scalar, transform);
+  }
+  mulUnsafe(point, scalar, transform) {
+    this.assertPoint(point);
+    if (!isPosBig(scalar))
+      throw new Error("invalid scalar");
+    const W = getWindowSize(point);
+    if (W === 1 || scalar >= this.Point.Fn.ORDER)
+      return mulAddUnsafe(this.Point, [point], [scalar], true);
+    const precomputes = this.getWnafPrecomputes(W, point, this.bits, transform);
+    return this.wnafCachedCT(precomputes, scalar).p;
+  }
+  // Remembers the window size used for precomputed wNAF multiplication of the given point
+  // and drops any previously built tables. Usually only the base point is precomputed.
+  // W=1 resets the point to the un-precomputed (table-less) paths.
+  // W is additionally capped so tables stay under ~2 GiB ({@link TABLE_BYTES_MAX}).
+  setWindowSize(point, W) {
+    this.assertPoint(point);
+    validateW(W, this.bits);
+    const windows = Math.ceil((this.bits + BLIND_BITS) / W) + 1;
+    validateTableBytes(windows * 2 ** (W - 1), this.Point.Fp.BYTES);
+    pointWindowSizes.set(point, W);
+    this.wnafPrecomputes.delete(point);
+  }
+  // True when a window size is set: tables themselves are built lazily on first multiply.
+  hasWindowSize(point) {
+    return getWindowSize(point) !== 1;
+  }
+};
+function mulAddUnsafe(c, points, scalars, allowOversized = false) {
+  validatePointCons(c);
+  validateMSMPoints(points, c);
+  abool2(allowOversized, "allowOversized");
+  validateMSMScalars(scalars, c.Fn, allowOversized ? c.Fn.ORDER ** _4n2 : void 0);
+  if (points.length !== scalars.length)
+    throw new Error("arrays of points and scalars must have equal length");
+  const tables = points.map((p) => oddMultiples(p, 4));
+  const digits = scalars.map((n) => wnafDigits(n, 4));
+  return wnafWalk(c.ZERO, tables, digits);
+}
+function createField(order, field, isLE) {
+  if (field) {
+    if (field.ORDER !== order)
+      throw new Error("Field.ORDER must match order: Fp == p, Fn == n");
+    validateField(field);
+    return field;
+  } else {
+    return Field(order, { isLE });
+  }
+}
+function createCurveFields(type, CURVE, curveOpts = {}, FpFnLE) {
+  if (type !== "weierstrass" && type !== "edwards")
+    throw new Error('expected curve type "weierstrass" or "edwards"');
+  if (FpFnLE === void 0)
+    FpFnLE = type === "edwards";
+  if (!CURVE || typeof CURVE !== "object")
+    throw new Error(`expected valid ${type} CURVE object`);
+  validateObject(curveOpts);
+  const _b = type === "weierstrass" ? "b" : "d";
+  const own = {};
+  for (const p of ["p", "n", "h", "Gx", "Gy", "a", _b]) {
+    const val = _getOwnOption(CURVE, p);
+    if (val !== void 0)
+      own[p] = val;
+  }
+  for (const p of ["p", "n", "h"]) {
+    const val = own[p];
+    if (!(isPosBig(val) && val !== _0n3))
+      throw new Error(`CURVE.${p} must be positive bigint`);
+  }
+  const Fp2 = createField(own.p, _getOwnOption(curveOpts, "Fp"), FpFnLE);
+  const Fn = createField(own.n, _getOwnOption(curveOpts, "Fn"), FpFnLE);
+  for (const p of ["Gx", "Gy", "a", _b]) {
+    if (!Fp2.isValid(own[p]))
+      throw new Error(`CURVE.${p} must be valid field element of CURVE.Fp`);
+  }
+  CURVE = Object.freeze({ ...CURVE, ...own });
+  return { CURVE, Fp: Fp2, Fn };
+}
+function createKeygen(randomSecretKey, getPublicKey) {
+  return function keygen(seed) {
+    const secretKey = randomSecretKey(seed);
+    return { secretKey, publicKey: getPublicKey(secretKey) };
+  };
+}
+
+// node_modules/@noble/curves/abstract/edwards.js
+var _0n4 = /* @__PURE__ */ BigInt(0);
+var _1n4 = /* @__PURE__ */ BigInt(1);
+var _2n2 = /* @__PURE__ */ BigInt(2);
+var _4n3 = /* @__PURE__ */ BigInt(4);
+var _8n2 = /* @__PURE__ */ BigInt(8);
+function isEdValidXY(Fp2, CURVE, x, y) {
+  const x2 = Fp2.sqr(x);
+  const y2 = Fp2.sqr(y);
+  const left = Fp2.add(Fp2.mul(CURVE.a, x2), y2);
+  const right = Fp2.add(Fp2.ONE, Fp2.mul(CURVE.d, Fp2.mul(x2, y2)));
+  return Fp2.eql(left, right);
+}
+function edwards(params, extraOpts = {}) {
+  validateObject(extraOpts, {}, { FpFnLE: "boolean" }, "extraOpts");
+  const opts = extraOpts;
+  const validated = createCurveFields("edwards", params, opts, _getOwnOption(opts, "FpFnLE"));
+  const { Fp: Fp2, Fn } = validated;
+  let CURVE = validated.CURVE;
+  const { h: cofactor } = CURVE;
+  if (FpLegendre(Fp2, CURVE.a) !== 1)
+    throw new Error("edwards: CURVE.a must be a square in Fp for complete addition formulas");
+  if (FpLegendre(Fp2, CURVE.d) !== -1)
+    throw new Error("edwards: CURVE.d must be a non-square in Fp for complete addition formulas");
+  validateObject(opts, {}, { uvRatio: "function", randomBytes: "function" });
+  const randomBytes3 = _getOwnOption(opts, "randomBytes") ?? randomBytes2;
+  const uvRatioOpt = _getOwnOption(opts, "uvRatio");
+  const MASK = _2n2 << BigInt(Fp2.BYTES * 8) - _1n4;
+  if (!Fp2.isLE)
+    throw new RangeError("edwards: Fp must be little-endian");
+  if (Fp2.ORDER >= MASK >> _1n4)
+    throw new RangeError("edwards: Fp needs a spare top bit for the sign of x, use wider Fp");
+  function isOdd(n) {
+    if (!Fp2.isOdd)
+      throw new Error("Field does not have .isOdd()");
+    return Fp2.isOdd(n);
+  }
+  const uvRatio2 = uvRatioOpt === void 0 ? (u, v) => {
+    try {
+      return { isValid: true, value: Fp2.sqrt(Fp2.div(u, v)) };
+    } catch (e) {
+      return { isValid: false, value: _0n4 };
+    }
+  } : uvRatioOpt;
+  if (!isEdValidXY(Fp2, CURVE, CURVE.Gx, CURVE.Gy))
+    throw new Error("bad curve params: generator point");
+  const mulA = Fp2.eql(CURVE.a, Fp2.neg(Fp2.ONE)) ? (x) => Fp2.neg(x) : Fp2.eql(CURVE.a, Fp2.ONE) ? (x) => x : (x) => Fp2.mul(CURVE.a, x);
+  function acoord(title, n, banZero = false) {
+    const min = banZero ? _1n4 : _0n4;
+    aInRange("coordinate " + title, n, min, Fp2.ORDER);
+    return n;
+  }
+  function aedpoint(other) {
+    if (!(other instanceof Point))
+      throw new Error("EdwardsPoint expected");
+  }
+  class Point {
+    static BASE = new Point(CURVE.Gx, CURVE.Gy, Fp2.ONE, Fp2.mul(CURVE.Gx, CURVE.Gy));
+    static ZERO = new Point(Fp2.ZERO, Fp2.ONE, Fp2.ONE, Fp2.ZERO);
+    static Fp = Fp2;
+    static Fn = Fn;
+    X;
+    Y;
+    Z;
+    T;
+    constructor(X, Y, Z, T) {
+      this.X = acoord("x", X);
+      this.Y = acoord("y", Y);
+      this.Z = acoord("z", Z, true);
+      this.T = acoord("t", T);
+      Object.freeze(this);
+    }
+    static CURVE() {
+      return CURVE;
+    }
+    /**
+     * Create one extended Edwards point from affine coordinates.
+     * Does NOT validate that the point is on-curve or torsion-free.
+     * Use `.assertValidity()` on adversarial inputs.
+     */
+    static fromAffine(p) {
+      if (p instanceof Point)
+        throw new Error("extended point not allowed");
+      const { x, y } = p || {};
+      acoord("x", x);
+      acoord("y", y);
+      return new Point(x, y, Fp2.ONE, Fp2.mul(x, y));
+    }
+    // Uses algo from RFC8032 5.1.3.
+    static fromBytes(bytes2, zip215 = false) {
+      const len = Fp2.BYTES;
+      const { a, d } = CURVE;
+      bytes2 = copyBytes(abytes3(bytes2, len, "point"));
+      abool2(zip215, "zip215");
+      const normed = copyBytes(bytes2);
+      const lastByte = bytes2[len - 1];
+      normed[len - 1] = lastByte & ~128;
+      const y = bytesToNumberLE(normed);
+      const max = zip215 ? MASK : Fp2.ORDER;
+      aInRange("point.y", y, _0n4, max);
+      const y2 = Fp2.sqr(y);
+      const u = Fp2.sub(y2, Fp2.ONE);
+      const v = Fp2.sub(Fp2.mulN(d, y2), a);
+      let { isValid, value: x } = uvRatio2(u, v);
+      if (!isValid)
+        throw new RangeError("bad point: invalid y coordinate");
+      const isXOdd = isOdd(x);
+      const isLastByteOdd = (lastByte & 128) !== 0;
+      if (!zip215 && Fp2.is0(x) && isLastByteOdd)
+        throw new RangeError("bad point: x=0 and x_0=1");
+      if (isLastByteOdd !== isXOdd)
+        x = Fp2.neg(x);
+      return Point.fromAffine({ x, y: zip215 ? Fp2.create(y) : y });
+    }
+    static fromHex(hex2, zip215 = false) {
+      return Point.fromBytes(hexToBytes2(hex2), zip215);
+    }
+    get x() {
+      return this.toAffine().x;
+    }
+    get y() {
+      return this.toAffine().y;
+    }
+    precompute(windowSize = 6, isLazy = true) {
+      abool2(isLazy, "isLazy");
+      wnaf.setWindowSize(this, windowSize);
+      if (!isLazy)
+        this.multiply(_2n2);
+      return this;
+    }
+    // Useful in fromAffine() - not for fromBytes(), which always created valid points.
+    assertValidity() {
+      const p = this;
+      const { a, d } = CURVE;
+      if (p.is0())
+        throw new RangeError("bad point: ZERO");
+      const { X, Y, Z, T } = p;
+      const X2 = Fp2.sqr(X);
+      const Y2 = Fp2.sqr(Y);
+      const Z2 = Fp2.sqr(Z);
+      const Z4 = Fp2.sqr(Z2);
+      const aX2 = Fp2.mul(X2, a);
+      const left = Fp2.mul(Fp2.add(aX2, Y2), Z2);
+      const right = Fp2.add(Z4, Fp2.mul(d, Fp2.mul(X2, Y2)));
+      if (!Fp2.eql(left, right))
+        throw new RangeError("bad point: equation left != right (1)");
+      const XY = Fp2.mul(X, Y);
+      const ZT = Fp2.mul(Z, T);
+      if (!Fp2.eql(XY, ZT))
+        throw new RangeError("bad point: equation left != right (2)");
+    }
+    // Compare one point to another.
+    equals(other) {
+      aedpoint(other);
+      const { X: X1, Y: Y1, Z: Z1 } = this;
+      const { X: X2, Y: Y2, Z: Z2 } = other;
+      const X1Z2 = Fp2.mul(X1, Z2);
+      const X2Z1 = Fp2.mul(X2, Z1);
+      const Y1Z2 = Fp2.mul(Y1, Z2);
+      const Y2Z1 = Fp2.mul(Y2, Z1);
+      return Fp2.eql(X1Z2, X2Z1) && Fp2.eql(Y1Z2, Y2Z1);
+    }
+    is0() {
+      return this.equals(Point.ZERO);
+    }
+    negate() {
+      return new Point(Fp2.neg(this.X), this.Y, this.Z, Fp2.neg(this.T));
+    }
+    // Fast algo for doubling Extended Point.
+    // https://hyperelliptic.org/EFD/g1p/auto-twisted-extended.html#doubling-dbl-2008-hwcd
+    // Cost: 4M + 4S + 1*a + 6add + 1*2.
+    double() {
+      const { X: X1, Y: Y1, Z: Z1 } = this;
+      const A = Fp2.sqr(X1);
+      const B = Fp2.sqr(Y1);
+      const C = Fp2.mul(Fp2.sqr(Z1), _2n2);
+      const D = mulA(A);
+      const x1y1 = Fp2.addN(X1, Y1);
+      const E = Fp2.sub(Fp2.subN(Fp2.sqr(x1y1), A), B);
+      const G = Fp2.addN(D, B);
+      const F = Fp2.subN(G, C);
+      const H = Fp2.subN(D, B);
+      const X3 = Fp2.mul(E, F);
+      const Y3 = Fp2.mul(G, H);
+      const T3 = Fp2.mul(E, H);
+      const Z3 = Fp2.mul(F, G);
+      return new Point(X3, Y3, Z3, T3);
+    }
+    // Fast algo for adding 2 Extended Points.
+    // https://hyperelliptic.org/EFD/g1p/auto-twisted-extended.html#addition-add-2008-hwcd
+    // Cost: 9M + 1*a + 1*d + 7add.
+    add(other) {
+      aedpoint(other);
+      const { d } = CURVE;
+      const { X: X1, Y: Y1, Z: Z1, T: T1 } = this;
+      const { X: X2, Y: Y2, Z: Z2, T: T2 } = other;
+      const A = Fp2.mul(X1, X2);
+      const B = Fp2.mul(Y1, Y2);
+      const C = Fp2.mul(Fp2.mulN(T1, d), T2);
+      const D = Fp2.mul(Z1, Z2);
+      const E = Fp2.sub(Fp2.subN(Fp2.mulN(Fp2.addN(X1, Y1), Fp2.addN(X2, Y2)), A), B);
+      const F = Fp2.subN(D, C);
+      const G = Fp2.addN(D, C);
+      const H = Fp2.sub(B, mulA(A));
+      const X3 = Fp2.mul(E, F);
+      const Y3 = Fp2.mul(G, H);
+      const T3 = Fp2.mul(E, H);
+      const Z3 = Fp2.mul(F, G);
+      return new Point(X3, Y3, Z3, T3);
+    }
+    subtract(other) {
+      aedpoint(other);
+      return this.add(other.negate());
+    }
+    // Constant-time multiplication.
+    multiply(scalar) {
+      if (!Fn.isValidNot0(scalar))
+        throw new RangeError("invalid scalar: expected 1 <= sc < curve.n");
+      const { p, f } = wnaf.mulSecret(this, scalar, cofactor, normalize2);
+      return normalize2([p, f])[0];
+    }
+    // Non-constant-time multiplication. Uses double-and-add algorithm.
+    // It's faster, but should only be used when you don't care about
+    // an exposed private key e.g. sig verification.
+    // Keeps the same subgroup-scalar contract: 0 is allowed for public-scalar callers, but
+    // n and larger values are rejected instead of being reduced mod n to the identity point.
+    multiplyUnsafe(scalar) {
+      if (!Fn.isValid(scalar))
+        throw new RangeError("invalid scalar: expected 0 <= sc < curve.n");
+      if (scalar === _0n4)
+        return Point.ZERO;
+      if (this.is0() || scalar === _1n4)
+        return this;
+      return wnaf.mulUnsafe(this, scalar, normalize2);
+    }
+    // Checks if point is of small order.
+    // If you add something to small order point, you will have "dirty"
+    // point with torsion component.
+    // Clears cofactor and checks if the result is 0.
+    isSmallOrder() {
+      return this.clearCofactor().is0();
+    }
+    // Multiplies point by curve order and checks if the result is 0.
+    // Returns `false` is the point is dirty.
+    isTorsionFree() {
+      return wnaf.mulUnsafe(this, CURVE.n).is0();
+    }
+    // Converts Extended point to default (x, y) coordinates.
+    // Can accept precomputed Z^-1 - for example, from invertBatch.
+    toAffine(invertedZ) {
+      const p = this;
+      let iz = invertedZ;
+      if (iz != null && typeof iz !== "bigint")
+        throw new TypeError('"invertedZ" expected bigint, got type=' + typeof iz);
+      const { X, Y, Z } = p;
+      const is0 = p.is0();
+      if (iz == null)
+        iz = is0 ? Fp2.create(_8n2) : Fp2.inv(Z);
+      const x = Fp2.mul(X, iz);
+      const y = Fp2.mul(Y, iz);
+      const zz = Fp2.mul(Z, iz);
+      if (is0)
+        return { x: Fp2.ZERO, y: Fp2.ONE };
+      if (!Fp2.eql(zz, Fp2.ONE))
+        throw new Error("invZ was invalid");
+      return { x, y };
+    }
+    clearCofactor() {
+      if (cofactor === _1n4)
+        return this;
+      if (cofactor === _2n2)
+        return this.double();
+      if (cofactor === _4n3)
+        return this.double().double();
+      if (cofactor === _8n2)
+        return this.double().double().double();
+      return this.multiplyUnsafe(cofactor);
+    }
+    toBytes() {
+      const { x, y } = this.toAffine();
+      const bytes2 = Fp2.toBytes(y);
+      bytes2[bytes2.length - 1] |= isOdd(x) ? 128 : 0;
+      return bytes2;
+    }
+    toHex() {
+      return bytesToHex2(this.toBytes());
+    }
+    toString() {
+      return `<Point ${this.is0() ? "ZERO" : this.toHex()}>`;
+    }
+  }
+  const normalize2 = (points) => normalizeZ(Point, points);
+  const wnaf = new ScalarMultiplier(Point, randomBytes3);
+  if (wnaf.bits >= 6)
+    Point.BASE.precompute(6);
+  Object.freeze(Point.prototype);
+  Object.freeze(Point);
+  return Point;
+}
+function eddsa(Point, cHash, eddsaOpts = {}) {
+  validatePointCons(Point);
+  if (typeof cHash !== "function")
+    throw new Error('"hash" function param is required');
+  const hash2 = cHash;
+  const opts = eddsaOpts;
+  validateObject(opts, {}, {
+    adjustScalarBytes: "function",
+    randomBytes: "function",
+    domain: "function",
+    prehash: "function",
+    zip215: "boolean",
+    mapToCurve: "function",
+    toMontgomery: "function",
+    toMontgomerySecret: "function"
+  });
+  const prehash = _getOwnOption(opts, "prehash");
+  const { BASE, Fp: Fp2, Fn } = Point;
+  if (!Fn.isLE)
+    throw new RangeError("eddsa: Fn must be little-endian");
+  const outputLen = hash2.outputLen;
+  const expectedLen = 2 * Fp2.BYTES;
+  if (outputLen !== void 0) {
+    asafenumber(outputLen, "hash.outputLen");
+    if (outputLen !== expectedLen)
+      throw new Error(`hash.outputLen must be ${expectedLen}, got ${outputLen}`);
+  }
+  const randomBytes3 = _getOwnOption(opts, "randomBytes") ?? randomBytes2;
+  const toMontgomery2 = _getOwnOption(opts, "toMontgomery");
+  const toMontgomerySecret2 = _getOwnOption(opts, "toMontgomerySecret");
+  const adjustScalarBytesOpt = _getOwnOption(opts, "adjustScalarBytes");
+  const adjustScalarBytes2 = adjustScalarBytesOpt === void 0 ? (bytes2) => bytes2 : adjustScalarBytesOpt;
+  const domainOpt = _getOwnOption(opts, "domain");
+  const domain = domainOpt === void 0 ? (data, ctx, phflag) => {
+    abool2(phflag, "phflag");
+    if (ctx.length || phflag)
+      throw new Error("Contexts/pre-hash are not supported");
+    return data;
+  } : domainOpt;
+  function modN_LE(hash3) {
+    return Fn.create(bytesToNumberLE(hash3));
+  }
+  function getPrivateScalar(key) {
+    const len = lengths.secretKey;
+    abytes3(key, lengths.secretKey, "secretKey");
+    const hashed = abytes3(hash2(key), 2 * len, "hashedSecretKey");
+    const head = adjustScalarBytes2(hashed.slice(0, len));
+    const prefix = hashed.slice(len, 2 * len);
+    const scalar = modN_LE(head);
+    return { head, prefix, scalar };
+  }
+  function getExtendedPublicKey(secretKey) {
+    const { head, prefix, scalar } = getPrivateScalar(secretKey);
+    const point = BASE.multiply(scalar);
+    const pointBytes = point.toBytes();
+    return { head, prefix, scalar, point, pointBytes };
+  }
+  function getPublicKey(secretKey) {
+    return getExtendedPublicKey(secretKey).pointBytes;
+  }
+  function hashDomainToScalar(context = Uint8Array.of(), ...msgs) {
+    const msg = concatBytes2(...msgs);
+    return modN_LE(hash2(domain(msg, abytes3(context, void 0, "context"), !!prehash)));
+  }
+  function sign2(msg, secretKey, options = {}) {
+    validateObject(options, {}, {}, "options");
+    msg = copyBytes(abytes3(msg, void 0, "message"));
+    let context = _getOwnOption(options, "context");
+    if (context !== void 0)
+      context = copyBytes(abytes3(context, void 0, "context"));
+    if (prehash)
+      msg = prehash(msg);
+    const { prefix, scalar, pointBytes } = getExtendedPublicKey(secretKey);
+    const r = hashDomainToScalar(context, prefix, msg);
+    const R = BASE.multiply(r).toBytes();
+    const k = hashDomainToScalar(context, R, pointBytes, msg);
+    const s = Fn.create(r + k * scalar);
+    if (!Fn.isValid(s))
+      throw new Error("sign failed: invalid s");
+    const rs = concatBytes2(R, Fn.toBytes(s));
+    return abytes3(rs, lengths.signature, "result");
+  }
+  const verifyOpts = {
+    zip215: _getOwnOption(opts, "zip215")
+  };
+  function verify(sig, msg, publicKey2, options = verifyOpts) {
+    validateObject(options);
+    const context = _getOwnOption(options, "context");
+    const zip215Option = _getOwnOption(options, "zip215");
+    const zip215 = zip215Option === void 0 ? !!verifyOpts.zip215 : zip215Option;
+    const len = lengths.signature;
+    sig = copyBytes(abytes3(sig, len, "signature"));
+    msg = abytes3(msg, void 0, "message");
+    publicKey2 = copyBytes(abytes3(publicKey2, lengths.publicKey, "publicKey"));
+    if (zip215 !== void 0)
+      abool2(zip215, "zip215");
+    domain(Uint8Array.of(), context === void 0 ? Uint8Array.of() : abytes3(context, void 0, "context"), !!prehash);
+    if (prehash)
+      msg = prehash(msg);
+    const mid = len / 2;
+    const r = sig.subarray(0, mid);
+    const s = bytesToNumberLE(sig.subarray(mid, len));
+    let A, R, SB;
+    try {
+      A = Point.fromBytes(publicKey2, zip215);
+      R = Point.fromBytes(r, zip215);
+      SB = BASE.multiplyUnsafe(s);
+    } catch (error) {
+      return false;
+    }
+    if (!zip215 && A.isSmallOrder())
+      return false;
+    const k = hashDomainToScalar(context, r, publicKey2, msg);
+    const RkA = R.add(A.multiplyUnsafe(k));
+    return RkA.subtract(SB).clearCofactor().is0();
+  }
+  const _size = Fp2.BYTES;
+  const lengths = {
+    secretKey: _size,
+    publicKey: _size,
+    signature: 2 * _size,
+    seed: _size
+  };
+  function randomSecretKey(seed) {
+    seed = seed === void 0 ? randomBytes3(lengths.seed) : seed;
+    return abytes3(seed, lengths.seed, "seed");
+  }
+  function isValidSecretKey(key) {
+    return isBytes3(key) && key.length === lengths.secretKey;
+  }
+  function isValidPublicKey(key, zip215) {
+    if (zip215 !== void 0)
+      abool2(zip215, "zip215");
+    try {
+      return !!Point.fromBytes(key, zip215 === void 0 ? verifyOpts.zip215 : zip215);
+    } catch (error) {
+      return false;
+    }
+  }
+  const utils = {
+    getExtendedPublicKey,
+    randomSecretKey,
+    isValidSecretKey,
+    isValidPublicKey,
+    /** Converts an Edwards public key to a companion Montgomery public key. */
+    toMontgomery(publicKey2) {
+      if (toMontgomery2 === void 0)
+        throw new Error("Montgomery conversion is not supported for this curve");
+      return toMontgomery2(Point.fromBytes(publicKey2));
+    },
+    toMontgomerySecret(secretKey) {
+      if (toMontgomerySecret2 === void 0)
+        throw new Error("Montgomery conversion is not supported for this curve");
+      return toMontgomerySecret2(secretKey);
+    }
+  };
+  Object.freeze(lengths);
+  Object.freeze(utils);
+  return Object.freeze({
+    keygen: createKeygen(randomSecretKey, getPublicKey),
+    getPublicKey,
+    sign: sign2,
+    verify,
+    utils,
+    Point,
+    lengths
+  });
+}
+
+// node_modules/@noble/curves/ed25519.js
+var _1n5 = /* @__PURE__ */ BigInt(1);
+var _2n3 = /* @__PURE__ */ BigInt(2);
+var _5n2 = /* @__PURE__ */ BigInt(5);
+var _8n3 = /* @__PURE__ */ BigInt(8);
+var ed25519_CURVE_p = /* @__PURE__ */ BigInt("0x7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffed");
+var ed25519_CURVE = /* @__PURE__ */ (() => ({
+  p: ed25519_CURVE_p,
+  n: BigInt("0x1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed"),
+  h: _8n3,
+  a: BigInt("0x7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffec"),
+  d: BigInt("0x52036cee2b6ffe738cc740797779e89800700a4d4141d8ab75eb4dca135978a3"),
+  Gx: BigInt("0x216936d3cd6e53fec0a4e231fdd6dc5c692cc7609525a7b2c9562d608f25d51a"),
+  Gy: BigInt("0x6666666666666666666666666666666666666666666666666666666666666658")
+}))();
+function ed25519_pow_2_252_3(x) {
+  const _10n = BigInt(10), _20n = BigInt(20), _40n = BigInt(40), _80n = BigInt(80);
+  const P = ed25519_CURVE_p;
+  const x2 = x * x % P;
+  const b2 = x2 * x % P;
+  const b4 = pow2(b2, _2n3, P) * b2 % P;
+  const b5 = pow2(b4, _1n5, P) * x % P;
+  const b10 = pow2(b5, _5n2, P) * b5 % P;
+  const b20 = pow2(b10, _10n, P) * b10 % P;
+  const b40 = pow2(b20, _20n, P) * b20 % P;
+  const b80 = pow2(b40, _40n, P) * b40 % P;
+  const b160 = pow2(b80, _80n, P) * b80 % P;
+  const b240 = pow2(b160, _80n, P) * b80 % P;
+  const b250 = pow2(b240, _10n, P) * b10 % P;
+  const pow_p_5_8 = pow2(b250, _2n3, P) * x % P;
+  return { pow_p_5_8, b2 };
+}
+function adjustScalarBytes(bytes2) {
+  bytes2[0] &= 248;
+  bytes2[31] &= 127;
+  bytes2[31] |= 64;
+  return bytes2;
+}
+var ED25519_SQRT_M1 = /* @__PURE__ */ BigInt("19681161376707505956807079304988542015446066515923890162744021073123829784752");
+function uvRatio(u, v) {
+  const P = ed25519_CURVE_p;
+  const v3 = mod(v * v * v, P);
+  const v7 = mod(v3 * v3 * v, P);
+  const pow3 = ed25519_pow_2_252_3(u * v7).pow_p_5_8;
+  let x = mod(u * v3 * pow3, P);
+  const vx2 = mod(v * x * x, P);
+  const root1 = x;
+  const root2 = mod(x * ED25519_SQRT_M1, P);
+  const useRoot1 = vx2 === u;
+  const useRoot2 = vx2 === mod(-u, P);
+  const noRoot = vx2 === mod(-u * ED25519_SQRT_M1, P);
+  if (useRoot1)
+    x = root1;
+  if (useRoot2 || noRoot)
+    x = root2;
+  if (isNegativeLE(x, P))
+    x = mod(-x, P);
+  return { isValid: useRoot1 || useRoot2, value: x };
+}
+var ed25519_Point = /* @__PURE__ */ edwards(ed25519_CURVE, { uvRatio });
+var Fp = /* @__PURE__ */ (() => ed25519_Point.Fp)();
+function toMontgomery(point) {
+  const { y } = point;
+  return Fp.toBytes(Fp.div(_1n5 + y, _1n5 - y));
+}
+function toMontgomerySecret(secretKey) {
+  const size = ed25519_Point.Fp.BYTES;
+  abytes2(secretKey, size);
+  return adjustScalarBytes(sha512(secretKey.subarray(0, size))).slice(0, size);
+}
+function ed(opts) {
+  return eddsa(ed25519_Point, sha512, Object.assign({ adjustScalarBytes, toMontgomery, toMontgomerySecret, zip215: true }, opts));
+}
+var ed25519 = /* @__PURE__ */ ed({});
+
+// src/crypto/ed25519.ts
+var BYTES = 32;
+function signerFromSeed(seed) {
+  wellFormed(seed.length === BYTES, `an Ed25519 seed has ${BYTES} bytes, not ${seed.length}`);
+  const secret = Uint8Array.from(seed);
+  return { publicKey: toHex(ed25519.getPublicKey(secret)), sign: (message) => ed25519.sign(message, secret) };
+}
+function verifySignature(publicKey2, message, signature2) {
+  const bytes2 = fromHex(signature2);
+  return ed25519.verify(bytes2, message, fromHex(publicKey2), { zip215: false }) && !ed25519.Point.fromBytes(bytes2.subarray(0, BYTES)).isSmallOrder();
+}
+
+// src/codec/json.ts
+var MAX_DEPTH = 64;
+var TOKEN = /"[^"\\]*(?:\\.[^"\\]*)*"|[[\]{}]|[^\s"[\]{},:]+/g;
+function parseJson(text2) {
+  try {
+    JSON.parse(text2);
+  } catch (error) {
+    throw new MalformedError(`it is not JSON: ${error.message}`);
+  }
+  const tokens = text2.matchAll(TOKEN);
+  const next = () => tokens.next().value?.[0] ?? "";
+  const value = (token, depth) => {
+    wellFormed(depth <= MAX_DEPTH, "it is nested too deeply");
+    if (token === "[") {
+      const items = [];
+      for (let item = next(); item !== "]"; item = next()) items.push(value(item, depth + 1));
+      return items;
+    }
+    if (token === "{") {
+      const fields2 = /* @__PURE__ */ new Map();
+      for (let quoted = next(); quoted !== "}"; quoted = next()) {
+        const name = JSON.parse(quoted);
+        wellFormed(!fields2.has(name), `${quoted} is named twice`);
+        fields2.set(name, value(next(), depth + 1));
+      }
+      return Object.fromEntries(fields2);
+    }
+    return /^-?\d{1,40}$/.test(token) ? BigInt(token) : JSON.parse(token);
+  };
+  const parsed = value(next(), 0);
+  wellFormed(isObject(parsed), "it is not a JSON object");
+  return parsed;
+}
+function printJson(value, indent = "") {
+  const inner = `${indent}  `;
+  const block = (open, lines, close) => lines.length === 0 ? open + close : `${open}
+${inner}${lines.join(`,
+${inner}`)}
+${indent}${close}`;
+  if (isObject(value)) {
+    const fields2 = Object.entries(value).map(([name, field]) => `${JSON.stringify(name)}: ${printJson(field, inner)}`);
+    return block("{", fields2, "}");
+  }
+  if (Array.isArray(value)) {
+    const items = value.map((item) => printJson(item, inner));
+    return block("[", items, "]");
+  }
+  return typeof value === "bigint" ? value.toString() : JSON.stringify(value);
+}
+function isObject(value) {
+  return typeof value === "object" && value !== null && !Array.isArray(value);
+}
+function textIn(parent, name) {
+  const value = parent[name];
+  wellFormed(typeof value === "string", `"${name}" is missing, or is not a string`);
+  return value;
+}
+function numberIn(parent, name) {
+  const value = parent[name];
+  wellFormed(
+    typeof value === "bigint" && Number.isSafeInteger(Number(value)),
+    `"${name}" is missing, or is not a whole number`
+  );
+  return Number(value);
+}
+function objectIn(parent, name) {
+  const value = parent[name];
+  wellFormed(isObject(value), `"${name}" is missing, or is not an object`);
+  return value;
+}
+function objectsIn(parent, name) {
+  const value = parent[name];
+  wellFormed(Array.isArray(value) && value.every(isObject), `"${name}" is missing, or is not a list of objects`);
+  return value;
+}
+function allowOnly(parent, ...names) {
+  const stranger = Object.keys(parent).find((name) => !names.includes(name));
+  wellFormed(stranger === void 0, `"${stranger}" is not a known field`);
+}
+
+// src/codec/layout.ts
+var Input = class {
+  constructor(bytes2) {
+    this.bytes = bytes2;
+  }
+  bytes;
+  #position = 0;
+  get remaining() {
+    return this.bytes.length - this.#position;
+  }
+  take(length) {
+    wellFormed(length >= 0 && length <= this.remaining, "the bytes end too early");
+    this.#position += length;
+    return this.bytes.subarray(this.#position - length, this.#position);
+  }
+};
+function decode(layout, bytes2) {
+  const input = new Input(bytes2);
+  const value = layout.read(input);
+  wellFormed(input.remaining === 0, "bytes are left over");
+  return value;
+}
+function encode(layout, value) {
+  const parts = [];
+  layout.write(value, parts);
+  const bytes2 = new Uint8Array(parts.reduce((length, part) => length + part.length, 0));
+  let offset = 0;
+  for (const part of parts) {
+    bytes2.set(part, offset);
+    offset += part.length;
+  }
+  return bytes2;
+}
+function converted(layout, from, to) {
+  return {
+    read: (input) => from(layout.read(input)),
+    write: (value, output) => layout.write(to(value), output)
+  };
+}
+function checked(layout, rule, complaint) {
+  const check = (value) => {
+    wellFormed(rule(value), complaint);
+    return value;
+  };
+  return converted(layout, check, check);
+}
+function fixed(length) {
+  return {
+    read: (input) => toHex(input.take(length)),
+    write(value, output) {
+      wellFormed(value.length === 2 * length, `a value is not ${2 * length} hex digits`);
+      output.push(fromHex(value));
+    }
+  };
+}
+function integer(length, wrap) {
+  const bits = 8 * length;
+  return converted(
+    fixed(length),
+    (digits) => wrap(bits, BigInt(`0x${digits}`)),
+    (value) => {
+      wellFormed(typeof value === "bigint", `${value} is not a bigint`);
+      wellFormed(wrap(bits, value) === value, `${value} does not fit in ${bits} bits`);
+      return BigInt.asUintN(bits, value).toString(16).padStart(2 * length, "0");
+    }
+  );
+}
+function asNumber(layout) {
+  return checked(converted(layout, Number, BigInt), Number.isSafeInteger, "a number is not whole, or is beyond 2^53");
+}
+var u8 = asNumber(integer(1, BigInt.asUintN));
+var u16 = asNumber(integer(2, BigInt.asUintN));
+var i32 = asNumber(integer(4, BigInt.asIntN));
+var i64 = integer(8, BigInt.asIntN);
+var count = asNumber(i64);
+var flag = converted(
+  checked(u8, (byte) => byte <= 1, "a flag is neither 0 nor 1"),
+  Boolean,
+  Number
+);
+var hash = fixed(32);
+var publicKey = fixed(32);
+var signature = fixed(64);
+function bytes(length) {
+  return {
+    read: (input) => Uint8Array.from(input.take(length.read(input))),
+    write(value, output) {
+      length.write(value.length, output);
+      output.push(value);
+    }
+  };
+}
+function text(length) {
+  const read = (encoded) => {
+    const decoded = fromUtf8(encoded);
+    wellFormed(decoded !== void 0, "a text is not UTF-8");
+    return decoded;
+  };
+  return converted(bytes(length), read, toUtf8);
+}
+function list(length, item) {
+  return {
+    read(input) {
+      const size = length.read(input);
+      wellFormed(size >= 0 && size <= input.remaining, "the bytes end too early");
+      return Array.from({ length: size }, () => item.read(input));
+    },
+    write(values, output) {
+      length.write(values.length, output);
+      for (const value of values) item.write(value, output);
+    }
+  };
+}
+function struct(fields2) {
+  const names = Object.keys(fields2);
+  return {
+    read: (input) => Object.fromEntries(names.map((name) => [name, fields2[name].read(input)])),
+    write(value, output) {
+      for (const name of names) fields2[name].write(value[name], output);
+    }
+  };
+}
+function oneOf(what, first, words2) {
+  return converted(
+    u8,
+    (code) => {
+      const word = words2[code - first];
+      wellFormed(word !== void 0, `unknown ${what}`);
+      return word;
+    },
+    (word) => {
+      wellFormed(words2.includes(word), `unknown ${what}`);
+      return first + words2.indexOf(word);
+    }
+  );
+}
+function union(what, first, variants) {
+  const tag = oneOf(what, first, Object.keys(variants));
+  const variant = (type) => variants[type];
+  return {
+    read(input) {
+      const type = tag.read(input);
+      return { type, ...variant(type).read(input) };
+    },
+    write(value, output) {
+      tag.write(value.type, output);
+      variant(value.type).write(value, output);
+    }
+  };
+}
+
+// src/ledger/asset.ts
+var NO_MEMBER = 65535;
+var MAX_AMOUNT = 2n ** 63n - 1n;
+var UNIT = "UNIT";
+var AssetId = checked(
+  converted(
+    struct({ member: u16, code: text(u8) }),
+    ({ member, code }) => member === NO_MEMBER && code === UNIT ? UNIT : `${code}@${member}`,
+    (id) => id === UNIT ? { member: NO_MEMBER, code: UNIT } : { member: memberOfAsset(id), code: id.split("@")[0] ?? "" }
+  ),
+  (id) => id === UNIT || /^[A-Z0-9][A-Z0-9.-]{0,31}@(0|[1-9]\d{0,4})$/.test(id) && memberOfAsset(id) < NO_MEMBER,
+  "an asset is written CODE@MEMBER, such as USD@41, or is UNIT"
+);
+var words = checked(
+  text(u8),
+  (name) => /^[A-Za-z0-9]([A-Za-z0-9 .#/-]{0,38}[A-Za-z0-9.])?$/.test(name),
+  "a name has 1 to 40 letters and digits, with spaces or .#/- between"
+);
+var scale = checked(u8, (places) => places <= 9, "a scale is 0 to 9 decimal places");
+var cropYear = checked(u16, (year) => year >= 1e3 && year <= 9999, "a crop year has four digits");
+var Goods = union("kind of goods", 1, {
+  currency: struct({ name: words, scale }),
+  grain: struct({ commodity: words, grade: words, cropYear, measure: words, scale })
+});
+function memberOfAsset(id) {
+  return Number(id.split("@")[1]);
+}
+function parseAmount(decimal, places) {
+  const [, whole, fraction = ""] = /^(\d{1,19})(?:\.(\d+))?$/.exec(decimal) ?? [];
+  wellFormed(whole !== void 0, `'${decimal}' is not an amount: write digits, with at most one point`);
+  wellFormed(fraction.length <= places, `'${decimal}' has more than the asset's ${places} decimal places`);
+  const minorUnits = BigInt(whole + fraction.padEnd(places, "0"));
+  wellFormed(minorUnits > 0n && minorUnits <= MAX_AMOUNT, `'${decimal}' is zero, or too large`);
+  return minorUnits;
+}
+function formatAmount(minorUnits, places) {
+  if (minorUnits < 0n) return `-${formatAmount(-minorUnits, places)}`;
+  const digits = minorUnits.toString().padStart(places + 1, "0");
+  return places === 0 ? digits : `${digits.slice(0, -places)}.${digits.slice(-places)}`;
+}
+
+// src/ledger/id.ts
+var UUID_V7 = /^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$/;
+var TransactionId = checked(
+  converted(fixed(16), withDashes, (id) => id.replaceAll("-", "")),
+  (id) => UUID_V7.test(id),
+  "an id must be a UUIDv7"
+);
+var TransactionKey = struct({ origin: i64, id: TransactionId, bodyHash: hash });
+function newTransactionId(timeMillis = Date.now()) {
+  wellFormed(Number.isInteger(timeMillis) && timeMillis >= 0 && timeMillis < 2 ** 48, "an id cannot hold that time");
+  const random = toHex(randomBytes(10));
+  const variant = (8 + Number.parseInt(random.charAt(3), 16) % 4).toString(16);
+  const time = timeMillis.toString(16).padStart(12, "0");
+  return withDashes(`${time}7${random.slice(0, 3)}${variant}${random.slice(4, 19)}`);
+}
+function windowOf(id, timing) {
+  const timeMillis = Number.parseInt(id.replace("-", "").slice(0, 12), 16);
+  return { opensMillis: timeMillis - timing.idSkewMillis, closesMillis: timeMillis + timing.idWindowMillis };
+}
+function withDashes(digits) {
+  return digits.replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+}
+
+// src/ledger/operation.ts
+var Keyring = checked(
+  struct({ threshold: u8, keys: list(u8, publicKey) }),
+  ({ threshold, keys }) => threshold >= 1 && threshold <= keys.length && keys.length <= 8 && new Set(keys).size === keys.length,
+  "an account has 1 to 8 different keys, and a threshold between 1 and their number"
+);
+var AccountStatus = oneOf("status of an account", 0, ["open", "frozen", "closed"]);
+var HoldId = checked(
+  converted(
+    struct({ origin: i64, id: TransactionId, step: u8 }),
+    (parts) => holdId(parts, parts.step),
+    (hold) => {
+      const [origin = "", id = "", step = ""] = hold.split(".");
+      return { origin: BigInt(origin), id, step: Number(step) };
+    }
+  ),
+  (hold) => /^(0|[1-9]\d{0,18})\.[^.]+\.([12]?\d|3[01])$/.test(hold),
+  "a hold is written ORIGIN.UUID.STEP"
+);
+var Operation = union("operation", 1, {
+  transfer: struct({ from: i64, to: i64, amount: i64 }),
+  "define-asset": struct({ asset: AssetId, goods: Goods, issuer: i64 }),
+  issue: struct({ asset: AssetId, to: i64, amount: i64 }),
+  redeem: struct({ asset: AssetId, from: i64, amount: i64 }),
+  "open-account": struct({ account: i64, asset: AssetId, keys: Keyring }),
+  "set-status": struct({ account: i64, status: AccountStatus }),
+  rekey: struct({ account: i64, keys: Keyring }),
+  // An expiry of zero is never.
+  "place-hold": struct({ from: i64, to: i64, amount: i64, poster: i64, releaser: i64, expiresMillis: i64 }),
+  "post-hold": struct({ hold: HoldId, amount: i64 }),
+  "release-hold": struct({ hold: HoldId })
+});
+function holdId(placing, step) {
+  return `${placing.origin}.${placing.id}.${step}`;
+}
+function originOfMember(member) {
+  return 2n ** 62n + BigInt(member);
+}
+
+// src/crypto/hash.ts
+var TAGS = { leaf: 0, innerNode: 1, genesis: 2, state: 7, entry: 8, recordKey: 11 };
+var Pair = struct({ left: hash, right: hash });
+var ZERO_HASH = "00".repeat(32);
+function hashOf(domain, layout, value) {
+  return toHex(sha256.create().update(Uint8Array.of(TAGS[domain])).update(encode(layout, value)).digest());
+}
+function join(left, right) {
+  return hashOf("innerNode", Pair, { left, right });
+}
+
+// src/crypto/merkle.ts
+var Path = list(u8, hash);
+function rootFrom(path, leaf, index, leaves) {
+  if (index < 0 || index >= leaves) return void 0;
+  let node = leaf;
+  let used = 0;
+  for (let at = index, last = leaves - 1; last > 0; at = half(at), last = half(last)) {
+    if (neighbourOf(at) <= last) {
+      const sibling = path[used++];
+      if (sibling === void 0) return void 0;
+      node = at % 2 === 0 ? join(node, sibling) : join(sibling, node);
+    }
+  }
+  return used === path.length ? node : void 0;
+}
+var MerkleTree = class {
+  root;
+  #levels = [];
+  constructor(leaves) {
+    let level = leaves;
+    for (; level.length > 1; level = above(level)) this.#levels.push(level);
+    this.root = level[0] ?? ZERO_HASH;
+  }
+  path(leaf) {
+    return this.#levels.flatMap((level, height) => level[neighbourOf(leaf >> height)] ?? []);
+  }
+};
+function above(level) {
+  return level.flatMap((left, at) => {
+    if (at % 2 === 1) return [];
+    const right = level[at + 1];
+    return right === void 0 ? left : join(left, right);
+  });
+}
+function half(index) {
+  return Math.floor(index / 2);
+}
+function neighbourOf(index) {
+  return index % 2 === 0 ? index + 1 : index - 1;
+}
+
+// src/ledger/transaction.ts
+var MAX_BYTES = 8192;
+var MAX_BODIES = 128;
+var Body = struct({
+  networkTag: fixed(4),
+  id: TransactionId,
+  origin: i64,
+  signers: checked(
+    list(u8, publicKey),
+    (keys) => keys.length >= 1 && keys.length <= 16 && new Set(keys).size === keys.length,
+    "a transaction has 1 to 16 signers, all different"
+  ),
+  operations: checked(
+    list(u8, Operation),
+    (operations) => operations.length >= 1 && operations.length <= 32,
+    "a transaction has 1 to 32 operations"
+  ),
+  memo: bytes(u16)
+});
+var Authorisation = checked(
+  struct({ signature, index: u8, bodies: u8, path: Path }),
+  ({ index, bodies }) => index < bodies && bodies <= MAX_BODIES,
+  "one signature covers 1 to 128 transactions"
+);
+var Signed = {
+  read(input) {
+    const body = Body.read(input);
+    return { body, authorisations: body.signers.map(() => Authorisation.read(input)) };
+  },
+  write({ body, authorisations }, output) {
+    Body.write(body, output);
+    for (const authorisation of authorisations) Authorisation.write(authorisation, output);
+  }
+};
+function newBody(genesis, parts) {
+  const { id = newTransactionId(), memo = "" } = parts;
+  const memoBytes = typeof memo === "string" ? toUtf8(memo) : memo;
+  return decode(Body, encode(Body, { ...parts, networkTag: genesis.networkTag, id, memo: memoBytes }));
+}
+function keyOf(body) {
+  return { origin: body.origin, id: body.id, bodyHash: hashOf("leaf", Body, body) };
+}
+var Transaction = class _Transaction {
+  body;
+  authorisations;
+  key;
+  #bytes;
+  constructor(encoded) {
+    wellFormed(encoded.length <= MAX_BYTES, `a transaction has at most ${MAX_BYTES} bytes`);
+    this.#bytes = Uint8Array.from(encoded);
+    ({ body: this.body, authorisations: this.authorisations } = decode(Signed, encoded));
+    this.key = keyOf(this.body);
+  }
+  static parse(encoded) {
+    return new _Transaction(encoded);
+  }
+  static of(body, authorisations) {
+    return new _Transaction(encode(Signed, { body, authorisations }));
+  }
+  /** Store these before sending them: after a crash, only the same bytes are safe to send. */
+  get bytes() {
+    return Uint8Array.from(this.#bytes);
+  }
+  /** Throws ProofError unless it is for this network and every signer has signed it. */
+  verify(genesis) {
+    holds(this.body.networkTag === genesis.networkTag, "wrong-network");
+    this.body.signers.forEach((signer, at) => {
+      holds(authorises(genesis, signer, this.authorisations[at], this.key.bodyHash), "bad-signature");
+    });
+  }
+};
+function authorises(genesis, signer, given, bodyHash) {
+  if (given === void 0) return false;
+  const root = rootFrom(given.path, bodyHash, given.index, given.bodies);
+  return root !== void 0 && verifySignature(signer, genesis.bytesToSign("transactions", hash, root), given.signature);
+}
+async function authorise(genesis, bodies, signer) {
+  wellFormed(bodies.length >= 1 && bodies.length <= MAX_BODIES, "one signature covers 1 to 128 transactions");
+  const tree = new MerkleTree(bodies.map((body) => keyOf(body).bodyHash));
+  const signed = toHex(await signer.sign(genesis.bytesToSign("transactions", hash, tree.root)));
+  return bodies.map((_, index) => ({ signature: signed, index, bodies: bodies.length, path: tree.path(index) }));
+}
+async function signAll(genesis, bodies, signers) {
+  const given = new Map(bodies.map((body) => [body, /* @__PURE__ */ new Map()]));
+  for (const signer of signers) {
+    const named = bodies.filter((body) => body.signers.includes(signer.publicKey));
+    for (let start = 0; start < named.length; start += MAX_BODIES) {
+      const share = named.slice(start, start + MAX_BODIES);
+      for (const authorisation of await authorise(genesis, share, signer)) {
+        given.get(share[authorisation.index])?.set(signer.publicKey, authorisation);
+      }
+    }
+  }
+  return bodies.map((body) => {
+    const authorisations = body.signers.map((key) => {
+      const authorisation = given.get(body)?.get(key);
+      wellFormed(authorisation !== void 0, `no signer was given for the key ${key}`);
+      return authorisation;
+    });
+    return Transaction.of(body, authorisations);
+  });
+}
+async function sign(genesis, parts, ...signers) {
+  const body = newBody(genesis, { ...parts, signers: [...new Set(signers.map((signer) => signer.publicKey))] });
+  const [transaction] = await signAll(genesis, [body], signers);
+  return transaction;
+}
+
+// src/proof/seal.ts
+var REMEMBERED_SIGNATURES = 1024;
+var Signatures = checked(
+  list(u16, struct({ signer: u16, signature })),
+  (entries) => entries.length <= 255 && entries.every(({ signer }, at) => signer > (entries[at - 1]?.signer ?? -1)),
+  "signers must be distinct and in rising order"
+);
+var Attestation = struct({
+  height: count,
+  block: hash,
+  timeMillis: count,
+  stateRoot: hash,
+  resultsRoot: hash
+});
+var Vote = struct({
+  choice: oneOf("kind of vote", 1, ["notarize", "nullify", "finalize"]),
+  view: checked(i64, (view) => view > 0n && view < 2n ** 60n, "no such view"),
+  block: hash
+});
+var StateSummary = struct({ accounts: count, accountsRoot: hash, historyRoot: hash, registerRoot: hash });
+var Seal = struct({
+  attestation: Attestation,
+  executors: Signatures,
+  vote: Vote,
+  orderers: Signatures,
+  state: StateSummary
+});
+var BlockRecord = struct({
+  height: count,
+  block: hash,
+  timeMillis: count,
+  results: i32,
+  resultsRoot: hash,
+  entries: i32,
+  entriesRoot: hash
+});
+var ProvenBlock = struct({ record: BlockRecord, path: Path });
+function checkSeal(genesis, seal, trail) {
+  const { attestation, executors, vote, orderers } = seal;
+  holds(hashOf("state", StateSummary, seal.state) === attestation.stateRoot, "bad-proof");
+  checkQuorum(genesis.execution, genesis.bytesToSign("attestation", Attestation, attestation), executors);
+  trail?.(
+    `${executors.length} of ${genesis.execution.keys.length} executors signed the state at height ${attestation.height}`
+  );
+  holds(vote.choice === "finalize" && vote.block === attestation.block, "not-finalized");
+  checkQuorum(genesis.ordering, genesis.bytesToSign("vote", Vote, vote), orderers);
+  trail?.(`${orderers.length} of ${genesis.ordering.keys.length} orderers made that block final`);
+}
+function checkBlock(seal, { record, path }) {
+  const root = rootFrom(path, hashOf("leaf", BlockRecord, record), record.height - 1, seal.attestation.height);
+  holds(root === seal.state.historyRoot, "bad-proof");
+}
+var knownValid = /* @__PURE__ */ new Set();
+function checkQuorum(committee2, message, signatures) {
+  holds(signatures.length >= committee2.quorum, "too-few-signatures");
+  const messageHex = toHex(message);
+  for (const entry of signatures) {
+    const key = committee2.keys[entry.signer];
+    holds(key !== void 0, "unknown-signer");
+    const claim = key + messageHex + entry.signature;
+    holds(knownValid.has(claim) || verifySignature(key, message, entry.signature), "bad-signature");
+    if (knownValid.size >= REMEMBERED_SIGNATURES) knownValid.clear();
+    knownValid.add(claim);
+  }
+}
+
+// src/proof/receipt.ts
+var Outcome = oneOf("outcome", 0, [
+  "settled",
+  "insufficient-funds",
+  "bad-amount",
+  "unknown-account",
+  "same-account",
+  "overflow",
+  "missing-signer",
+  "conflict",
+  "wrong-key",
+  "unknown-origin",
+  "wrong-asset",
+  "unknown-asset",
+  "not-issuer",
+  "account-frozen",
+  "account-closed",
+  "account-in-use",
+  "already-exists",
+  "not-permitted",
+  "unknown-hold",
+  "hold-spent",
+  "hold-expired",
+  "register-full"
+]);
+var LEAVE_THE_ID_UNUSED = ["conflict", "wrong-key", "unknown-origin"];
+var Result = struct({ key: TransactionKey, outcome: Outcome });
+var ProvenResult = struct({ result: Result, position: i32, path: Path });
+var Receipt = struct({ proven: ProvenResult, block: ProvenBlock, seal: Seal });
+function checkReceipt(genesis, key, receipt, trail) {
+  const { proven, block, seal } = receipt;
+  checkSeal(genesis, seal, trail);
+  checkBlock(seal, block);
+  trail?.(`block ${block.record.height} is in the history under that state`);
+  const root = rootFrom(proven.path, hashOf("leaf", Result, proven.result), proven.position, block.record.results);
+  holds(root === block.record.resultsRoot, "bad-proof");
+  trail?.(`the result is at position ${proven.position} of that block`);
+  const { key: shown, outcome } = proven.result;
+  const isOwn = shown.bodyHash === key.bodyHash;
+  const displaces = !LEAVE_THE_ID_UNUSED.includes(outcome) && seal.attestation.timeMillis > windowOf(key.id, genesis.timing).closesMillis;
+  holds(
+    shown.origin === key.origin && shown.id === key.id && (isOwn || displaces),
+    "wrong-subject",
+    "the result is that of another transaction"
+  );
+  trail?.(
+    isOwn ? "it is the result of this very transaction" : "another transaction used this id, whose window has closed"
+  );
+  return isOwn ? outcome : "conflict";
+}
+function checkExpiry(genesis, key, executors) {
+  checkQuorum(genesis.execution, genesis.bytesToSign("absence", TransactionKey, key), executors);
+}
+
+// src/files/proof-file.ts
+function find(check) {
+  const passed = [];
+  try {
+    return { genuine: true, value: check((words2) => passed.push(words2)), passed };
+  } catch (error) {
+    if (!isVerdict(error)) throw error;
+    return { genuine: false, reason: error.message, passed };
+  }
+}
+function openFile(genesis, format, text2) {
+  const shown = parseJson(text2);
+  wellFormed(textIn(shown, "format") === format, `the format is not ${format}`);
+  wellFormed(textIn(shown, "network") === genesis.network, "it names another network");
+  return shown;
+}
+function checkShown(shown, proven, field = "") {
+  holds(shown !== void 0, "misreported", `"${field}" is missing`);
+  holds(proven !== void 0, "misreported", `"${field}" is not something that the proof shows`);
+  if (Array.isArray(shown) && Array.isArray(proven)) {
+    for (let at = 0; at < Math.max(shown.length, proven.length); at++) {
+      checkShown(shown[at], proven[at], `${field}[${at}]`);
+    }
+  } else if (isObject(shown) && isObject(proven)) {
+    const [mine, theirs] = [new Map(Object.entries(proven)), new Map(Object.entries(shown))];
+    for (const name of /* @__PURE__ */ new Set([...mine.keys(), ...theirs.keys()])) {
+      checkShown(theirs.get(name), mine.get(name), field === "" ? name : `${field}.${name}`);
+    }
+  } else if (shown !== proven) {
+    holds(false, "misreported", `"${field}" is ${printJson(shown)}, but the proof shows ${printJson(proven)}`);
+  }
+}
+function instant(timeMillis) {
+  return new Date(timeMillis).toISOString().replace(".000Z", "Z");
+}
+
+// src/files/receipt-file.ts
+var FORMAT = "granary-receipt-1";
+function verifyReceiptFile(genesis, text2) {
+  return find((trail) => {
+    const shown = openFile(genesis, FORMAT, text2);
+    const proof = (name) => fromHex(textIn(objectIn(shown, "proof"), name));
+    const transaction = Transaction.parse(proof("transaction"));
+    const receipt = {
+      proven: decode(ProvenResult, proof("result")),
+      block: decode(ProvenBlock, proof("block")),
+      seal: decode(Seal, proof("seal"))
+    };
+    const outcome = checkReceipt(genesis, transaction.key, receipt, trail);
+    transaction.verify(genesis);
+    trail("every signer of the transaction signed it");
+    checkShown(shown, fields(genesis, transaction, receipt));
+    trail("every field of the file says what the proof shows");
+    const { height, timeMillis } = receipt.block.record;
+    return { transaction, outcome, height, position: receipt.proven.position, timeMillis, receipt };
+  });
+}
+function writeReceiptFile(genesis, transaction, receipt) {
+  return `${printJson(fields(genesis, transaction, receipt))}
+`;
+}
+function fields(genesis, transaction, { proven, block, seal }) {
+  const { key } = transaction;
+  const isOwn = proven.result.key.bodyHash === key.bodyHash;
+  const outcome = isOwn ? proven.result.outcome : "conflict";
+  return {
+    format: FORMAT,
+    network: genesis.network,
+    id: key.id,
+    origin: key.origin,
+    outcome: outcome === "settled" ? outcome : `refused:${outcome}`,
+    height: BigInt(block.record.height),
+    position: BigInt(proven.position),
+    time: instant(block.record.timeMillis),
+    operations: transaction.body.operations.map(operationFields),
+    body_hash: key.bodyHash,
+    ...isOwn ? {} : { id_used_by: proven.result.key.bodyHash },
+    sealed_height: BigInt(seal.attestation.height),
+    state_root: seal.attestation.stateRoot,
+    proof: {
+      transaction: toHex(transaction.bytes),
+      result: toHex(encode(ProvenResult, proven)),
+      block: toHex(encode(ProvenBlock, block)),
+      seal: toHex(encode(Seal, seal))
+    }
+  };
+}
+function operationFields(operation) {
+  return operation.type === "transfer" ? { from: operation.from, to: operation.to, amount: operation.amount } : { bytes: toHex(encode(Operation, operation)) };
+}
+
+// src/ledger/records.ts
+var HoldTerms = converted(
+  Operation,
+  (operation) => {
+    wellFormed(operation.type === "place-hold", "a hold's terms are those of another operation");
+    return operation;
+  },
+  (terms) => terms
+);
+var RecordKey = union("kind of record", 1, {
+  account: struct({ number: i64 }),
+  asset: struct({ id: AssetId }),
+  hold: struct({ id: HoldId }),
+  book: struct({ member: u16 }),
+  catalogue: struct({ member: u16 })
+});
+var Filed = union("kind of record", 1, {
+  account: struct({
+    number: i64,
+    member: u16,
+    asset: AssetId,
+    status: AccountStatus,
+    issuer: flag,
+    keys: Keyring,
+    balance: i64,
+    held: i64,
+    entries: hash
+  }),
+  asset: struct({ id: AssetId, goods: Goods, issuer: i64, issued: i64 }),
+  hold: struct({
+    id: HoldId,
+    bodyHash: hash,
+    terms: HoldTerms,
+    state: oneOf("state of a hold", 0, ["active", "posted", "released", "expired"]),
+    remaining: i64,
+    endedMillis: count
+  }),
+  book: struct({ member: u16, entries: count, records: i32, highestAccount: i64 }),
+  catalogue: struct({ member: u16, assets: list(u16, AssetId) })
+});
+function emptyBook(member) {
+  return { type: "book", member, entries: 0, records: 0, highestAccount: -1n };
+}
+function nextAccount(genesis, book) {
+  const members = BigInt(genesis.members.length);
+  const founding = BigInt(genesis.foundingAccounts);
+  const lowest = book.highestAccount < founding ? founding : book.highestAccount + 1n;
+  return lowest + (BigInt(book.member) + members - lowest % members) % members;
+}
+
+// src/proof/register.ts
+var ProvenRecords = struct({ records: list(u16, Filed), path: Path });
+var RecordProof = struct({ key: RecordKey, proven: ProvenRecords, seal: Seal });
+function checkRecord(genesis, key, proof) {
+  holds(slotOf(proof.key) === slotOf(key), "wrong-subject", "the proof is of another record");
+  checkSeal(genesis, proof.seal);
+  return recordUnder(proof.seal, key, proof.proven);
+}
+function recordUnder(seal, key, proven) {
+  const asked = slotOf(key);
+  const depth = proven.path.length;
+  const placed = proven.records.map((record) => ({ slot: slotOf(record), leaf: hashOf("leaf", Filed, record) }));
+  const inOrderOnTheWay = placed.every(
+    ({ slot }, at) => slot.startsWith(asked.slice(0, depth)) && slot > (placed[at - 1]?.slot ?? "")
+  );
+  holds(inOrderOnTheWay, "bad-proof");
+  const root = proven.path.reduce(
+    (node, sibling, above2) => asked[depth - 1 - above2] === "1" ? join(sibling, node) : join(node, sibling),
+    subtree(placed, depth)
+  );
+  holds(root === seal.state.registerRoot, "bad-proof");
+  return proven.records.find((_, at) => placed[at]?.slot === asked);
+}
+function subtree(placed, depth) {
+  if (placed.length <= 1) return placed[0]?.leaf ?? ZERO_HASH;
+  const side = (bit) => placed.filter(({ slot }) => slot[depth] === bit);
+  return join(subtree(side("0"), depth + 1), subtree(side("1"), depth + 1));
+}
+function slotOf(key) {
+  const bits = BigInt(`0x${hashOf("recordKey", RecordKey, key)}`);
+  return bits.toString(2).padStart(256, "0");
+}
+
+// src/proof/account.ts
+var MOVED = -1n;
+var AccountRow = struct({ number: i64, member: u16, key: publicKey, balance: i64, entries: hash });
+var ProvenRow = checked(
+  struct({ level: u8, index: count, rows: list(u16, AccountRow), path: Path }),
+  ({ level, rows }) => level === 0 && rows.length === 1,
+  "the proof is not of one row"
+);
+var AccountProof = union("kind of proof", 1, {
+  table: struct({ proven: ProvenRow, seal: Seal }),
+  register: struct({ number: i64, proven: ProvenRecords, seal: Seal })
+});
+function subjectOf(proof) {
+  return proof.type === "table" ? BigInt(proof.proven.index) : proof.number;
+}
+function checkAccount(genesis, number, proof, trail) {
+  holds(subjectOf(proof) === number, "wrong-subject", `the proof is of account ${subjectOf(proof)}, not ${number}`);
+  checkSeal(genesis, proof.seal, trail);
+  if (proof.type === "table") return rowUnder(proof.seal, proof.proven);
+  const account = recordUnder(proof.seal, { type: "account", number }, proof.proven);
+  const isFounding = number >= 0n && number < proof.seal.state.accounts;
+  wellFormed(account !== void 0 || !isFounding, "the account is in the table");
+  return account;
+}
+function rowUnder({ state }, { index, rows: [row], path }) {
+  wellFormed(row !== void 0 && row.balance !== MOVED, "the row is no longer in use");
+  holds(rootFrom(path, hashOf("leaf", AccountRow, row), index, state.accounts) === state.accountsRoot, "bad-proof");
+  const { key, ...shared } = row;
+  const keys = { threshold: 1, keys: [key] };
+  return { type: "account", ...shared, asset: UNIT, status: "open", issuer: false, keys, held: 0n };
+}
+
+// src/ledger/entry.ts
+var Kind = oneOf("kind of entry", 0, [
+  "transfer",
+  "issue",
+  "redeem",
+  "hold",
+  "post",
+  "release",
+  "expiry",
+  "open",
+  "freeze",
+  "thaw",
+  "close",
+  "rekey"
+]);
+var Entry = struct({
+  previous: hash,
+  account: i64,
+  member: u16,
+  sequence: count,
+  height: count,
+  timeMillis: count,
+  position: i32,
+  transaction: TransactionKey,
+  step: u8,
+  kind: Kind,
+  counterparty: i64,
+  amount: i64,
+  heldAmount: i64,
+  balance: i64,
+  held: i64
+});
+function entryHash(entry) {
+  return hashOf("entry", Entry, entry);
+}
+
+// src/proof/feed.ts
+var PAGE_ENTRIES = 1024;
+var ProvenEntry = struct({ entry: Entry, index: i32, path: Path });
+var FeedProof = struct({
+  member: u16,
+  cursor: count,
+  blocks: list(u16, struct({ block: ProvenBlock, entries: list(u16, ProvenEntry) })),
+  book: RecordProof
+});
+function checkFeed(genesis, member, cursor, proof) {
+  holds(proof.member === member && proof.cursor === cursor, "wrong-subject", "it is another page of a feed");
+  const length = checkRecord(genesis, { type: "book", member }, proof.book)?.entries ?? 0;
+  const entries = proof.blocks.flatMap((proven) => checkEntries(proof.book.seal, proven.block, proven.entries));
+  const areInSequence = entries.every((entry, at) => entry.member === member && entry.sequence === cursor + at);
+  holds(areInSequence && entries.length === Math.min(PAGE_ENTRIES, Math.max(0, length - cursor)), "incomplete");
+  const nextCursor = cursor + entries.length;
+  return { entries, nextCursor, hasMore: nextCursor < length };
+}
+function checkEntries(seal, block, proven) {
+  checkBlock(seal, block);
+  return proven.map(({ entry, index, path }) => {
+    holds(rootFrom(path, entryHash(entry), index, block.record.entries) === block.record.entriesRoot, "bad-proof");
+    return entry;
+  });
+}
+
+// src/proof/offline.ts
+function verifyAccount(genesis, number, proof) {
+  const bytes2 = bytesOf(proof);
+  const decoded = decode(AccountProof, bytes2);
+  return reading(checkAccount(genesis, BigInt(number), decoded), decoded.seal, bytes2);
+}
+function verifyRecord(genesis, key, proof) {
+  const bytes2 = bytesOf(proof);
+  const decoded = decode(RecordProof, bytes2);
+  return reading(checkRecord(genesis, key, decoded), decoded.seal, bytes2);
+}
+function verifyFeedPage(genesis, member, cursor, proof) {
+  const bytes2 = bytesOf(proof);
+  const decoded = decode(FeedProof, bytes2);
+  return reading(checkFeed(genesis, member, cursor, decoded), decoded.book.seal, bytes2);
+}
+function reading(value, seal, proof) {
+  return { value, height: seal.attestation.height, timeMillis: seal.attestation.timeMillis, seal, proof };
+}
+function bytesOf(proof) {
+  return typeof proof === "string" ? fromBase64(proof) : proof;
+}
+
+// src/gateway/answer.ts
+function checkAnswer(genesis, key, claim, proof) {
+  if (claim === "expired") {
+    const executors = decode(Signatures, proof);
+    checkExpiry(genesis, key, executors);
+    return { status: "expired", key, executors };
+  }
+  const receipt = decode(Receipt, proof);
+  const outcome = checkReceipt(genesis, key, receipt);
+  const saved = { key, height: receipt.block.record.height, position: receipt.proven.position, receipt };
+  return outcome === "settled" ? { status: outcome, ...saved } : { status: "refused", outcome, ...saved };
+}
+
+// src/gateway/floor.ts
+var Floor = class {
+  constructor(store) {
+    this.store = store;
+  }
+  store;
+  #height = 0;
+  #keptHeight = 0;
+  async height() {
+    this.#note(await this.store?.load() ?? 0);
+    return this.#height;
+  }
+  async raise(height) {
+    this.#note(height);
+    if (height <= this.#keptHeight) return;
+    await this.store?.raise(height);
+    this.#keptHeight = Math.max(this.#keptHeight, height);
+  }
+  #note(height) {
+    if (!Number.isSafeInteger(height) || height < 0) throw new RangeError(`${height} is not a height`);
+    this.#height = Math.max(this.#height, height);
+  }
+};
+
+// src/gateway/link.ts
+var MAX_REPLY_BYTES = 256 * 2 ** 20;
+var FIRST_PAUSE_MILLIS = 50;
+var LONGEST_PAUSE_MILLIS = 2e3;
+var Link = class {
+  constructor(gateway, send) {
+    this.send = send;
+    this.#base = new URL(gateway).href.replace(/\/$/, "");
+  }
+  send;
+  #base;
+  /** Sends the very same request until it has a proven answer. Throws GatewayLiedError or NoAnswerError. */
+  async ask(question, deadline) {
+    let last = new NoAnswerError("it did not reply");
+    for (let pauseMillis = FIRST_PAUSE_MILLIS; !deadline.aborted; pauseMillis *= 2) {
+      try {
+        return await this.#askOnce(question, deadline);
+      } catch (error) {
+        if (isVerdict(error)) throw new GatewayLiedError(question.about, error);
+        if (!(error instanceof NoAnswerError)) throw error;
+        if (!deadline.aborted) last = error;
+        if (!isWorthRetrying(error.problem)) break;
+      }
+      await pause(Math.min(pauseMillis, LONGEST_PAUSE_MILLIS), deadline);
+    }
+    throw new NoAnswerError(`the gateway proved nothing about ${question.about}: ${last.message}`, last.problem);
+  }
+  async #askOnce(question, deadline) {
+    const { status, reply } = await this.#exchange(question, deadline);
+    if (reply.proof === void 0 || reply.proof === null) {
+      const problem = { status, type: textOf(reply.type), detail: textOf(reply.detail) };
+      throw new NoAnswerError(`it replied ${status}${problem.detail ? `, "${problem.detail}"` : ""}`, problem);
+    }
+    wellFormed(typeof reply.proof === "string", "the proof is not text");
+    return question.believe(fromBase64(reply.proof), reply);
+  }
+  async #exchange({ path, body }, signal) {
+    const post = body === void 0 ? {} : { method: "POST", body, headers: { "Content-Type": "application/json" } };
+    try {
+      const response = await this.send(this.#base + path, { ...post, signal, cache: "no-store", redirect: "error" });
+      return { status: response.status, reply: fieldsOf(await boundedText(response)) };
+    } catch (error) {
+      const { message, cause } = error;
+      throw new NoAnswerError(cause instanceof Error ? `${message} (${cause.message})` : message);
+    }
+  }
+};
+function isWorthRetrying(problem) {
+  return problem === void 0 || problem.status < 400 || problem.status >= 500 || [408, 429].includes(problem.status);
+}
+async function boundedText(response) {
+  let bytes2 = 0;
+  const bounded = new TransformStream({
+    transform(chunk, controller) {
+      bytes2 += chunk.length;
+      if (bytes2 > MAX_REPLY_BYTES) throw new Error("the reply is too long");
+      controller.enqueue(chunk);
+    }
+  });
+  return new Response(response.body?.pipeThrough(bounded)).text();
+}
+function fieldsOf(text2) {
+  try {
+    return { ...JSON.parse(text2) };
+  } catch {
+    return {};
+  }
+}
+function textOf(value) {
+  return typeof value === "string" ? value.slice(0, 500) : void 0;
+}
+function pause(millis, deadline) {
+  return new Promise((resolve) => {
+    const end = () => {
+      clearTimeout(timer);
+      deadline.removeEventListener("abort", end);
+      resolve();
+    };
+    const timer = setTimeout(end, deadline.aborted ? 0 : millis);
+    deadline.addEventListener("abort", end);
+  });
+}
+
+// src/gateway/client.ts
+var USUAL_TIMEOUT_MILLIS = 3e4;
+var MAX_SEAL_AGE_MILLIS = 3e4;
+var GranaryClient = class {
+  genesis;
+  #link;
+  #floor;
+  #now;
+  constructor(options) {
+    const send = options.fetch ?? fetch;
+    this.genesis = options.genesis;
+    this.#link = new Link(options.gateway, (url, init) => send(url, init));
+    this.#floor = new Floor(options.floor);
+    this.#now = options.now ?? Date.now;
+  }
+  /** The highest height that this client, or one that shares its store, has seen saved or read. */
+  floor() {
+    return this.#floor.height();
+  }
+  /** Makes later reads reflect a height that was seen elsewhere, such as in a receipt that the payer sent. */
+  raiseFloor(height) {
+    return this.#floor.raise(height);
+  }
+  /** Sends a transaction until its outcome is proven. Sending it again, at any time, is safe and gets the same. */
+  async submit(transaction, options) {
+    try {
+      transaction.verify(this.genesis);
+    } catch (cause) {
+      if (cause instanceof ProofError) return { status: "invalid", key: transaction.key, cause };
+      throw cause;
+    }
+    const body = JSON.stringify({ transaction: toBase64(transaction.bytes) });
+    return this.#answer(transaction.key, { path: "/v1/transactions", body }, options);
+  }
+  /** Watches without sending. A payee gets a payment's receipt so, with the key in its entry. */
+  async outcome(key, options) {
+    encode(TransactionKey, key);
+    return this.#answer(key, { path: `/v1/transactions/${key.origin}/${key.id}/${key.bodyHash}` }, options);
+  }
+  /** The value is undefined if it is proven that there is no such account. */
+  async account(number, options) {
+    const asked = BigInt(number);
+    const believe = (proof) => verifyAccount(this.genesis, asked, proof);
+    return this.#read(`account ${asked}`, `/v1/accounts/${asked}`, believe, options);
+  }
+  asset(id, options) {
+    return this.#record({ type: "asset", id }, `asset ${id}`, `/v1/assets/${id}`, options);
+  }
+  hold(id, options) {
+    return this.#record({ type: "hold", id }, `hold ${id}`, `/v1/holds/${id}`, options);
+  }
+  /** How long a member's feed is, and the highest account that it has opened (see `nextAccount`). */
+  async book(member, options) {
+    const read = await this.#record({ type: "book", member }, `member ${member}`, `/v1/members/${member}`, options);
+    return { ...read, value: read.value ?? emptyBook(member) };
+  }
+  /** Up to 1,024 of a member's entries. The cursor is the number of entries that came before: 0 at first. */
+  feed(member, cursor, options) {
+    const believe = (proof) => verifyFeedPage(this.genesis, member, cursor, proof);
+    return this.#read(`member ${member}'s feed`, `/v1/members/${member}/entries?cursor=${cursor}`, believe, options);
+  }
+  /** A member's entries as they come, until the signal aborts. To resume, give the last one's `sequence + 1`. */
+  async *follow(member, cursor, options) {
+    for (let next = cursor; !options?.signal?.aborted; ) {
+      try {
+        const { value: page } = await this.feed(member, next, options);
+        next = page.nextCursor;
+        yield* page.entries;
+      } catch (error) {
+        if (!(error instanceof NoAnswerError && options?.signal?.aborted)) throw error;
+      }
+    }
+  }
+  async #record(key, about, path, options) {
+    encode(RecordKey, key);
+    return this.#read(about, path, (proof) => verifyRecord(this.genesis, key, proof), options);
+  }
+  async #read(about, path, verify, options) {
+    const floor = await this.#floor.height();
+    const believe = (proof) => {
+      const read2 = verify(proof);
+      holds(read2.height >= floor, "stale-read", `it is from height ${read2.height}, but height ${floor} has been seen`);
+      if (read2.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS) throw new NoAnswerError("its proof is over 30 s old");
+      return read2;
+    };
+    const atFloor = `${path}${path.includes("?") ? "&" : "?"}floor=${floor}`;
+    const read = await within(options, (deadline) => this.#link.ask({ about, path: atFloor, believe }, deadline));
+    await this.#floor.raise(read.height);
+    return read;
+  }
+  async #answer(key, request, options) {
+    const about = `transaction ${key.id}`;
+    const believe = (proof, reply) => checkAnswer(this.genesis, key, reply.status, proof);
+    try {
+      const answer = await within(options, (deadline) => this.#link.ask({ ...request, about, believe }, deadline));
+      if (answer.status !== "expired") await this.#floor.raise(answer.height);
+      return answer;
+    } catch (cause) {
+      return { status: "unknown", key, cause: cause instanceof Error ? cause : new Error(String(cause)) };
+    }
+  }
+};
+async function within(options, run) {
+  const { timeoutMillis = USUAL_TIMEOUT_MILLIS, signal } = options ?? {};
+  const deadline = new AbortController();
+  const end = () => deadline.abort();
+  const timer = setTimeout(end, Math.min(timeoutMillis, 2 ** 31 - 1));
+  if (signal?.aborted) end();
+  signal?.addEventListener("abort", end);
+  try {
+    return await run(deadline.signal);
+  } finally {
+    clearTimeout(timer);
+    signal?.removeEventListener("abort", end);
+  }
+}
+
+// src/ledger/genesis.ts
+var VERSION = 1;
+var EPOCH = 0;
+var DAY_MILLIS = 864e5;
+var STATEMENT_KINDS = { transactions: 1, vote: 4, attestation: 5, absence: 6, genesis: 7 };
+var Timing = struct({ idWindowMillis: count, idSkewMillis: count, batchLifetimeMillis: count });
+var Member = struct({ name: text(i32), clientKey: publicKey });
+var Seats = list(u16, struct({ member: u16, key: publicKey }));
+var Founding = struct({
+  version: u8,
+  name: text(i32),
+  createdMillis: count,
+  timing: Timing,
+  members: list(u16, Member),
+  ordering: Seats,
+  storage: Seats,
+  execution: Seats,
+  accounts: i32,
+  accountsHash: hash
+});
+var Genesis = class _Genesis {
+  /** The hash that names the network. */
+  network;
+  name;
+  createdMillis;
+  timing;
+  members;
+  foundingAccounts;
+  ordering;
+  execution;
+  constructor(founding) {
+    const { ordering, execution } = founding;
+    this.network = hashOf("genesis", Founding, founding);
+    this.name = founding.name;
+    this.createdMillis = founding.createdMillis;
+    this.timing = founding.timing;
+    this.members = founding.members;
+    this.foundingAccounts = founding.accounts;
+    this.ordering = committee(ordering, ordering.length - Math.floor((ordering.length - 1) / 3));
+    this.execution = committee(execution, Math.floor(execution.length / 3) + 1);
+  }
+  /** Reads the text of `genesis.json`, and refuses it unless every member has signed it. */
+  static parse(json) {
+    const { genesis, missing } = _Genesis.inspect(json);
+    wellFormed(missing.length === 0, `the genesis file lacks a valid signature from ${missing.join(", ")}`);
+    return genesis;
+  }
+  /** Reads a genesis file whoever has signed it, and names the members whose signature is absent or false. */
+  static inspect(json) {
+    const file = parseJson(json);
+    const genesis = new _Genesis(checkFounding(readFounding(file)));
+    wellFormed(
+      genesis.network === textIn(file, "network"),
+      "its contents do not hash to the network that it names, so it has been changed"
+    );
+    const signatures = readSignatures(file, genesis.members.length);
+    const agreement = genesis.bytesToSign("genesis", hash, genesis.network);
+    const missing = genesis.members.filter(({ clientKey }, member) => {
+      const signature2 = signatures.get(member);
+      return signature2 === void 0 || !verifySignature(clientKey, agreement, signature2);
+    });
+    return { genesis, missing: missing.map((member) => member.name) };
+  }
+  /** The first four bytes of the network, with which every transaction begins. */
+  get networkTag() {
+    return this.network.slice(0, 8);
+  }
+  bytesToSign(kind, layout, statement) {
+    const signed = struct({ kind: u8, version: u8, network: hash, epoch: count, statement: layout });
+    return encode(signed, {
+      kind: STATEMENT_KINDS[kind],
+      version: VERSION,
+      network: this.network,
+      epoch: EPOCH,
+      statement
+    });
+  }
+};
+function committee(seats, quorum) {
+  return { keys: seats.map((seat) => seat.key), quorum };
+}
+function readFounding(file) {
+  const layers = ["ordering", "storage", "execution"];
+  const header = ["protocol_version", "network", "name", "created_millis", "timing", "accounts", "accounts_hash"];
+  allowOnly(file, ...header, "members", ...layers, "signatures");
+  const timing = objectIn(file, "timing");
+  allowOnly(timing, "id_window_millis", "id_skew_millis", "batch_lifetime_millis");
+  return {
+    version: numberIn(file, "protocol_version"),
+    name: textIn(file, "name"),
+    createdMillis: numberIn(file, "created_millis"),
+    timing: {
+      idWindowMillis: numberIn(timing, "id_window_millis"),
+      idSkewMillis: numberIn(timing, "id_skew_millis"),
+      batchLifetimeMillis: numberIn(timing, "batch_lifetime_millis")
+    },
+    members: objectsIn(file, "members").map((member) => {
+      allowOnly(member, "name", "client_key");
+      return { name: textIn(member, "name"), clientKey: hexIn(member, "client_key", 32) };
+    }),
+    ordering: readSeats(file, "ordering"),
+    storage: readSeats(file, "storage"),
+    execution: readSeats(file, "execution"),
+    accounts: numberIn(file, "accounts"),
+    accountsHash: hexIn(file, "accounts_hash", 32)
+  };
+}
+function readSeats(file, layer) {
+  const seats = objectsIn(file, layer);
+  wellFormed(seats.length >= 4 && seats.length <= 255, `the ${layer} layer needs between 4 and 255 nodes`);
+  return seats.map((seat) => {
+    allowOnly(seat, "member", "key", "host", "port");
+    return { member: numberIn(seat, "member"), key: hexIn(seat, "key", 32) };
+  });
+}
+function readSignatures(file, members) {
+  const entries = file.signatures === void 0 ? [] : objectsIn(file, "signatures");
+  return new Map(
+    entries.map((entry) => {
+      allowOnly(entry, "member", "signature");
+      const member = numberIn(entry, "member");
+      wellFormed(member >= 0 && member < members, "a signature is no member's");
+      return [member, hexIn(entry, "signature", 64)];
+    })
+  );
+}
+function checkFounding(founding) {
+  const { members, timing } = founding;
+  const seats = [...founding.ordering, ...founding.storage, ...founding.execution];
+  const keys = [...members.map((member) => member.clientKey), ...seats.map((seat) => seat.key)];
+  wellFormed(founding.version === VERSION, "it is for another version of the protocol");
+  wellFormed(founding.createdMillis >= 0, "the creation time cannot be negative");
+  wellFormed(founding.accounts > 0, "there must be at least one account");
+  wellFormed(within2(timing.idWindowMillis, 1, DAY_MILLIS), "the id window must be between 1 ms and a day");
+  wellFormed(within2(timing.idSkewMillis, 0, timing.idWindowMillis), "the id skew must be between 0 and the window");
+  wellFormed(within2(timing.batchLifetimeMillis, 1, 3e4), "the batch lifetime must be between 1 ms and 30 s");
+  wellFormed(new Set(keys).size === keys.length, "a key is used twice");
+  wellFormed(
+    seats.every((seat) => within2(seat.member, 0, members.length - 1)),
+    "a node belongs to no member"
+  );
+  return founding;
+}
+function hexIn(parent, name, length) {
+  const bytes2 = fromHex(textIn(parent, name));
+  wellFormed(bytes2.length === length, `"${name}" is not ${2 * length} hex digits`);
+  return toHex(bytes2);
+}
+function within2(value, least, most) {
+  return value >= least && value <= most;
+}
+export {
+  GatewayLiedError,
+  Genesis,
+  GranaryClient,
+  GranaryError,
+  MalformedError,
+  NoAnswerError,
+  ProofError,
+  Transaction,
+  UNIT,
+  formatAmount,
+  fromBase64,
+  fromHex,
+  holdId,
+  newBody,
+  newTransactionId,
+  nextAccount,
+  originOfMember,
+  parseAmount,
+  sign,
+  signAll,
+  signerFromSeed,
+  toBase64,
+  toHex,
+  verifyAccount,
+  verifyFeedPage,
+  verifyReceiptFile,
+  verifyRecord,
+  verifySignature,
+  windowOf,
+  writeReceiptFile
+};
+/* This file includes @noble/curves.
+
+The MIT License (MIT)
+
+Copyright (c) 2022 Paul Miller (https://paulmillr.com)
+
+Permission is hereby granted, free of charge, to any person obtaining a copy
+of this software and associated documentation files (the “Software”), to deal
+in the Software without restriction, including without limitation the rights
+to use, copy, modify, merge, publish, distribute, sublicense, and/or sell
+copies of the Software, and to permit persons to whom the Software is
+furnished to do so, subject to the following conditions:
+
+The above copyright notice and this permission notice shall be included in
+all copies or substantial portions of the Software.
+
+THE SOFTWARE IS PROVIDED “AS IS”, WITHOUT WARRANTY OF ANY KIND, EXPRESS OR
+IMPLIED, INCLUDING BUT NOT LIMITED TO THE WARRANTIES OF MERCHANTABILITY,
+FITNESS FOR A PARTICULAR PURPOSE AND NONINFRINGEMENT. IN NO EVENT SHALL THE
+AUTHORS OR COPYRIGHT HOLDERS BE LIABLE FOR ANY CLAIM, DAMAGES OR OTHER
+LIABILITY, WHETHER IN AN ACTION OF CONTRACT, TORT OR OTHERWISE, ARISING FROM,
+OUT OF OR IN CONNECTION WITH THE SOFTWARE OR THE USE OR OTHER DEALINGS IN
+THE SOFTWARE.
+*/
+/* This file includes @noble/hashes.
+
+The MIT License (MIT)
+
+Copyright (c) 2022 Paul Miller (https://paulmillr.com)
+
+Permission is hereby granted, free of charge, to any person obtaining a copy
+of this software and associated documentation files (the “Software”), to deal
+in the Software without restriction, including without limitation the rights
+to use, copy, modify, merge, publish, distribute, sublicense, and/or sell
+copies of the Software, and to permit persons to whom the Software is
+furnished to do so, subject to the following conditions:
+
+The above copyright notice and this permission notice shall be included in
+all copies or substantial portions of the Software.
+
+THE SOFTWARE IS PROVIDED “AS IS”, WITHOUT WARRANTY OF ANY KIND, EXPRESS OR
+IMPLIED, INCLUDING BUT NOT LIMITED TO THE WARRANTIES OF MERCHANTABILITY,
+FITNESS FOR A PARTICULAR PURPOSE AND NONINFRINGEMENT. IN NO EVENT SHALL THE
+AUTHORS OR COPYRIGHT HOLDERS BE LIABLE FOR ANY CLAIM, DAMAGES OR OTHER
+LIABILITY, WHETHER IN AN ACTION OF CONTRACT, TORT OR OTHERWISE, ARISING FROM,
+OUT OF OR IN CONNECTION WITH THE SOFTWARE OR THE USE OR OTHER DEALINGS IN
+THE SOFTWARE.
+*/
+/* This file includes @scure/base.
+
+The MIT License (MIT)
+
+Copyright (c) 2022 Paul Miller (https://paulmillr.com)
+
+Permission is hereby granted, free of charge, to any person obtaining a copy
+of this software and associated documentation files (the “Software”), to deal
+in the Software without restriction, including without limitation the rights
+to use, copy, modify, merge, publish, distribute, sublicense, and/or sell
+copies of the Software, and to permit persons to whom the Software is
+furnished to do so, subject to the following conditions:
+
+The above copyright notice and this permission notice shall be included in
+all copies or substantial portions of the Software.
+
+THE SOFTWARE IS PROVIDED “AS IS”, WITHOUT WARRANTY OF ANY KIND, EXPRESS OR
+IMPLIED, INCLUDING BUT NOT LIMITED TO THE WARRANTIES OF MERCHANTABILITY,
+FITNESS FOR A PARTICULAR PURPOSE AND NONINFRINGEMENT. IN NO EVENT SHALL THE
+AUTHORS OR COPYRIGHT HOLDERS BE LIABLE FOR ANY CLAIM, DAMAGES OR OTHER
+LIABILITY, WHETHER IN AN ACTION OF CONTRACT, TORT OR OTHERWISE, ARISING FROM,
+OUT OF OR IN CONNECTION WITH THE SOFTWARE OR THE USE OR OTHER DEALINGS IN
+THE SOFTWARE.
+*/
