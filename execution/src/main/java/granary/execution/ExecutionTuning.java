@@ -7,7 +7,7 @@ import granary.protocol.genesis.Genesis;
 /**
  * Sizes and periods that each executor may choose for itself. None of them affects an outcome.
  *
- * @param sliceTransactions how many are applied before other events get a turn
+ * @param sliceTransactions how many are applied, counting one with several operations as several, before other events get a turn
  * @param recentBlocks how many blocks' results can be proven without the disk
  * @param tipLagBlocks further behind than this, the node stops answering clients
  */

@@ -5,6 +5,7 @@ import granary.execution.ledger.Accounts;
 import granary.execution.ledger.Head;
 import granary.execution.ledger.IdWindow;
 import granary.execution.ledger.Ledger;
+import granary.execution.ledger.Register;
 import granary.execution.ledger.Scatter;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
@@ -66,7 +67,7 @@ final class Restorer {
             return Optional.empty();
         }
         Ledger ledger =
-                unlessDamaged(() -> new Ledger(genesis.timing(), checkpoint.head(), builtAccounts, builtWindow));
+                unlessDamaged(() -> new Ledger(genesis, checkpoint.head(), builtAccounts, Register.EMPTY, builtWindow));
         return Optional.of(new Archive.Restored(ledger, checkpoint));
     }
 

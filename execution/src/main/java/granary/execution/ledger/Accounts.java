@@ -1,6 +1,5 @@
 package granary.execution.ledger;
 
-import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Reader;
@@ -8,6 +7,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.OpeningAccounts;
+import granary.protocol.register.Account;
 import granary.protocol.state.AccountRange;
 import granary.protocol.state.AccountRow;
 import granary.protocol.state.ProvenAccounts;
@@ -22,7 +22,7 @@ import java.util.Iterator;
 import java.util.List;
 
 /**
- * Every account, under the accounts tree. They lie in pages, in the very layout that a leaf hashes, so that millions of
+ * The table: every founding account's row, under the accounts tree. They lie in pages, in the very layout that a leaf hashes, so that millions of
  * them cost no objects. The tree is brought up to date once a block, along the changed paths only.
  *
  * <p>A running block changes only the balances that its own rules see. Pages and tree stay as the last block left them
@@ -33,7 +33,8 @@ public final class Accounts {
     public static final int PAGE_SIZE = 1 << AccountRange.MAX_LEVEL;
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-    private static final int KEY_OFFSET = Long.BYTES + Short.BYTES;
+    private static final int MEMBER_OFFSET = Long.BYTES;
+    private static final int KEY_OFFSET = MEMBER_OFFSET + Short.BYTES;
     private static final int STATE_OFFSET = KEY_OFFSET + PublicKey.BYTES;
 
     /** What ending a block overwrote. */
@@ -44,10 +45,12 @@ public final class Accounts {
     private final FlatTree tree;
     private final BitSet everChanged = new BitSet();
     private final BitSet changedInBlock = new BitSet();
-    private final Postings postings = new Postings();
 
     /** With the running block's postings. */
     private final long[] balances;
+
+    /** For each row, the index of its latest entry in the running block. */
+    private final int[] latestEntries;
 
     /** Never read. It keeps the compiler from leaving out {@link #prefetch}. */
     @SuppressWarnings("UnusedVariable")
@@ -61,6 +64,8 @@ public final class Accounts {
         changes.forEachRemaining(this::layOver);
         balances = new long[count];
         Arrays.setAll(balances, number -> (long) LONGS.get(pageOf(number), stateOffset(number)));
+        latestEntries = new int[count];
+        Arrays.fill(latestEntries, EntryLog.NONE);
         tree = new FlatTree(count);
         for (int page = 0; page < pages.length; page++) {
             tree.setLeaves(page * PAGE_SIZE, pages[page], AccountRow.BYTES);
@@ -132,6 +137,21 @@ public final class Accounts {
         return tree.root();
     }
 
+    /** Whether there is such a row, and its account has not moved to the register. */
+    boolean isInUse(long number) {
+        return exists(number) && balances[(int) number] != AccountRow.MOVED;
+    }
+
+    /** With the running block's balance, and the head that the last block left. */
+    Account current(int number) {
+        AccountRow row = get(number);
+        return Account.of(new AccountRow(number, row.member(), row.key(), balances[number], row.entries()));
+    }
+
+    int member(int number) {
+        return new Reader(pageOf(number), offset(number) + MEMBER_OFFSET, Short.BYTES).u16();
+    }
+
     boolean isSignedFor(int number, List<PublicKey> signers) {
         int from = offset(number) + KEY_OFFSET;
         for (PublicKey signer : signers) {
@@ -149,29 +169,43 @@ public final class Accounts {
             if (instruction.operations().getFirst() instanceof Operation.Transfer transfer
                     && exists(transfer.from())
                     && exists(transfer.to())) {
-                int payer = (int) transfer.from();
-                sum += pageOf(payer)[offset(payer) + KEY_OFFSET] + pageOf(payer)[stateOffset(payer)];
-                sum += balances[payer] + balances[(int) transfer.to()];
+                sum += touch((int) transfer.from()) + touch((int) transfer.to());
             }
         }
         prefetched += sum;
     }
 
-    /** Changes a balance, and notes an entry that says why. */
-    void post(int number, long signedAmount, int position, Hash bodyHash) {
-        balances[number] = Math.addExact(balances[number], signedAmount);
+    /** Changes a balance, and makes an entry that says why. */
+    void post(int number, Posting posting, EntryLog entries) {
+        balances[number] = Math.addExact(balances[number], posting.amount());
         changedInBlock.set(number);
-        postings.add(number, position, bodyHash, signedAmount, balances[number]);
+        byte[] page = pageOf(number);
+        Hash head = Hash.at(page, stateOffset(number) + Long.BYTES);
+        latestEntries[number] =
+                entries.add(number, member(number), latestEntries[number], head, posting, balances[number], 0);
     }
 
-    /** Ends a block: chains its entries, and rehashes what they changed. */
-    Replaced commit(BlockHeader block) {
-        if (postings.isEmpty()) {
+    /** Marks a row as moved, and returns the index of its latest entry in the running block. */
+    int retire(int number) {
+        balances[number] = AccountRow.MOVED;
+        changedInBlock.set(number);
+        return latestEntries[number];
+    }
+
+    /** Ends a block: gives the rows that it changed their new balances and heads, and rehashes them. */
+    Replaced commit(EntryTree entries) {
+        if (changedInBlock.isEmpty()) {
             return new Replaced(Undo.NOTHING, EarlierNodes.NONE);
         }
         int[] changed = changedInBlock.stream().toArray();
         var undo = new Undo(states(changed), Bytes.wrap(tree.copyOfLevel(AccountRange.MAX_LEVEL)));
-        postings.enterAll(block, pages);
+        for (int number : changed) {
+            LONGS.set(pageOf(number), stateOffset(number), balances[number]);
+            if (latestEntries[number] != EntryLog.NONE) {
+                entries.hash(latestEntries[number]).copyTo(pageOf(number), stateOffset(number) + Long.BYTES);
+                latestEntries[number] = EntryLog.NONE;
+            }
+        }
         everChanged.or(changedInBlock);
         changedInBlock.clear();
         return new Replaced(undo, tree.update(changed, this::copyLeaf, AccountRow.BYTES));
@@ -196,6 +230,16 @@ public final class Accounts {
             out.put(opening.packed().array(), source, OpeningAccounts.ACCOUNT_BYTES);
         }
         return out.array();
+    }
+
+    private long touch(int number) {
+        byte[] page = pageOf(number);
+        int offset = offset(number);
+        return balances[number]
+                + latestEntries[number]
+                + page[offset + MEMBER_OFFSET]
+                + page[offset + STATE_OFFSET]
+                + page[offset + AccountRow.BYTES - 1];
     }
 
     private void layOver(AccountStates states) {

@@ -4,78 +4,63 @@ import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.Reader;
 import granary.protocol.codec.Writer;
-import granary.protocol.crypto.Hash;
-import granary.protocol.genesis.Timing;
+import granary.protocol.register.Account;
+import granary.protocol.register.Hold;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.Result;
-import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Operation.Transfer;
+import granary.protocol.transaction.Origins;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
-/** One block on its way through the ledger. It runs a slice at a time, so that its caller may pause. */
+/**
+ * One block on its way through the ledger: first the holds that have come due, and then its transactions. It runs a slice
+ * at a time, so that its caller may pause.
+ */
 public final class BlockRun {
-    /** How many transactions have their accounts fetched from memory together. */
+    /** However many holds are made to lapse together, no block has to end more than this. */
+    static final int MOST_SWEPT = 4096;
+
+    /** How many operations have their accounts fetched from memory together. */
     private static final int GROUP_SIZE = 64;
 
     private final BlockHeader header;
-    private final Timing timing;
-    private final Accounts accounts;
+    private final Books books;
+    private final Accounts rows;
     private final IdWindow window;
     private final Writer results;
     private final Deque<Reader> unread = new ArrayDeque<>();
+    private int sweepsLeft = MOST_SWEPT;
     private int position;
 
-    BlockRun(BlockHeader header, List<Instructions> batches, Timing timing, Accounts accounts, IdWindow window) {
+    BlockRun(BlockHeader header, List<Instructions> batches, Books books, IdWindow window) {
         batches.stream()
                 .filter(batch -> batch.count() > 0)
                 .forEach(batch -> unread.add(new Reader(batch.packed().array())));
         results = new Writer(batches.stream().mapToInt(Instructions::count).sum() * Result.BYTES);
         this.header = header;
-        this.timing = timing;
-        this.accounts = accounts;
+        this.books = books;
+        this.rows = books.rows();
         this.window = window;
+        books.begin(header);
     }
 
-    /** Runs up to that many transactions. */
+    /** Runs about that many operations, and at least one. A transaction is never split. */
     public void advance(int most) {
-        var group = new ArrayList<Instruction>(GROUP_SIZE);
-        for (int left = most; left > 0 && !isDone(); left -= group.size()) {
-            group.clear();
-            Reader in = unread.element();
-            while (group.size() < Math.min(left, GROUP_SIZE) && in.remaining() > 0) {
-                group.add(Instruction.read(in));
-            }
-            if (in.remaining() == 0) {
-                unread.remove();
-            }
-            accounts.prefetch(group);
-            group.forEach(this::apply);
+        int left = most - sweep(most);
+        while (left > 0 && !unread.isEmpty()) {
+            left -= runGroup(Math.min(left, GROUP_SIZE));
+            books.tidy();
         }
     }
 
     public boolean isDone() {
-        return unread.isEmpty();
-    }
-
-    /** A late, early or repeated copy leaves no trace. */
-    private void apply(Instruction instruction) {
-        TransactionKey key = instruction.key();
-        if (!key.id().mayRunAt(header.timeMillis(), timing)) {
-            return;
-        }
-        Trace trace = window.trace(key);
-        if (trace instanceof Trace.Ran) {
-            return;
-        }
-        var result = new Result(key, judge(instruction, trace));
-        if (result.outcome() == Outcome.SETTLED) {
-            settle(instruction);
-        }
-        window.add(result, new Place(header.height(), position++));
-        results.put(result);
+        return unread.isEmpty() && nextDue() == null;
     }
 
     BlockHeader header() {
@@ -86,30 +71,88 @@ public final class BlockRun {
         return new PackedResults(header.height(), Bytes.wrap(results.toArray()));
     }
 
-    /** The key is checked before the id, so that a stranger learns and changes nothing by naming somebody's id. */
-    private Outcome judge(Instruction instruction, Trace trace) {
-        if (!accounts.exists(instruction.key().origin())) {
-            return Outcome.UNKNOWN_ORIGIN;
+    private int sweep(int most) {
+        int swept = 0;
+        for (Hold due = nextDue(); due != null && swept < most; due = nextDue()) {
+            HoldRules.sweep(due, header.timeMillis(), books);
+            books.tidy();
+            sweepsLeft--;
+            swept++;
         }
-        if (!accounts.isSignedFor((int) instruction.key().origin(), instruction.signers())) {
-            return Outcome.WRONG_KEY;
+        return swept;
+    }
+
+    /** No transaction can make a hold due in its own block, so once there is none, there is none until the next. */
+    private @Nullable Hold nextDue() {
+        return sweepsLeft == 0 ? null : books.firstHoldDueBefore(header.timeMillis());
+    }
+
+    private int runGroup(int most) {
+        var group = new ArrayList<Instruction>(most);
+        Reader in = unread.element();
+        int operations = 0;
+        while (operations < most && in.remaining() > 0) {
+            group.add(Instruction.read(in));
+            operations += group.getLast().operations().size();
+        }
+        if (in.remaining() == 0) {
+            unread.remove();
+        }
+        rows.prefetch(group);
+        group.forEach(this::apply);
+        return operations;
+    }
+
+    /** A late, early or repeated copy leaves no trace. */
+    private void apply(Instruction instruction) {
+        TransactionKey key = instruction.key();
+        if (!key.id().mayRunAt(header.timeMillis(), books.genesis().timing())) {
+            return;
+        }
+        Trace trace = window.trace(key);
+        if (trace instanceof Trace.Ran) {
+            return;
+        }
+        var result = new Result(key, run(instruction, trace));
+        window.add(result, new Place(header.height(), position++));
+        results.put(result);
+    }
+
+    /** The key is checked before the id, so that a stranger learns and changes nothing by naming somebody's id. */
+    private Outcome run(Instruction instruction, Trace trace) {
+        Outcome origin = judgeOrigin(instruction);
+        if (origin != Outcome.SETTLED) {
+            return origin;
         }
         if (trace instanceof Trace.IdUsed) {
             return Outcome.CONFLICT;
         }
-        return TransferRules.judge(instruction, accounts);
+        if (instruction.operations().size() == 1
+                && instruction.operations().getFirst() instanceof Transfer transfer
+                && rows.isInUse(transfer.from())
+                && rows.isInUse(transfer.to())) {
+            var cause = new Posting.Cause(instruction.key(), position, 0);
+            return TransferRules.betweenRows(transfer, instruction.signers(), cause, books);
+        }
+        return new Attempt(books, instruction, position, header.timeMillis()).run();
     }
 
-    private void settle(Instruction instruction) {
-        Hash bodyHash = instruction.key().bodyHash();
-        for (Operation operation : instruction.operations()) {
-            switch (operation) {
-                case Operation.Transfer(long from, long to, long amount) -> {
-                    accounts.post((int) from, -amount, position, bodyHash);
-                    accounts.post((int) to, amount, position, bodyHash);
-                }
-                default -> throw new IllegalStateException("only transfers settle");
-            }
+    private Outcome judgeOrigin(Instruction instruction) {
+        long origin = instruction.key().origin();
+        if (rows.isInUse(origin)) {
+            return wrongKeyUnless(rows.isSignedFor((int) origin, instruction.signers()));
         }
+        OptionalInt member = Origins.member(origin, books.genesis());
+        if (member.isPresent()) {
+            return wrongKeyUnless(instruction.isSignedByMember(member.getAsInt(), books.genesis()));
+        }
+        Account account = books.account(origin);
+        return account == null
+                ? Outcome.UNKNOWN_ORIGIN
+                : wrongKeyUnless(account.keys().isSatisfiedBy(instruction.signers()));
+    }
+
+    private static Outcome wrongKeyUnless(boolean signed) {
+        return signed ? Outcome.SETTLED : Outcome.WRONG_KEY;
     }
 }

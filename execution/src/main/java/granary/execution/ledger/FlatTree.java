@@ -38,6 +38,15 @@ final class FlatTree {
         Domain.LEAF.hashEach(source.length / leafBytes, source, 0, leafBytes, levels[0], first * Hash.BYTES);
     }
 
+    /** Sets every leaf from hashes that lie back to back. */
+    void setLeafHashes(byte[] hashes) {
+        System.arraycopy(hashes, 0, levels[0], 0, leaves * Hash.BYTES);
+    }
+
+    Hash leaf(int index) {
+        return Hash.at(levels[0], index * Hash.BYTES);
+    }
+
     void rehashAll() {
         for (int level = 1; level < levels.length; level++) {
             Domain.INNER_NODE.hashEach(width(level - 1) / 2, levels[level - 1], 0, PAIR_BYTES, levels[level], 0);

@@ -19,15 +19,19 @@ import org.jspecify.annotations.Nullable;
 public final class IdWindow {
     private static final long BUCKET_MILLIS = 1024;
 
-    /** A used id's row: origin with the id's upper half, the id's lower half, the body's hash, the place. */
-    private static final int USED_HASH_COLUMN = 2;
+    /** An origin below 2^31, as every founding account is, shares a word with the id's upper half. */
+    private static final int NARROW_KEY_WORDS = 2;
 
-    private static final int USED_PLACE_COLUMN = 6;
+    private static final int WIDE_KEY_WORDS = 3;
+    private static final int HASH_WORDS = Hash.BYTES / Long.BYTES;
 
-    /** Any other row: the body's hash, the place. */
-    private static final int OTHER_PLACE_COLUMN = 4;
-
-    private record Bucket(long number, WordTable used, WordTable others) {}
+    /** A used id's row is its origin and id, the body's hash and the place. Any other row is the last two alone. */
+    private record Bucket(long number, WordTable narrow, WordTable wide, WordTable others) {
+        /** A wide row takes an eighth more room. */
+        long size() {
+            return narrow.rows() + wide.rows() * 9L / 8 + others.rows();
+        }
+    }
 
     private final Timing timing;
     private final Scatter scatter;
@@ -62,16 +66,12 @@ public final class IdWindow {
         Hash body = key.bodyHash();
         int other = bucket.others.find(body.word0(), body.word1(), body.word2(), body.word3());
         if (other != WordTable.ABSENT) {
-            return new Trace.Ran(Place.unpack(bucket.others.word(other, OTHER_PLACE_COLUMN)));
+            return new Trace.Ran(Place.unpack(bucket.others.word(other, HASH_WORDS)));
         }
-        boolean couldBeAnAccount = key.origin() >= 0 && key.origin() <= Integer.MAX_VALUE;
-        int used =
-                couldBeAnAccount ? bucket.used.find(originAndHigh(key), key.id().low(), 0, 0) : WordTable.ABSENT;
-        if (used == WordTable.ABSENT) {
-            return Trace.NONE;
-        }
-        Place place = Place.unpack(bucket.used.word(used, USED_PLACE_COLUMN));
-        return isBody(bucket.used, used, body) ? new Trace.Ran(place) : new Trace.IdUsed(place);
+        TransactionId id = key.id();
+        return isNarrow(key.origin())
+                ? traceOf(bucket.narrow, bucket.narrow.find(originAndHigh(key), id.low(), 0, 0), NARROW_KEY_WORDS, body)
+                : traceOf(bucket.wide, bucket.wide.find(key.origin(), id.high(), id.low(), 0), WIDE_KEY_WORDS, body);
     }
 
     /** Takes each result once, in any order. One that is too old to matter is left out. */
@@ -86,17 +86,15 @@ public final class IdWindow {
         }
         latest = bucket;
         Hash body = key.bodyHash();
-        if (result.outcome().usesId()) {
-            bucket.used.add(
-                    originAndHigh(key),
-                    key.id().low(),
-                    body.word0(),
-                    body.word1(),
-                    body.word2(),
-                    body.word3(),
-                    place.pack());
+        TransactionId id = key.id();
+        long at = place.pack();
+        if (!result.outcome().usesId()) {
+            bucket.others.add(body.word0(), body.word1(), body.word2(), body.word3(), at);
+        } else if (isNarrow(key.origin())) {
+            bucket.narrow.add(originAndHigh(key), id.low(), body.word0(), body.word1(), body.word2(), body.word3(), at);
         } else {
-            bucket.others.add(body.word0(), body.word1(), body.word2(), body.word3(), place.pack());
+            bucket.wide.add(
+                    key.origin(), id.high(), id.low(), body.word0(), body.word1(), body.word2(), body.word3(), at);
         }
     }
 
@@ -107,10 +105,9 @@ public final class IdWindow {
         latest = null;
     }
 
+    /** The room that it takes, counted in ids of founding accounts. */
     public long size() {
-        return buckets.values().stream()
-                .mapToLong(bucket -> bucket.used.rows() + bucket.others.rows())
-                .sum();
+        return buckets.values().stream().mapToLong(Bucket::size).sum();
     }
 
     private @Nullable Bucket find(long number) {
@@ -120,8 +117,9 @@ public final class IdWindow {
     private Bucket newBucket(long number) {
         return new Bucket(
                 number,
-                new WordTable(scatter, 2, USED_PLACE_COLUMN + 1),
-                new WordTable(scatter, 4, OTHER_PLACE_COLUMN + 1));
+                new WordTable(scatter, NARROW_KEY_WORDS, NARROW_KEY_WORDS + HASH_WORDS + 1),
+                new WordTable(scatter, WIDE_KEY_WORDS, WIDE_KEY_WORDS + HASH_WORDS + 1),
+                new WordTable(scatter, HASH_WORDS, HASH_WORDS + 1));
     }
 
     private static long firstOpenBucket(Timing timing, long ledgerMillis) {
@@ -137,10 +135,20 @@ public final class IdWindow {
         return key.origin() << 32 | (key.id().high() & 0xffffffffL);
     }
 
-    private static boolean isBody(WordTable used, int row, Hash body) {
-        return used.word(row, USED_HASH_COLUMN) == body.word0()
-                && used.word(row, USED_HASH_COLUMN + 1) == body.word1()
-                && used.word(row, USED_HASH_COLUMN + 2) == body.word2()
-                && used.word(row, USED_HASH_COLUMN + 3) == body.word3();
+    private static boolean isNarrow(long origin) {
+        return origin >= 0 && origin <= Integer.MAX_VALUE;
+    }
+
+    private static Trace traceOf(WordTable used, int row, int keyWords, Hash body) {
+        if (row == WordTable.ABSENT) {
+            return Trace.NONE;
+        }
+        Place place = Place.unpack(used.word(row, keyWords + HASH_WORDS));
+        var user = new Hash(
+                used.word(row, keyWords),
+                used.word(row, keyWords + 1),
+                used.word(row, keyWords + 2),
+                used.word(row, keyWords + 3));
+        return user.equals(body) ? new Trace.Ran(place) : new Trace.IdUsed(place);
     }
 }

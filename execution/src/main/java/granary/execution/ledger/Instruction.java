@@ -4,6 +4,7 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.Reader;
 import granary.protocol.codec.Writer;
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
@@ -21,6 +22,10 @@ record Instruction(TransactionKey key, List<PublicKey> signers, List<Operation> 
     static Instruction read(Reader in) {
         return new Instruction(
                 TransactionKey.read(in), in.each(in.u8(), PublicKey::read), in.each(in.u8(), Operation::read));
+    }
+
+    boolean isSignedByMember(int member, Genesis genesis) {
+        return signers.contains(genesis.members().get(member).clientKey());
     }
 
     @Override

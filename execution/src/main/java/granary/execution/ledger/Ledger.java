@@ -5,34 +5,34 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.OpeningAccounts;
-import granary.protocol.genesis.Timing;
 import granary.protocol.state.BlockRecord;
 import granary.protocol.state.StateSummary;
 import granary.protocol.transaction.Transaction;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * The whole state of the ledger: accounts, the id window and the frontier of history. The same blocks always give the
+ * The whole state of the ledger: the table of accounts, the register, the id window and the frontier of history. The same blocks always give the
  * same results and roots. It is for one thread at a time.
  *
  * <p>It checks no signature and no certificate. Its caller hands it the transactions of a block's batches in order,
  * having left out each batch that is void, or whose certificate is not valid at the block's time.
  */
 public final class Ledger {
-    private final Timing timing;
-    private final Accounts accounts;
+    private final Books books;
     private final IdWindow window;
+    private Register register;
     private Head head;
 
-    /** Resumes after a block. The window holds all that it should at that block's time. */
-    public Ledger(Timing timing, Head head, Accounts accounts, IdWindow window) {
+    /** Resumes after a block, and reads the whole register. The window holds all that it should at that block's time. */
+    public Ledger(Genesis genesis, Head head, Accounts accounts, Register register, IdWindow window) {
         MalformedException.require(
-                summary(accounts, head.history()).equals(head.state()),
-                "the accounts and history are not those of the head");
-        this.timing = timing;
+                summary(accounts, head.history(), register).equals(head.state()),
+                "the accounts, register and history are not those of the head");
+        this.books = new Books(genesis, accounts, register);
         this.head = head;
-        this.accounts = accounts;
+        this.register = register;
         this.window = window;
     }
 
@@ -43,9 +43,18 @@ public final class Ledger {
      */
     public static Ledger open(Genesis genesis, OpeningAccounts opening, long layoutSeed) {
         var accounts = new Accounts(opening, Collections.emptyIterator());
-        var head = new Head(BlockHeader.first(genesis), summary(accounts, Frontier.EMPTY), Hash.ZERO, Frontier.EMPTY);
+        MalformedException.require(
+                IntStream.range(0, accounts.count())
+                        .allMatch(number ->
+                                accounts.member(number) < genesis.members().size()),
+                "an opening account is of a member that does not exist");
+        var head = new Head(
+                BlockHeader.first(genesis),
+                summary(accounts, Frontier.EMPTY, Register.EMPTY),
+                Hash.ZERO,
+                Frontier.EMPTY);
         var window = new IdWindow(genesis.timing(), new Scatter(layoutSeed), head.timeMillis());
-        return new Ledger(genesis.timing(), head, accounts, window);
+        return new Ledger(genesis, head, accounts, Register.EMPTY, window);
     }
 
     /** Runs the next block whole, and forgets the ids that have closed. */
@@ -64,13 +73,17 @@ public final class Ledger {
     /** For a caller that runs a block in slices, and tells the {@link #window} itself when to forget. */
     public BlockRun begin(BlockHeader header, List<Instructions> batches) {
         requireNext(header);
-        return new BlockRun(header, batches, timing, accounts, window);
+        return new BlockRun(header, batches, books, window);
     }
 
     public RanBlock finish(BlockRun run) {
         BlockHeader header = run.header();
         requireNext(header);
-        Accounts.Replaced replaced = accounts.commit(header);
+        if (!run.isDone()) {
+            throw new IllegalStateException("block " + header.height() + " has not run to its end");
+        }
+        Books.Closed closed = books.close();
+        EntryTree entries = closed.entries();
         var tree = new ResultTree(run.results());
         var record = new BlockRecord(
                 header.height(),
@@ -78,11 +91,14 @@ public final class Ledger {
                 header.timeMillis(),
                 tree.packed().count(),
                 tree.root(),
-                0,
-                Hash.ZERO);
+                entries.count(),
+                entries.root());
         Frontier.Grown history = head.history().append(record);
-        head = new Head(header, summary(accounts, history.frontier()), tree.root(), history.frontier());
-        return new RanBlock(head, record, tree, history.completed(), replaced.undo(), replaced.nodes());
+        register = closed.register();
+        head = new Head(header, summary(accounts(), history.frontier(), register), tree.root(), history.frontier());
+        Accounts.Replaced replaced = closed.replaced();
+        return new RanBlock(
+                head, record, tree, history.completed(), replaced.undo(), replaced.nodes(), register, entries);
     }
 
     /** As of the last block that was finished. */
@@ -91,15 +107,20 @@ public final class Ledger {
     }
 
     public Accounts accounts() {
-        return accounts;
+        return books.rows();
+    }
+
+    /** As of the last block that was finished. */
+    public Register register() {
+        return register;
     }
 
     public IdWindow window() {
         return window;
     }
 
-    private static StateSummary summary(Accounts accounts, Frontier history) {
-        return new StateSummary(accounts.count(), accounts.root(), history.root(), Hash.ZERO);
+    private static StateSummary summary(Accounts accounts, Frontier history, Register register) {
+        return new StateSummary(accounts.count(), accounts.root(), history.root(), register.root());
     }
 
     private void requireNext(BlockHeader header) {

@@ -10,9 +10,18 @@ import java.util.List;
  *
  * @param completed the subtrees of history that this block's record completed, by level
  * @param earlierNodes of the accounts tree. With the undo record, they prove accounts as they were before this block
+ * @param register as this block left it
+ * @param entries several times the size of the results, so not to be kept for long
  */
 public record RanBlock(
-        Head head, BlockRecord record, ResultTree tree, List<Hash> completed, Undo undo, EarlierNodes earlierNodes) {
+        Head head,
+        BlockRecord record,
+        ResultTree tree,
+        List<Hash> completed,
+        Undo undo,
+        EarlierNodes earlierNodes,
+        Register register,
+        EntryTree entries) {
     public long height() {
         return head.height();
     }

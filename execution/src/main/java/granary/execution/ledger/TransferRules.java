@@ -1,58 +1,84 @@
 package granary.execution.ledger;
 
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.register.Account;
+import granary.protocol.state.Entry;
 import granary.protocol.state.Outcome;
-import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Operation.Transfer;
+import java.util.List;
 
-/** Judges a transaction's operations without changing anything, so that they apply all together or not at all. */
+/** What it takes to move an amount from one account to another. */
 final class TransferRules {
     private TransferRules() {}
 
-    /** Each operation sees the balances that those before it leave. The first refusal is the transaction's. */
-    static Outcome judge(Instruction instruction, Accounts accounts) {
-        for (int step = 0; step < instruction.operations().size(); step++) {
-            Outcome outcome = switch (instruction.operations().get(step)) {
-                case Operation.Transfer transfer -> judge(transfer, step, instruction, accounts);
-                default -> Outcome.NOT_PERMITTED;
-            };
-            if (outcome != Outcome.SETTLED) {
-                return outcome;
-            }
+    static Outcome transfer(Transfer transfer, Attempt attempt) {
+        long amount = transfer.amount();
+        Outcome outcome = judge(transfer.from(), transfer.to(), amount, attempt);
+        if (outcome == Outcome.SETTLED) {
+            attempt.post(attempt.account(transfer.from()), Entry.Kind.TRANSFER, transfer.to(), -amount, 0);
+            attempt.post(attempt.account(transfer.to()), Entry.Kind.TRANSFER, transfer.from(), amount, 0);
         }
-        return Outcome.SETTLED;
+        return outcome;
     }
 
-    private static Outcome judge(Operation.Transfer transfer, int step, Instruction instruction, Accounts accounts) {
-        if (transfer.amount() <= 0) {
+    static Outcome judge(long from, long to, long amount, Attempt attempt) {
+        if (amount <= 0) {
             return Outcome.BAD_AMOUNT;
         }
-        if (!accounts.exists(transfer.from()) || !accounts.exists(transfer.to())) {
+        Account payer = attempt.find(from);
+        Account payee = attempt.find(to);
+        if (payer == null || payee == null) {
             return Outcome.UNKNOWN_ACCOUNT;
         }
-        if (transfer.from() == transfer.to()) {
+        if (from == to) {
             return Outcome.SAME_ACCOUNT;
         }
-        if (!accounts.isSignedFor((int) transfer.from(), instruction.signers())) {
+        if (!payer.asset().equals(payee.asset())) {
+            return Outcome.WRONG_ASSET;
+        }
+        if (!attempt.isSignedFor(payer)) {
             return Outcome.MISSING_SIGNER;
         }
-        if (balanceBefore(step, transfer.from(), instruction, accounts) < transfer.amount()) {
+        if (!AccountRules.areOpen(payer, payee)) {
+            return AccountRules.whyNotOpen(payer, payee);
+        }
+        if (payer.balance() < amount) {
             return Outcome.INSUFFICIENT_FUNDS;
         }
-        if (balanceBefore(step, transfer.to(), instruction, accounts) > Long.MAX_VALUE - transfer.amount()) {
-            return Outcome.OVERFLOW;
-        }
-        return Outcome.SETTLED;
+        return canReceive(payee, amount) ? Outcome.SETTLED : Outcome.OVERFLOW;
     }
 
-    /** The earlier steps have passed, so this cannot overflow. */
-    private static long balanceBefore(int step, long account, Instruction instruction, Accounts accounts) {
-        long balance = accounts.balance((int) account);
-        for (int earlier = 0; earlier < step; earlier++) {
-            balance += switch (instruction.operations().get(earlier)) {
-                case Operation.Transfer(long from, long to, long amount) ->
-                    (to == account ? amount : 0) - (from == account ? amount : 0);
-                default -> 0;
-            };
+    /** What is held counts too, so that giving it back can never overflow. */
+    static boolean canReceive(Account payee, long amount) {
+        return payee.balance() + payee.held() <= Long.MAX_VALUE - amount;
+    }
+
+    /**
+     * The same rule for nearly every transaction: a lone transfer between two rows. They are open, of one asset and
+     * without holds, so nothing has to be decoded or tried on a copy.
+     */
+    static Outcome betweenRows(Transfer transfer, List<PublicKey> signers, Posting.Cause cause, Books books) {
+        Accounts rows = books.rows();
+        int from = (int) transfer.from();
+        int to = (int) transfer.to();
+        long amount = transfer.amount();
+        if (amount <= 0) {
+            return Outcome.BAD_AMOUNT;
         }
-        return balance;
+        if (from == to) {
+            return Outcome.SAME_ACCOUNT;
+        }
+        if (!rows.isSignedFor(from, signers)) {
+            return Outcome.MISSING_SIGNER;
+        }
+        if (rows.balance(from) < amount) {
+            return Outcome.INSUFFICIENT_FUNDS;
+        }
+        if (rows.balance(to) > Long.MAX_VALUE - amount) {
+            return Outcome.OVERFLOW;
+        }
+        books.postToRow(from, new Posting(cause, Entry.Kind.TRANSFER, to, -amount, 0));
+        books.postToRow(to, new Posting(cause, Entry.Kind.TRANSFER, from, amount, 0));
+        return Outcome.SETTLED;
     }
 }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A hash table that only grows, of rows of longs whose first two or four words are the key. Rows are appended to small
+ * A hash table that only grows, of rows of longs whose first two to four words are the key. Rows are appended to small
  * pages, so growing copies only the four-byte slots that point at them, and leaves little room unused.
  */
 final class WordTable {
@@ -13,7 +13,7 @@ final class WordTable {
     private static final int PAGE_ROWS = 128;
 
     private final Scatter scatter;
-    private final boolean longKeys;
+    private final int keyWords;
     private final int rowWords;
     private final List<long[]> pages = new ArrayList<>();
 
@@ -27,11 +27,11 @@ final class WordTable {
 
     WordTable(Scatter scatter, int keyWords, int rowWords) {
         this.scatter = scatter;
-        this.longKeys = keyWords == 4;
+        this.keyWords = keyWords;
         this.rowWords = rowWords;
     }
 
-    /** The row with this key. With keys of two words, the other two are zero. */
+    /** The row with this key. Words that the keys do not have are zero. */
     int find(long a, long b, long c, long d) {
         if (rows == 0) {
             return ABSENT;
@@ -71,12 +71,15 @@ final class WordTable {
     }
 
     private boolean hasKey(int row, long a, long b, long c, long d) {
-        return word(row, 0) == a && word(row, 1) == b && (!longKeys || (word(row, 2) == c && word(row, 3) == d));
+        return word(row, 0) == a && word(row, 1) == b && keyWord(row, 2) == c && keyWord(row, 3) == d;
+    }
+
+    private long keyWord(int row, int column) {
+        return column < keyWords ? word(row, column) : 0;
     }
 
     private void point(int row) {
-        int hash =
-                (int) scatter.of(word(row, 0), word(row, 1), longKeys ? word(row, 2) : 0, longKeys ? word(row, 3) : 0);
+        int hash = (int) scatter.of(word(row, 0), word(row, 1), keyWord(row, 2), keyWord(row, 3));
         int mask = slots.length - 1;
         int slot = hash & mask;
         while (slots[slot] != 0) {

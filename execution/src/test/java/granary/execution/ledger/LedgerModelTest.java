@@ -10,6 +10,7 @@ import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -35,8 +36,8 @@ class LedgerModelTest {
     }
 
     @Test
-    void theTrafficMeetsEveryOutcome() {
-        assertThat(compare(1, 1)).containsExactlyInAnyOrder(Outcome.values());
+    void theTrafficMeetsEveryOutcomeOfATransferBetweenRows() {
+        assertThat(compare(1, 1)).isEqualTo(EnumSet.range(Outcome.SETTLED, Outcome.UNKNOWN_ORIGIN));
     }
 
     private Set<Outcome> compare(long trafficSeed, long layoutSeed) {

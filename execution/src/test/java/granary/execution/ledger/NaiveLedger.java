@@ -1,32 +1,36 @@
 package granary.execution.ledger;
 
 import granary.protocol.chain.BlockHeader;
-import granary.protocol.crypto.Domain;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerkleTree;
 import granary.protocol.genesis.OpeningAccounts;
+import granary.protocol.register.MemberBook;
 import granary.protocol.state.AccountRow;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.BlockRecord;
+import granary.protocol.state.Entry;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.Result;
 import granary.protocol.state.StateSummary;
 import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** The rules as plainly as they can be put: it forgets nothing, copies everything, and builds each tree from scratch. */
+/** Transfers within one member, as plainly as they can be put: it forgets nothing, copies everything, and builds each tree from scratch. */
 final class NaiveLedger {
     private final Set<Hash> bodiesWithResults = new HashSet<>();
     private final Set<List<Object>> usedIds = new HashSet<>();
     private final List<Hash> history = new ArrayList<>();
     private List<AccountRow> accounts;
     private List<Result> results = List.of();
+    private List<Entry> entries = List.of();
+    private long earlierEntries;
 
     NaiveLedger(OpeningAccounts opening) {
         accounts = IntStream.range(0, opening.count())
@@ -45,6 +49,7 @@ final class NaiveLedger {
 
     Attestation apply(BlockHeader header, List<Transaction> transactions) {
         results = new ArrayList<>();
+        entries = List.of();
         for (Transaction transaction : transactions) {
             long sinceIdMillis = header.timeMillis() - transaction.key().id().timeMillis();
             boolean inWindow =
@@ -54,18 +59,21 @@ final class NaiveLedger {
             }
         }
         Hash resultsRoot = new MerkleTree(results.stream().map(Result::leaf).toList()).root();
+        Hash entriesRoot = new MerkleTree(entries.stream().map(Entry::hash).toList()).root();
         history.add(new BlockRecord(
                         header.height(),
                         header.digest(),
                         header.timeMillis(),
                         results.size(),
                         resultsRoot,
-                        0,
-                        Hash.ZERO)
+                        entries.size(),
+                        entriesRoot)
                 .leaf());
+        earlierEntries += entries.size();
         Hash accountsRoot =
                 new MerkleTree(accounts.stream().map(AccountRow::leaf).toList()).root();
-        var state = new StateSummary(accounts.size(), accountsRoot, new MerkleTree(history).root(), Hash.ZERO);
+        Hash registerRoot = earlierEntries == 0 ? Hash.ZERO : new MemberBook(0, earlierEntries, 0, -1).leaf();
+        var state = new StateSummary(accounts.size(), accountsRoot, new MerkleTree(history).root(), registerRoot);
         return new Attestation(header.height(), header.digest(), header.timeMillis(), state.root(), resultsRoot);
     }
 
@@ -80,16 +88,39 @@ final class NaiveLedger {
             return Outcome.CONFLICT;
         }
         var draft = new ArrayList<>(accounts);
-        for (Operation operation : body.operations()) {
-            var transfer = (Operation.Transfer) operation;
+        var made = new ArrayList<>(entries);
+        for (int step = 0; step < body.operations().size(); step++) {
+            var transfer = (Operation.Transfer) body.operations().get(step);
             Outcome outcome = judge(transfer, body, draft);
             if (outcome != Outcome.SETTLED) {
                 return outcome;
             }
-            post(draft, (int) transfer.from(), -transfer.amount(), body, header);
-            post(draft, (int) transfer.to(), transfer.amount(), body, header);
+            for (int sign : new int[] {-1, 1}) {
+                AccountRow before = draft.get((int) (sign < 0 ? transfer.from() : transfer.to()));
+                long balance = before.balance() + sign * transfer.amount();
+                var entry = new Entry(
+                        before.entries(),
+                        before.number(),
+                        0,
+                        earlierEntries + made.size(),
+                        header.height(),
+                        header.timeMillis(),
+                        results.size(),
+                        new TransactionKey(body.origin(), body.id(), body.hash()),
+                        step,
+                        Entry.Kind.TRANSFER,
+                        sign < 0 ? transfer.to() : transfer.from(),
+                        sign * transfer.amount(),
+                        0,
+                        balance,
+                        0);
+                made.add(entry);
+                draft.set(
+                        (int) before.number(), new AccountRow(before.number(), 0, before.key(), balance, entry.hash()));
+            }
         }
         accounts = draft;
+        entries = made;
         return Outcome.SETTLED;
     }
 
@@ -109,19 +140,6 @@ final class NaiveLedger {
         }
         boolean wraps = draft.get((int) transfer.to()).balance() + transfer.amount() < 0;
         return wraps ? Outcome.OVERFLOW : Outcome.SETTLED;
-    }
-
-    private void post(List<AccountRow> draft, int number, long amount, Body body, BlockHeader header) {
-        AccountRow before = draft.get(number);
-        long balance = before.balance() + amount;
-        Hash entry = Domain.ENTRY.hash(out -> out.put(before.entries())
-                .i64(header.height())
-                .i64(header.timeMillis())
-                .i32(results.size())
-                .put(body.hash())
-                .i64(amount)
-                .i64(balance));
-        draft.set(number, new AccountRow(number, before.member(), before.key(), balance, entry));
     }
 
     private boolean exists(long account) {

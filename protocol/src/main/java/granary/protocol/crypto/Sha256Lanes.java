@@ -28,7 +28,7 @@ final class Sha256Lanes {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int BLOCK_WORDS = 16;
     private static final int BLOCK_BYTES = BLOCK_WORDS * Integer.BYTES;
-    private static final int MESSAGE_BYTES = 2 * BLOCK_BYTES;
+    private static final int MESSAGE_BYTES = 3 * BLOCK_BYTES;
     private static final int STATE_WORDS = 8;
     private static final int ROUNDS = 64;
     private static final int[] FIRST_STATES = Arrays.stream(fractionsOfRoots(2, STATE_WORDS))
@@ -61,7 +61,7 @@ final class Sha256Lanes {
             System.arraycopy(source, offset + lane * length, messages, lane * MESSAGE_BYTES + 1, length);
         }
         System.arraycopy(FIRST_STATES, 0, state, 0, state.length);
-        for (int block = 0; block < MESSAGE_BYTES; block += BLOCK_BYTES) {
+        for (int block = 0, end = withPadding(length); block < end; block += BLOCK_BYTES) {
             load(block);
             runKernels();
         }
@@ -74,9 +74,13 @@ final class Sha256Lanes {
         }
     }
 
-    /** Whether an input, with its tag and padding, takes exactly two blocks. All that the ledger hashes in bulk does. */
+    /** Whether an input, with its tag and padding, takes two or three blocks. All that the ledger hashes in bulk does. */
     static boolean fits(int length) {
-        return Math.ceilDiv(1 + length + 1 + Long.BYTES, BLOCK_BYTES) * BLOCK_BYTES == MESSAGE_BYTES;
+        return withPadding(length) > BLOCK_BYTES && withPadding(length) <= MESSAGE_BYTES;
+    }
+
+    private static int withPadding(int length) {
+        return Math.ceilDiv(1 + length + 1 + Long.BYTES, BLOCK_BYTES) * BLOCK_BYTES;
     }
 
     private void pad(byte tag, int length) {
@@ -84,7 +88,7 @@ final class Sha256Lanes {
         for (int start = 0; start < messages.length; start += MESSAGE_BYTES) {
             messages[start] = tag;
             messages[start + 1 + length] = (byte) 0x80;
-            LONGS.set(messages, start + MESSAGE_BYTES - Long.BYTES, (1L + length) * Byte.SIZE);
+            LONGS.set(messages, start + withPadding(length) - Long.BYTES, (1L + length) * Byte.SIZE);
         }
         paddedTag = tag;
         paddedLength = length;

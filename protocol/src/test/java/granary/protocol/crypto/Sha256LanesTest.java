@@ -13,7 +13,7 @@ class Sha256LanesTest {
     void agreesWithTheJdkAtEveryLengthThatFits() {
         int[] lengths = IntStream.range(0, 256).filter(Sha256Lanes::fits).toArray();
 
-        assertThat(lengths).hasSize(64).contains(57, 64, 82, 100);
+        assertThat(lengths).hasSize(128).contains(57, 64, 82, 168);
         for (int length : lengths) {
             assertAgrees(Sha256Lanes.LANES, length);
         }
@@ -23,7 +23,7 @@ class Sha256LanesTest {
     @Test
     void agreesWithTheJdkAtEveryCount() {
         for (int round = 0; round < 5000; round++) {
-            assertAgrees(round % 70, 55 + random.nextInt(64));
+            assertAgrees(round % 70, 55 + random.nextInt(128));
         }
     }
 

@@ -1,0 +1,87 @@
+package granary.execution.ledger;
+
+import granary.protocol.crypto.Hash;
+import granary.protocol.register.Account;
+import granary.protocol.register.Asset;
+import granary.protocol.register.Hold;
+import granary.protocol.register.MemberBook;
+import granary.protocol.transaction.AccountStatus;
+import granary.protocol.transaction.Keyring;
+
+/** Copies of records with something changed. */
+final class Edits {
+    private Edits() {}
+
+    static Account withHead(Account was, Hash entries) {
+        return new Account(
+                was.number(),
+                was.member(),
+                was.asset(),
+                was.status(),
+                was.issuer(),
+                was.keys(),
+                was.balance(),
+                was.held(),
+                entries);
+    }
+
+    static Account withStatus(Account was, AccountStatus status) {
+        return governed(was, status, was.issuer(), was.keys());
+    }
+
+    static Account withKeys(Account was, Keyring keys) {
+        return governed(was, was.status(), was.issuer(), keys);
+    }
+
+    static Account asIssuer(Account was) {
+        return governed(was, was.status(), true, was.keys());
+    }
+
+    /** The rules have made sure that it can bear this. If they have not, the node must stop. */
+    static Account after(Account was, Posting posting) {
+        long balance = Math.addExact(was.balance(), posting.amount());
+        long held = Math.addExact(was.held(), posting.heldAmount());
+        if (balance < 0 || held < 0 || balance + held < 0) {
+            throw new IllegalStateException("account " + was.number() + " cannot bear " + posting);
+        }
+        return new Account(
+                was.number(),
+                was.member(),
+                was.asset(),
+                was.status(),
+                was.issuer(),
+                was.keys(),
+                balance,
+                held,
+                was.entries());
+    }
+
+    static Asset withIssued(Asset was, long issued) {
+        return new Asset(was.id(), was.goods(), was.issuer(), issued);
+    }
+
+    static Hold withRemaining(Hold was, long remaining) {
+        return new Hold(was.id(), was.bodyHash(), was.terms(), was.state(), remaining, 0);
+    }
+
+    static Hold ended(Hold was, Hold.State state, long ledgerMillis) {
+        return new Hold(was.id(), was.bodyHash(), was.terms(), state, 0, ledgerMillis);
+    }
+
+    static MemberBook withRecords(MemberBook was, int records) {
+        return new MemberBook(was.member(), was.entries(), records, was.highestAccount());
+    }
+
+    private static Account governed(Account was, AccountStatus status, boolean issuer, Keyring keys) {
+        return new Account(
+                was.number(),
+                was.member(),
+                was.asset(),
+                status,
+                issuer,
+                keys,
+                was.balance(),
+                was.held(),
+                was.entries());
+    }
+}

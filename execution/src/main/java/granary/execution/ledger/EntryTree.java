@@ -1,0 +1,57 @@
+package granary.execution.ledger;
+
+import granary.protocol.crypto.Domain;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerklePath;
+import granary.protocol.state.Entry;
+import granary.protocol.state.ProvenEntry;
+import java.util.Objects;
+
+/** One block's entries under their root. It never changes, so tasks may share it. */
+public final class EntryTree {
+    private final PackedEntries entries;
+    private final FlatTree tree;
+
+    public EntryTree(PackedEntries entries) {
+        this(entries, hashesOf(entries));
+    }
+
+    /** For whoever has hashed the entries already. The hashes are copied. */
+    EntryTree(PackedEntries entries, byte[] hashes) {
+        this.entries = entries;
+        tree = new FlatTree(entries.count());
+        tree.setLeafHashes(hashes);
+        tree.rehashAll();
+    }
+
+    public PackedEntries packed() {
+        return entries;
+    }
+
+    public int count() {
+        return entries.count();
+    }
+
+    public Hash root() {
+        return tree.root();
+    }
+
+    /** An entry's leaf, which is also its account's head after it. */
+    public Hash hash(int index) {
+        return tree.leaf(Objects.checkIndex(index, count()));
+    }
+
+    public MerklePath path(int index) {
+        return tree.path(0, Objects.checkIndex(index, count()));
+    }
+
+    public ProvenEntry prove(int index) {
+        return new ProvenEntry(entries.get(index), index, path(index));
+    }
+
+    private static byte[] hashesOf(PackedEntries entries) {
+        var hashes = new byte[entries.count() * Hash.BYTES];
+        Domain.ENTRY.hashEach(entries.count(), entries.bytes().array(), 0, Entry.BYTES, hashes, 0);
+        return hashes;
+    }
+}

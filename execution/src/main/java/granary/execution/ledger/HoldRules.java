@@ -1,0 +1,128 @@
+package granary.execution.ledger;
+
+import granary.protocol.register.Account;
+import granary.protocol.register.Hold;
+import granary.protocol.register.MemberBook;
+import granary.protocol.register.RecordKey;
+import granary.protocol.state.Entry;
+import granary.protocol.state.Outcome;
+import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.Operation.PlaceHold;
+import granary.protocol.transaction.Operation.PostHold;
+import granary.protocol.transaction.Operation.ReleaseHold;
+import granary.protocol.transaction.TransactionKey;
+import java.util.Objects;
+
+/**
+ * Setting an amount aside, and the three ways in which that ends. Once a hold is placed, its payer's status and keys count
+ * for nothing: a lien that a debtor's member could stop by freezing the debtor would be worthless.
+ */
+final class HoldRules {
+    private HoldRules() {}
+
+    static Outcome place(PlaceHold terms, Attempt attempt) {
+        Outcome outcome = TransferRules.judge(terms.from(), terms.to(), terms.amount(), attempt);
+        if (outcome != Outcome.SETTLED) {
+            return outcome;
+        }
+        if (attempt.find(terms.poster()) == null || attempt.find(terms.releaser()) == null) {
+            return Outcome.UNKNOWN_ACCOUNT;
+        }
+        if (hasLapsed(terms, attempt.ledgerMillis())) {
+            return Outcome.HOLD_EXPIRED;
+        }
+        Account payer = attempt.account(terms.from());
+        if (!attempt.hasRoom(payer, 1)) {
+            return Outcome.REGISTER_FULL;
+        }
+        TransactionKey placing = attempt.cause().transaction();
+        HoldId id = HoldId.of(placing, attempt.cause().step());
+        attempt.moveToRegister(payer);
+        attempt.put(new Hold(id, placing.bodyHash(), terms, Hold.State.ACTIVE, terms.amount(), 0));
+        attempt.countRecord(payer.member());
+        attempt.post(payer, Entry.Kind.HOLD, terms.to(), -terms.amount(), terms.amount());
+        return Outcome.SETTLED;
+    }
+
+    static Outcome post(PostHold post, Attempt attempt) {
+        long amount = post.amount();
+        if (amount <= 0) {
+            return Outcome.BAD_AMOUNT;
+        }
+        if (!(attempt.find(new RecordKey.OfHold(post.hold())) instanceof Hold hold)) {
+            return Outcome.UNKNOWN_HOLD;
+        }
+        Account poster = attempt.account(hold.terms().poster());
+        Outcome outcome = judgeUse(hold, poster, attempt);
+        if (outcome != Outcome.SETTLED) {
+            return outcome;
+        }
+        Account payee = attempt.account(hold.terms().to());
+        if (!AccountRules.areOpen(poster, payee)) {
+            return AccountRules.whyNotOpen(poster, payee);
+        }
+        if (hold.remaining() < amount) {
+            return Outcome.INSUFFICIENT_FUNDS;
+        }
+        if (!TransferRules.canReceive(payee, amount)) {
+            return Outcome.OVERFLOW;
+        }
+        long left = hold.remaining() - amount;
+        attempt.put(
+                left > 0
+                        ? Edits.withRemaining(hold, left)
+                        : Edits.ended(hold, Hold.State.POSTED, attempt.ledgerMillis()));
+        attempt.post(attempt.account(hold.terms().from()), Entry.Kind.POST, payee.number(), 0, -amount);
+        attempt.post(payee, Entry.Kind.POST, hold.terms().from(), amount, 0);
+        return Outcome.SETTLED;
+    }
+
+    static Outcome release(ReleaseHold release, Attempt attempt) {
+        if (!(attempt.find(new RecordKey.OfHold(release.hold())) instanceof Hold hold)) {
+            return Outcome.UNKNOWN_HOLD;
+        }
+        Account releaser = attempt.account(hold.terms().releaser());
+        Outcome outcome = judgeUse(hold, releaser, attempt);
+        if (outcome != Outcome.SETTLED) {
+            return outcome;
+        }
+        if (!AccountRules.areOpen(releaser)) {
+            return AccountRules.whyNotOpen(releaser);
+        }
+        Account payer = attempt.account(hold.terms().from());
+        attempt.put(Edits.ended(hold, Hold.State.RELEASED, attempt.ledgerMillis()));
+        attempt.post(payer, Entry.Kind.RELEASE, hold.terms().to(), hold.remaining(), -hold.remaining());
+        return Outcome.SETTLED;
+    }
+
+    /** A hold whose deadline has passed: an active one expires, and one that ended long enough ago is forgotten. */
+    static void sweep(Hold hold, long ledgerMillis, Books books) {
+        Account payer = Objects.requireNonNull(books.account(hold.terms().from()));
+        if (hold.state() == Hold.State.ACTIVE) {
+            var placing = new TransactionKey(hold.id().origin(), hold.id().id(), hold.bodyHash());
+            var cause = new Posting.Cause(placing, Entry.NO_POSITION, hold.id().step());
+            var posting = new Posting(cause, Entry.Kind.EXPIRY, hold.terms().to(), hold.remaining(), -hold.remaining());
+            books.put(Edits.ended(hold, Hold.State.EXPIRED, ledgerMillis));
+            books.post(Edits.after(payer, posting), posting);
+        } else {
+            MemberBook book = books.book(payer.member());
+            books.put(Edits.withRecords(book, book.records() - 1));
+            books.remove(hold);
+        }
+    }
+
+    /** The sweep may be behind, so an active hold may have lapsed. */
+    private static Outcome judgeUse(Hold hold, Account user, Attempt attempt) {
+        if (hold.state() == Hold.State.POSTED || hold.state() == Hold.State.RELEASED) {
+            return Outcome.HOLD_SPENT;
+        }
+        if (hasLapsed(hold.terms(), attempt.ledgerMillis())) {
+            return Outcome.HOLD_EXPIRED;
+        }
+        return attempt.isSignedFor(user) ? Outcome.SETTLED : Outcome.MISSING_SIGNER;
+    }
+
+    private static boolean hasLapsed(PlaceHold terms, long ledgerMillis) {
+        return terms.expiresMillis() != PlaceHold.NEVER && terms.expiresMillis() < ledgerMillis;
+    }
+}
