@@ -13,6 +13,7 @@ import granary.protocol.genesis.Member;
 import granary.protocol.genesis.OpeningAccounts;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.Timing;
+import granary.protocol.state.Entry;
 import granary.protocol.state.Result;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Body;
@@ -38,8 +39,14 @@ final class Fixture {
     private final RandomGenerator random = new SplittableRandom(1);
 
     Fixture(List<Long> balances) {
+        this(balances, 1);
+    }
+
+    /** The accounts are dealt to the members in turn. Member m has the key of -1 - m. */
+    Fixture(List<Long> balances, int members) {
         opening = OpeningAccounts.of(IntStream.range(0, balances.size())
-                .mapToObj(account -> new OpeningAccounts.Opening(0, keyOf(account), balances.get(account)))
+                .mapToObj(account ->
+                        new OpeningAccounts.Opening(account % members, keyOf(account), balances.get(account)))
                 .toList());
         List<Committee> committees = Stream.of(Layer.values())
                 .map(layer -> new Committee(
@@ -49,7 +56,14 @@ final class Fixture {
                                 .toList()))
                 .toList();
         genesis = new Genesis(
-                "test", START_MILLIS, TIMING, List.of(new Member("member", keyOf(-1))), committees, opening.pin());
+                "test",
+                START_MILLIS,
+                TIMING,
+                IntStream.range(0, members)
+                        .mapToObj(member -> new Member("member " + member, keyOf(-1 - member)))
+                        .toList(),
+                committees,
+                opening.pin());
     }
 
     static PublicKey keyOf(long account) {
@@ -64,6 +78,12 @@ final class Fixture {
     static List<Result> resultsOf(RanBlock block) {
         return IntStream.range(0, block.results().count())
                 .mapToObj(block.results()::get)
+                .toList();
+    }
+
+    static List<Entry> entriesOf(RanBlock block) {
+        return IntStream.range(0, block.entries().count())
+                .mapToObj(block.entries().packed()::get)
                 .toList();
     }
 

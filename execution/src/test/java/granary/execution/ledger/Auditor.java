@@ -1,0 +1,164 @@
+package granary.execution.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerkleTree;
+import granary.protocol.genesis.OpeningAccounts;
+import granary.protocol.register.Account;
+import granary.protocol.register.Asset;
+import granary.protocol.register.Catalogue;
+import granary.protocol.register.Filed;
+import granary.protocol.register.Hold;
+import granary.protocol.register.MemberBook;
+import granary.protocol.register.RecordKey;
+import granary.protocol.state.AccountRow;
+import granary.protocol.state.Entry;
+import granary.protocol.state.Outcome;
+import granary.protocol.state.Result;
+import granary.protocol.transaction.AccountStatus;
+import granary.protocol.transaction.AssetId;
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What must be true after every block, whatever ran. It knows no rule, and goes by the entries and the state alone. */
+final class Auditor {
+    private final OpeningAccounts opening;
+    private final Map<Long, Entry> latest = new HashMap<>();
+    private final long[] sequences;
+
+    /** Records that a test has made a member's book count, without filing them. */
+    private final int[] phantoms;
+
+    Auditor(Fixture fixture) {
+        opening = fixture.opening;
+        sequences = new long[fixture.genesis.members().size()];
+        phantoms = new int[sequences.length];
+    }
+
+    void countPhantoms(int member, int records) {
+        phantoms[member] += records;
+    }
+
+    void check(Ledger ledger, RanBlock block) {
+        List<Entry> entries = Fixture.entriesOf(block);
+        entries.forEach(entry -> follow(entry, block));
+        assertThat(block.record().entries()).isEqualTo(entries.size());
+        assertThat(block.record().entriesRoot())
+                .isEqualTo(new MerkleTree(entries.stream().map(Entry::hash).toList()).root());
+
+        List<Filed> records = ledger.register().records().toList();
+        Map<Long, Account> accounts = accountsOf(ledger, records);
+        accounts.values().forEach(account -> checkAccount(account, records));
+        assertThat(accounts.keySet()).containsAll(latest.keySet());
+        checkSupplies(accounts, records);
+        for (int member = 0; member < sequences.length; member++) {
+            checkBook(member, ledger.register(), accounts, records);
+        }
+    }
+
+    private void follow(Entry entry, RanBlock block) {
+        Entry before = latest.put(entry.account(), entry);
+        assertThat(entry.previous()).isEqualTo(before == null ? Hash.ZERO : before.hash());
+        assertThat(entry.sequence()).isEqualTo(sequences[entry.member()]++);
+        assertThat(entry.balance() - entry.amount())
+                .isEqualTo(before == null ? openingBalance(entry.account()) : before.balance());
+        assertThat(entry.held() - entry.heldAmount()).isEqualTo(before == null ? 0 : before.held());
+        assertThat(List.of(entry.balance(), entry.held(), entry.balance() + entry.held()))
+                .allMatch(amount -> amount >= 0);
+        assertThat(entry.height()).isEqualTo(block.height());
+        assertThat(entry.timeMillis()).isEqualTo(block.head().timeMillis());
+        if (entry.kind() != Entry.Kind.EXPIRY) {
+            assertThat(block.results().get(entry.position()))
+                    .isEqualTo(new Result(entry.transaction(), Outcome.SETTLED));
+        }
+    }
+
+    private Map<Long, Account> accountsOf(Ledger ledger, List<Filed> records) {
+        var accounts = new TreeMap<Long, Account>();
+        only(Account.class, records).forEach(account -> accounts.put(account.number(), account));
+        List<AccountRow> rows = IntStream.range(0, opening.count())
+                .mapToObj(ledger.accounts()::get)
+                .toList();
+        for (AccountRow row : rows) {
+            assertThat(accounts.containsKey(row.number())).isEqualTo(row.hasMoved());
+            accounts.putIfAbsent(row.number(), Account.of(row));
+        }
+        assertThat(ledger.head().state().accountsRoot())
+                .isEqualTo(new MerkleTree(rows.stream().map(AccountRow::leaf).toList()).root());
+        return accounts;
+    }
+
+    private void checkAccount(Account account, List<Filed> records) {
+        Entry last = latest.get(account.number());
+        assertThat(account.entries()).isEqualTo(last == null ? Hash.ZERO : last.hash());
+        assertThat(account.member()).isEqualTo(last == null ? account.member() : last.member());
+        assertThat(account.balance()).isEqualTo(last == null ? openingBalance(account.number()) : last.balance());
+        assertThat(account.held())
+                .isEqualTo(last == null ? 0 : last.held())
+                .isEqualTo(only(Hold.class, records)
+                        .filter(hold -> hold.terms().from() == account.number())
+                        .mapToLong(Hold::remaining)
+                        .sum());
+        assertThat(account.issuer())
+                .isEqualTo(only(Asset.class, records).anyMatch(asset -> asset.issuer() == account.number()));
+        if (account.status() == AccountStatus.CLOSED) {
+            assertThat(account.balance() + account.held()).isZero();
+            assertThat(account.issuer()).isFalse();
+        }
+    }
+
+    private void checkSupplies(Map<Long, Account> accounts, List<Filed> records) {
+        var unaccounted = new TreeMap<AssetId, BigInteger>();
+        for (int number = 0; number < opening.count(); number++) {
+            unaccounted.merge(AssetId.UNIT, BigInteger.valueOf(openingBalance(number)), BigInteger::add);
+        }
+        only(Asset.class, records).forEach(asset -> unaccounted.put(asset.id(), BigInteger.valueOf(asset.issued())));
+        for (Account account : accounts.values()) {
+            assertThat(unaccounted).containsKey(account.asset());
+            unaccounted.merge(
+                    account.asset(), BigInteger.valueOf(account.balance() + account.held()), BigInteger::subtract);
+        }
+        assertThat(unaccounted.values()).containsOnly(BigInteger.ZERO);
+    }
+
+    private void checkBook(int member, Register register, Map<Long, Account> accounts, List<Filed> records) {
+        List<AssetId> assets = only(Asset.class, records)
+                .map(Asset::id)
+                .filter(id -> id.member() == member)
+                .toList();
+        List<Long> filed = only(Account.class, records)
+                .filter(account -> account.member() == member)
+                .map(Account::number)
+                .toList();
+        long holds = only(Hold.class, records)
+                .filter(hold -> accounts.get(hold.terms().from()).member() == member)
+                .count();
+        long highest =
+                filed.stream().filter(number -> number >= opening.count()).reduce(-1L, Math::max);
+        var book = new MemberBook(
+                member, sequences[member], assets.size() + filed.size() + (int) holds + phantoms[member], highest);
+
+        assertThat(register.get(book.key())).isEqualTo(book.equals(MemberBook.empty(member)) ? null : book);
+        assertThat(
+                        register.get(new RecordKey.OfCatalogue(member)) instanceof Catalogue found
+                                ? found.assets()
+                                : List.<AssetId>of())
+                .hasSameSizeAs(assets)
+                .allMatch(Set.copyOf(assets)::contains);
+    }
+
+    private long openingBalance(long number) {
+        return number < opening.count() ? opening.get((int) number).balance() : 0;
+    }
+
+    private static <T> Stream<T> only(Class<T> type, List<Filed> records) {
+        return records.stream().filter(type::isInstance).map(type::cast);
+    }
+}

@@ -1,0 +1,139 @@
+package granary.execution.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.crypto.Hash;
+import granary.protocol.register.Account;
+import granary.protocol.register.Filed;
+import granary.protocol.register.Hold;
+import granary.protocol.state.Entry;
+import granary.protocol.state.Outcome;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Operation.Transfer;
+import granary.protocol.transaction.Transaction;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+/** Whatever is sent, the {@link Auditor} must be content: every asset adds up, and the entries explain every balance. */
+class TradePropertiesTest {
+    @Property(tries = 40)
+    void refusedTransactionsMightAsWellNotHaveBeenSent(@ForAll long seed) {
+        var market = new Market();
+        var spared = new Market();
+        trade(market, seed, (header, transactions) -> {
+            List<Transaction> settled = transactions.stream()
+                    .filter(transaction -> outcomeOf(transaction, market) == Outcome.SETTLED)
+                    .toList();
+
+            assertThat(spared.runAt(header.timeMillis(), settled)).allMatch(Outcome.SETTLED::equals);
+            assertThat(withoutHeads(spared)).isEqualTo(withoutHeads(market));
+        });
+    }
+
+    @Property(tries = 40)
+    void neitherSlicesNorRestartsChangeARoot(@ForAll long seed) {
+        var market = new Market();
+        var random = new SplittableRandom(seed);
+        var twin = new ArrayList<>(List.of(new Market().ledger()));
+        trade(market, seed, (header, transactions) -> {
+            Ledger ledger = random.nextInt(4) == 0 ? restarted(twin.getLast(), market.fixture) : twin.getLast();
+            twin.add(ledger);
+            BlockRun run = ledger.begin(
+                    header,
+                    transactions.stream()
+                            .map(one -> Instructions.of(List.of(one)))
+                            .toList());
+            while (!run.isDone()) {
+                run.advance(random.nextInt(1, 4));
+            }
+
+            assertThat(ledger.finish(run).head()).isEqualTo(market.ledger().head());
+        });
+    }
+
+    @Test
+    void tradersMeetEveryKindOfEntryAndEveryRefusalOfAnOperation() {
+        var kinds = EnumSet.noneOf(Entry.Kind.class);
+        var outcomes = EnumSet.of(Outcome.CONFLICT, Outcome.REGISTER_FULL);
+        for (long seed = 0; seed < 5; seed++) {
+            var market = new Market();
+            trade(market, seed, (_, _) -> {
+                market.entries().forEach(entry -> kinds.add(entry.kind()));
+                market.results().forEach(result -> outcomes.add(result.outcome()));
+            });
+        }
+
+        assertThat(kinds).containsExactly(Entry.Kind.values());
+        assertThat(outcomes).containsExactly(Outcome.values());
+    }
+
+    /** So many that the overlay is filed several times within the block, while row 0 and account 7 go on changing. */
+    @Test
+    void blockMayChangeMoreRecordsThanAreKeptDecoded() {
+        var market = new Market();
+        market.by(Market.BANK).settle(Market.open(7, AssetId.UNIT));
+        Transaction[] transactions = LongStream.range(4, 5000)
+                .mapToObj(serial -> market.by(Market.BANK, 0, 7, 2 * serial + 1)
+                        .sign(
+                                Market.open(2 * serial + 1, AssetId.UNIT),
+                                new Transfer(0, 7, 1),
+                                new Transfer(7, 2 * serial + 1, 1),
+                                new Transfer(2 * serial + 1, 0, 1)))
+                .toArray(Transaction[]::new);
+
+        assertThat(market.run(transactions)).containsOnly(Outcome.SETTLED);
+    }
+
+    /** Now and then half a day passes, so that ended holds are removed. */
+    private static void trade(Market market, long seed, BiConsumer<BlockHeader, List<Transaction>> afterEachBlock) {
+        var traders = new Traders(market.fixture, seed);
+        for (int block = 1; block <= 60; block++) {
+            long nowMillis = market.now() + (block % 12 == 0 ? Hold.KEPT_MILLIS / 2 : 3);
+            List<Transaction> transactions =
+                    Stream.generate(() -> traders.next(nowMillis)).limit(15).toList();
+            market.runAt(nowMillis, transactions);
+            traders.learnFrom(market.entries());
+            afterEachBlock.accept(market.ledger().head().header(), transactions);
+        }
+    }
+
+    private static Outcome outcomeOf(Transaction transaction, Market market) {
+        return market.results().stream()
+                .filter(result -> result.key().equals(transaction.key()))
+                .findFirst()
+                .orElseThrow()
+                .outcome();
+    }
+
+    /** Heads are left out, since an entry holds its transaction's position among refused ones. */
+    private static List<Filed> withoutHeads(Market market) {
+        Ledger ledger = market.ledger();
+        return Stream.concat(
+                        IntStream.range(0, ledger.accounts().count()).mapToObj(ledger.accounts()::current),
+                        ledger.register().records())
+                .map(record -> record instanceof Account account ? Edits.withHead(account, Hash.ZERO) : record)
+                .toList();
+    }
+
+    private static Ledger restarted(Ledger was, Fixture fixture) {
+        AccountStates states =
+                was.accounts().states(IntStream.range(0, was.accounts().count()).toArray());
+        Register register = was.register().records().reduce(Register.EMPTY, Register::with, (_, later) -> later);
+        return new Ledger(
+                fixture.genesis,
+                was.head(),
+                new Accounts(fixture.opening, List.of(states).iterator()),
+                register,
+                was.window());
+    }
+}

@@ -1,0 +1,308 @@
+package granary.execution.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.register.Account;
+import granary.protocol.register.AccountProof;
+import granary.protocol.register.Branch;
+import granary.protocol.register.Filed;
+import granary.protocol.register.ProvenRecords;
+import granary.protocol.register.RecordKey;
+import granary.protocol.register.RecordProof;
+import granary.protocol.state.AccountRange;
+import granary.protocol.state.BlockRecord;
+import granary.protocol.state.Entry;
+import granary.protocol.state.Outcome;
+import granary.protocol.state.Receipt;
+import granary.protocol.state.Result;
+import granary.protocol.state.Seal;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verdict;
+import granary.protocol.verify.Verifier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A failure here means that a layout or a rule changed, which breaks every existing ledger, or every other client. */
+class TradeVectorsTest {
+    private static final String VALID = "valid";
+    private static final String MALFORMED = "malformed";
+    private static final String BAD_PROOF = "bad-proof";
+
+    private record Vector(String layout, String name, String verdict, Bytes bytes) {}
+
+    private final TradeStory story = new TradeStory();
+    private final List<Vector> vectors = new ArrayList<>();
+
+    TradeVectorsTest() {
+        addHistory();
+        addRecords();
+        addAccounts();
+        addForgeries();
+        addMalformed();
+    }
+
+    @Test
+    void theyAreThePublishedOnes() throws IOException {
+        String csv = vectors.stream()
+                .map(each -> String.join(
+                        ",",
+                        each.layout,
+                        each.name,
+                        each.verdict,
+                        HexFormat.of().formatHex(each.bytes.array())))
+                .collect(Collectors.joining("\n", "layout,name,verdict,hex\n", "\n"));
+        Path published = TradeStory.VECTORS.resolve("trade.csv");
+        if (Boolean.getBoolean("granary.rewriteVectors")) {
+            Files.writeString(published, csv);
+        }
+        assertThat(published).hasContent(csv);
+    }
+
+    @Test
+    void eachGetsItsVerdict() {
+        for (Vector each : vectors) {
+            assertThat(verdictOn(each)).as("%s %s", each.layout, each.name).isEqualTo(each.verdict);
+        }
+    }
+
+    @Test
+    void storyHasOneRefusalAndEveryOperation() {
+        assertThat(story.blocks.stream()
+                        .flatMap(block -> Fixture.resultsOf(block).stream())
+                        .map(Result::outcome))
+                .containsOnly(Outcome.SETTLED, Outcome.WRONG_ASSET)
+                .containsOnlyOnce(Outcome.WRONG_ASSET);
+        assertThat(story.transactions.stream()
+                        .flatMap(each -> each.body().operations().stream())
+                        .map(Object::getClass)
+                        .distinct())
+                .hasSize(Operation.class.getPermittedSubclasses().length);
+    }
+
+    private void addHistory() {
+        for (int i = 0; i < story.transactions.size(); i++) {
+            Transaction transaction = story.transactions.get(i);
+            String name = transaction == story.trade ? "trade" : String.valueOf(i);
+            vectors.add(new Vector("transaction", name, VALID, transaction.bytes()));
+            add("hash", "body-" + name, transaction.key().bodyHash());
+            List<Operation> operations = transaction.body().operations();
+            for (int step = 0; step < operations.size(); step++) {
+                add("operation", nameOf(operations.get(step)) + "-" + i + "-" + step, operations.get(step));
+            }
+        }
+        for (RanBlock block : story.blocks) {
+            add("block-record", String.valueOf(block.height()), block.record());
+            for (int index = 0; index < block.entries().count(); index++) {
+                Entry entry = block.entries().packed().get(index);
+                add("entry", entry.kind() + "-" + entry.sequence(), entry);
+                add("hash", "entry-" + entry.sequence(), entry.hash());
+            }
+        }
+        add("seal", "last", story.seal);
+        add("receipt", "trade", story.receipt(2, 0));
+        add("receipt", "wrong-asset", story.receipt(2, 1));
+    }
+
+    private void addRecords() {
+        List<Filed> records = story.ledger.register().records().toList();
+        for (int i = 0; i < records.size(); i++) {
+            Filed record = records.get(i);
+            String name = nameOf(record) + "-" + i;
+            add("record", name, record);
+            add("hash", "slot-" + name, record.key().slot());
+            add("record-proof", name, proofOf(record.key()));
+        }
+        add("record-proof", "absent-beside-another", proofOf(absentAsset(1)));
+        add("record-proof", "absent-in-an-empty-branch", proofOf(absentAsset(0)));
+        add("proven-records", "whole-register", story.ledger.register().prove(Branch.WHOLE));
+    }
+
+    private void addAccounts() {
+        add(
+                "account-proof",
+                "row",
+                new AccountProof.InTable(story.ledger.accounts().prove(AccountRange.of(3)), story.seal));
+        add("account-proof", "moved", inRegister(4));
+        add("account-proof", "opened", inRegister(TradeStory.BUYER_CASH));
+        add("account-proof", "absent", inRegister(99));
+    }
+
+    private void addForgeries() {
+        var key = new RecordKey.OfAccount(TradeStory.BUYER_CASH);
+        ProvenRecords truth = story.prove(key);
+        Account richer = Edits.after(
+                (Account) truth.records().getFirst(),
+                new Posting(new Posting.Cause(story.trade.key(), 0, 0), Entry.Kind.ISSUE, 0, 1, 0));
+        var forged = new LinkedHashMap<String, ProvenRecords>();
+        forged.put("changed", new ProvenRecords(List.of(richer), truth.path()));
+        forged.put("hidden", new ProvenRecords(List.of(), truth.path()));
+        forged.put(
+                "twice",
+                new ProvenRecords(
+                        List.of(truth.records().getFirst(), truth.records().getFirst()), truth.path()));
+        forged.put("absent-by-another-branch", story.prove(new RecordKey.OfAccount(TradeStory.SELLER_CASH)));
+        forged.forEach((name, proven) -> {
+            add("record-proof", name, BAD_PROOF, new RecordProof(key, proven, story.seal));
+            add("account-proof", name, BAD_PROOF, new AccountProof.InRegister(key.number(), proven, story.seal));
+        });
+        add(
+                "account-proof",
+                "row-that-has-moved",
+                MALFORMED,
+                out -> out.u8(1)
+                        .put(story.ledger.accounts().prove(AccountRange.of(4)))
+                        .put(story.seal));
+        add(
+                "account-proof",
+                "row-shown-as-absent",
+                MALFORMED,
+                out -> out.u8(2)
+                        .i64(3)
+                        .put(story.prove(new RecordKey.OfAccount(3)))
+                        .put(story.seal));
+    }
+
+    private void addMalformed() {
+        PublicKey key = story.trade.body().signers().getFirst();
+        add("operation", "unknown", MALFORMED, out -> out.u8(11).i64(0));
+        add("operation", "unknown-status", MALFORMED, out -> out.u8(6).i64(0).u8(3));
+        add(
+                "operation",
+                "threshold-of-none",
+                MALFORMED,
+                out -> out.u8(7).i64(0).u8(0).u8(1).put(key));
+        add(
+                "operation",
+                "threshold-above-keys",
+                MALFORMED,
+                out -> out.u8(7).i64(0).u8(2).u8(1).put(key));
+        add(
+                "operation",
+                "key-twice",
+                MALFORMED,
+                out -> out.u8(7).i64(0).u8(2).u8(2).put(key).put(key));
+        add(
+                "operation",
+                "code-in-small-letters",
+                MALFORMED,
+                out -> out.u8(3).u16(0).u8(1).u8('a').i64(0).i64(1));
+        add(
+                "operation",
+                "code-of-no-member",
+                MALFORMED,
+                out -> out.u8(3).u16(0xffff).u8(1).u8('A').i64(0).i64(1));
+        add(
+                "operation",
+                "scale-of-ten",
+                MALFORMED,
+                out -> out.u8(2).put(TradeStory.CASH).u8(1).u8(1).u8('a').u8(10).i64(0));
+        add(
+                "operation",
+                "name-with-a-line-break",
+                MALFORMED,
+                out -> out.u8(2)
+                        .put(TradeStory.CASH)
+                        .u8(1)
+                        .u8(2)
+                        .u8('a')
+                        .u8('\n')
+                        .u8(2)
+                        .i64(0));
+        add(
+                "operation",
+                "hold-of-step-32",
+                MALFORMED,
+                out -> out.u8(10).i64(0).put(story.lien.id()).u8(32));
+    }
+
+    private String verdictOn(Vector vector) {
+        Verifier verifier = story.verifier;
+        byte[] bytes = vector.bytes.array();
+        try {
+            return switch (vector.layout) {
+                case "transaction" ->
+                    wordFor(verifier.batches()
+                            .transactions(List.of(vector.bytes))
+                            .getFirst());
+                case "seal" -> wordFor(verifier.execution().seal(Reader.decode(bytes, Seal::read)));
+                case "receipt" -> wordFor(verifier.execution().receipt(Reader.decode(bytes, Receipt::read)));
+                case "record-proof" -> wordFor(verifier.register().record(Reader.decode(bytes, RecordProof::read)));
+                case "account-proof" -> wordFor(verifier.register().account(Reader.decode(bytes, AccountProof::read)));
+                case "proven-records" ->
+                    wordFor(verifier.register()
+                            .records(
+                                    verifier.execution().seal(story.seal).orThrow(),
+                                    Branch.WHOLE.slot(),
+                                    Reader.decode(bytes, ProvenRecords::read)));
+                case "operation" -> readsBack(bytes, Operation::read);
+                case "record" -> readsBack(bytes, Filed::read);
+                case "entry" -> readsBack(bytes, Entry::read);
+                case "block-record" -> readsBack(bytes, BlockRecord::read);
+                default -> readsBack(bytes, Hash::read);
+            };
+        } catch (MalformedException e) {
+            return MALFORMED;
+        }
+    }
+
+    /** One that is not on file, and whose way down ends at that many records. */
+    private RecordKey absentAsset(int neighbours) {
+        return IntStream.range(0, 1000)
+                .mapToObj(serial -> new RecordKey.OfAsset(new AssetId(0, "OATS-" + serial)))
+                .filter(key -> story.prove(key).records().size() == neighbours)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private RecordProof proofOf(RecordKey key) {
+        return new RecordProof(key, story.prove(key), story.seal);
+    }
+
+    private AccountProof inRegister(long number) {
+        return new AccountProof.InRegister(number, story.prove(new RecordKey.OfAccount(number)), story.seal);
+    }
+
+    private void add(String layout, String name, Encodable value) {
+        add(layout, name, VALID, value);
+    }
+
+    private void add(String layout, String name, String verdict, Encodable value) {
+        vectors.add(new Vector(layout, name, verdict, Bytes.wrap(value.encode())));
+    }
+
+    private static String readsBack(byte[] bytes, Function<Reader, Encodable> read) {
+        assertThat(Reader.decode(bytes, read).encode()).isEqualTo(bytes);
+        return VALID;
+    }
+
+    private static String wordFor(Verdict<?> verdict) {
+        return verdict instanceof Rejected<?>(Fault fault) ? fault.toString() : VALID;
+    }
+
+    private static String nameOf(Object value) {
+        return value.getClass()
+                .getSimpleName()
+                .replaceAll("(?<=.)([A-Z])", "-$1")
+                .toLowerCase(Locale.ROOT);
+    }
+}

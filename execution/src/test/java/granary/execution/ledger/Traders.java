@@ -1,0 +1,103 @@
+package granary.execution.ledger;
+
+import granary.protocol.state.Entry;
+import granary.protocol.transaction.AccountStatus;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Operation.DefineAsset;
+import granary.protocol.transaction.Operation.Issue;
+import granary.protocol.transaction.Operation.PlaceHold;
+import granary.protocol.transaction.Operation.PostHold;
+import granary.protocol.transaction.Operation.Redeem;
+import granary.protocol.transaction.Operation.Rekey;
+import granary.protocol.transaction.Operation.ReleaseHold;
+import granary.protocol.transaction.Operation.SetStatus;
+import granary.protocol.transaction.Operation.Transfer;
+import granary.protocol.transaction.Origins;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Makes up transactions of every kind over a few accounts and assets, so that many settle and many are refused. */
+final class Traders {
+    private static final int ACCOUNTS = 12;
+    private static final List<AssetId> ASSETS = List.of(Market.CASH, Market.CASH, Market.WHEAT, AssetId.UNIT);
+    private static final List<Long> ODD_NUMBERS =
+            List.of(0L, -1L, Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE - 500);
+
+    private final Fixture fixture;
+    private final RandomGenerator random;
+    private final List<HoldId> holds = new ArrayList<>();
+
+    Traders(Fixture fixture, long seed) {
+        this.fixture = fixture;
+        random = new SplittableRandom(seed);
+        holds.add(new HoldId(0, fixture.idAt(0), 0));
+    }
+
+    /** Nearly everybody signs. */
+    Transaction next(long nowMillis) {
+        List<Long> signers = LongStream.range(Market.BANK, ACCOUNTS)
+                .filter(signer -> signer == 0 || random.nextInt(16) > 0)
+                .boxed()
+                .toList();
+        long origin = random.nextBoolean() ? account() : Origins.ofMember(random.nextInt(2));
+        List<Operation> operations = Stream.generate(() -> operation(nowMillis))
+                .limit(Math.max(1, random.nextInt(-2, 5)))
+                .toList();
+        return fixture.transaction(TransactionId.at(nowMillis, random), origin, signers, operations);
+    }
+
+    void learnFrom(List<Entry> entries) {
+        entries.stream()
+                .filter(entry -> entry.kind() == Entry.Kind.HOLD)
+                .forEach(entry -> holds.add(HoldId.of(entry.transaction(), entry.step())));
+    }
+
+    private Operation operation(long nowMillis) {
+        return switch (random.nextInt(16)) {
+            case 0 -> new DefineAsset(pick(ASSETS), Market.GOODS, account());
+            case 1, 2 -> new Issue(pick(ASSETS), account(), amount());
+            case 3 -> new Redeem(pick(ASSETS), account(), amount());
+            case 4 -> Market.open(account(), pick(ASSETS));
+            case 5 ->
+                new SetStatus(
+                        account(), random.nextInt(3) > 0 ? AccountStatus.OPEN : pick(List.of(AccountStatus.values())));
+            case 6 ->
+                new Rekey(account(), Market.keys(random.nextInt(1, 3), random.nextInt(6), random.nextInt(6, ACCOUNTS)));
+            case 7, 8, 9 ->
+                new PlaceHold(
+                        account(),
+                        account(),
+                        amount(),
+                        account(),
+                        account(),
+                        random.nextBoolean() ? PlaceHold.NEVER : nowMillis + random.nextInt(-1, 12));
+            case 10, 11 -> new PostHold(hold(), amount());
+            case 12 -> new ReleaseHold(hold());
+            default -> new Transfer(account(), account(), amount());
+        };
+    }
+
+    private HoldId hold() {
+        return pick(holds.subList(Math.max(0, holds.size() - 4), holds.size()));
+    }
+
+    private long account() {
+        return random.nextInt(40) == 0 ? pick(ODD_NUMBERS) : random.nextInt(ACCOUNTS);
+    }
+
+    private long amount() {
+        return random.nextInt(20) == 0 ? pick(ODD_NUMBERS) : 50L * random.nextInt(1, 5);
+    }
+
+    private <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}
