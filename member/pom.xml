@@ -30,6 +30,10 @@
       <artifactId>runtime</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.granary</groupId>
+      <artifactId>client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.tomlj</groupId>
       <artifactId>tomlj</artifactId>
       <version>2.2.0</version>

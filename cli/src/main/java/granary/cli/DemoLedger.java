@@ -1,5 +1,6 @@
 package granary.cli;
 
+import granary.client.Wallet;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
@@ -46,6 +47,11 @@ record DemoLedger(LocalNetwork network) implements Ledger {
     @Override
     public Signer accountKey(long account) {
         return network.keys().account(account);
+    }
+
+    @Override
+    public Wallet wallet() {
+        return network.wallet();
     }
 
     @Override

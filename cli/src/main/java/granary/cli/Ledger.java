@@ -1,5 +1,6 @@
 package granary.cli;
 
+import granary.client.Wallet;
 import granary.member.ceremony.MemberFolder;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
@@ -32,7 +33,10 @@ sealed interface Ledger extends AutoCloseable permits DemoLedger, MemberLedger {
 
     Signer clientKey(int member);
 
+    /** The key that the account has unless it was given another. */
     Signer accountKey(long account);
+
+    Wallet wallet();
 
     /** Closed with this ledger. */
     Operator operator();

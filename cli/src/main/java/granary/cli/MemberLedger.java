@@ -1,5 +1,6 @@
 package granary.cli;
 
+import granary.client.Wallet;
 import granary.member.ceremony.MemberFolder;
 import granary.member.node.Address;
 import granary.protocol.crypto.Signer;
@@ -69,6 +70,11 @@ final class MemberLedger implements Ledger {
     @Override
     public Signer accountKey(long account) {
         return folder.accountsKey();
+    }
+
+    @Override
+    public Wallet wallet() {
+        return folder.wallet();
     }
 
     @Override

@@ -1,6 +1,8 @@
 package granary.cli;
 
+import granary.client.OperationFields;
 import granary.client.ReceiptFile;
+import granary.client.trade.Sentences;
 import granary.protocol.state.Receipt;
 import granary.protocol.transaction.Operation;
 import java.util.ArrayList;
@@ -31,19 +33,12 @@ final class VerifyCommand implements Callable<Integer> {
         fields.put("outcome", file.outcome().toString());
         fields.put("height", receipt.height());
         fields.put("position", receipt.position());
-        fields.put("operations", operations);
+        fields.put("operations", operations.stream().map(OperationFields::of).toList());
 
         var lines = new ArrayList<String>();
-        lines.add("Transfer %s: %s at height %d, position %d."
+        lines.add("Transaction %s: %s at height %d, position %d."
                 .formatted(receipt.key().id(), file.outcome(), receipt.height(), receipt.position()));
-        for (Operation operation : operations) {
-            lines.add(
-                    switch (operation) {
-                        case Operation.Transfer(long from, long to, long amount) ->
-                            "  %,d from account %d to account %d".formatted(amount, from, to);
-                        default -> "  " + operation;
-                    });
-        }
+        operations.forEach(operation -> lines.add("  " + Sentences.BARE.of(operation)));
         lines.add("Signed by %d orderers and %d executors."
                 .formatted(
                         receipt.seal().finalization().voters().count(),

@@ -9,7 +9,6 @@ import granary.protocol.state.ProvenBlock;
 import granary.protocol.state.ProvenResult;
 import granary.protocol.state.Receipt;
 import granary.protocol.state.Seal;
-import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Verifier;
@@ -48,13 +47,7 @@ public record ReceiptFile(Transaction transaction, Receipt receipt) {
                         Instant.ofEpochMilli(receipt.block().record().timeMillis())
                                 .toString());
         ArrayNode operations = json.putArray("operations");
-        for (Operation operation : transaction.body().operations()) {
-            switch (operation) {
-                case Operation.Transfer(long from, long to, long amount) ->
-                    operations.addObject().put("from", from).put("to", to).put("amount", amount);
-                default -> operations.addObject().put("bytes", HEX.formatHex(operation.encode()));
-            }
-        }
+        transaction.body().operations().forEach(operation -> operations.add(OperationFields.of(operation)));
         json.put("body_hash", transaction.key().bodyHash().toString());
         if (!isOwn()) {
             json.put("id_used_by", receipt.key().bodyHash().toString());

@@ -1,5 +1,7 @@
 package granary.member.ceremony;
 
+import granary.client.KeyFolder;
+import granary.client.Wallet;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
@@ -22,6 +24,7 @@ import java.util.Optional;
  * <pre>
  * member.key                   signs genesis, and lets the member's clients connect
  * accounts.key                 spends from those of its accounts that have no key of their own
+ * keys/NAME.key                any others that it has made for accounts
  * nodes/PUBLIC_KEY.key         one for each node
  * nodes/PUBLIC_KEY.never-run   there until that node's first folder is made
  * description.json             public
@@ -106,6 +109,11 @@ public final class MemberFolder {
 
     public Signer accountsKey() {
         return NodeFiles.signer(accountsKeyFile());
+    }
+
+    /** Only once it has joined a network. */
+    public Wallet wallet() {
+        return new MemberWallet(numberIn(genesis()), memberKey(), accountsKey(), new KeyFolder(dir));
     }
 
     /** Signs only if the member's own part is exactly what it described. Returns how it differs otherwise. */

@@ -1,5 +1,7 @@
 package granary.testbed.local;
 
+import granary.client.KeyFolder;
+import granary.client.Wallet;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
@@ -128,6 +130,10 @@ public final class LocalNetwork implements AutoCloseable {
     public DemoKeys keys() {
         return keys.orElseThrow(() -> new SetupException(
                 "this host only runs nodes. The accounts' keys are in the folders of the load hosts"));
+    }
+
+    public Wallet wallet() {
+        return new DemoWallet(keys(), new KeyFolder(dir()));
     }
 
     public boolean isTrial() {

@@ -1,0 +1,98 @@
+package granary.client;
+
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signer;
+import granary.runtime.KeyFile;
+import granary.runtime.NodeFiles;
+import granary.runtime.SetupException;
+import granary.runtime.disk.Folders;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Keys that a party has made and named, each in {@code keys/NAME.key}, which only its owner can read. Thread-safe. */
+public final class KeyFolder {
+    private static final Pattern NAME = Pattern.compile("[a-z][a-z0-9-]{0,39}");
+    private static final String SUFFIX = ".key";
+
+    private final Path folder;
+    private final SortedMap<String, Signer> read = new TreeMap<>();
+
+    /** @param dir the folder of a local network or of a member, or any other */
+    public KeyFolder(Path dir) {
+        folder = dir.resolve("keys");
+    }
+
+    public static boolean isName(String text) {
+        return NAME.matcher(text).matches();
+    }
+
+    public Path fileOf(String name) {
+        if (!isName(name)) {
+            throw new SetupException(
+                    "a key's name starts with a letter, and has up to 40 small letters, digits and dashes");
+        }
+        return folder.resolve(name + SUFFIX);
+    }
+
+    /** The key is on disk before anybody learns its public half, and appears whole or not at all. */
+    public PublicKey create(String name) {
+        Path file = fileOf(name);
+        byte[] seed = new byte[KeyFile.BYTES];
+        new SecureRandom().nextBytes(seed);
+        PublicKey key = Ed25519.SCHEME.signer(seed).publicKey();
+        Path partial = folder.resolve(key + ".partial");
+        try {
+            Files.createDirectories(
+                    folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            KeyFile.create(partial, seed);
+            try {
+                Files.createLink(file, partial);
+            } finally {
+                Files.delete(partial);
+            }
+            Folders.sync(folder);
+            Folders.sync(folder.toAbsolutePath().resolveSibling("."));
+            return key;
+        } catch (FileAlreadyExistsException e) {
+            throw new SetupException(e.getFile() + " exists already, and a key is never overwritten", e);
+        } catch (IOException e) {
+            throw new SetupException("cannot write " + file + ": " + e, e);
+        }
+    }
+
+    /** By name. It includes those that other processes have made meanwhile. */
+    public synchronized SortedMap<String, Signer> all() {
+        if (Files.isDirectory(folder)) {
+            try (Stream<Path> files = Files.list(folder)) {
+                files.map(file -> file.getFileName().toString())
+                        .filter(name -> name.endsWith(SUFFIX))
+                        .map(name -> name.substring(0, name.length() - SUFFIX.length()))
+                        .filter(KeyFolder::isName)
+                        .forEach(name -> read.computeIfAbsent(name, _ -> NodeFiles.signer(fileOf(name))));
+            } catch (IOException e) {
+                throw new SetupException("cannot read " + folder + ": " + e, e);
+            }
+        }
+        return new TreeMap<>(read);
+    }
+
+    public synchronized Optional<Signer> find(PublicKey key) {
+        return among(read, key).or(() -> among(all(), key));
+    }
+
+    private static Optional<Signer> among(SortedMap<String, Signer> signers, PublicKey key) {
+        return signers.values().stream()
+                .filter(signer -> signer.publicKey().equals(key))
+                .findFirst();
+    }
+}

@@ -1,0 +1,49 @@
+package granary.client.trade;
+
+import granary.client.trade.TradeException.Reason;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** Between decimal text and minor units. Nothing is ever rounded. */
+public final class Amounts {
+    private static final Pattern DECIMAL = Pattern.compile("[0-9]{1,30}(\\.[0-9]{1,30})?");
+
+    private Amounts() {}
+
+    /** Takes only digits and one point, since a comma means one thing in Kansas and another in Picardy. */
+    public static long parse(String text, int scale) {
+        if (!DECIMAL.matcher(text).matches()) {
+            throw Reason.BAD_AMOUNT.because(SafeText.quoted(text) + " is not an amount: write it like 1250 or 12.50");
+        }
+        var amount = new BigDecimal(text);
+        if (amount.scale() > scale) {
+            throw Reason.WRONG_SCALE.because("%s has %d decimal place%s, but the asset has %s"
+                    .formatted(text, amount.scale(), amount.scale() == 1 ? "" : "s", scale == 0 ? "none" : scale));
+        }
+        BigInteger minorUnits = amount.setScale(scale).unscaledValue();
+        if (minorUnits.signum() == 0) {
+            throw Reason.BAD_AMOUNT.because("an amount must be above 0");
+        }
+        if (minorUnits.bitLength() >= Long.SIZE) {
+            throw Reason.BAD_AMOUNT.because(
+                    text + " is more than the largest amount, " + format(Long.MAX_VALUE, scale));
+        }
+        return minorUnits.longValueExact();
+    }
+
+    public static String format(long minorUnits, int scale) {
+        return BigDecimal.valueOf(minorUnits, scale).toPlainString();
+    }
+
+    /** With commas between the thousands, for people. */
+    public static String grouped(long minorUnits, int scale) {
+        return grouped(BigInteger.valueOf(minorUnits), scale);
+    }
+
+    /** The same for a sum, which may not fit in 64 bits. */
+    public static String grouped(BigInteger minorUnits, int scale) {
+        return String.format(Locale.ROOT, "%,." + scale + "f", new BigDecimal(minorUnits, scale));
+    }
+}

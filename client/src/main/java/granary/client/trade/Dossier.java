@@ -1,0 +1,138 @@
+package granary.client.trade;
+
+import granary.client.trade.TradeException.Reason;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.register.Account;
+import granary.protocol.register.AccountProof;
+import granary.protocol.register.Asset;
+import granary.protocol.register.Hold;
+import granary.protocol.register.MemberBook;
+import granary.protocol.register.RecordKey;
+import granary.protocol.register.RecordProof;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.HoldId;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one request needs to know of the ledger, each thing with its proof. It looks a thing up when first asked, which
+ * blocks, and then never again. For one thread.
+ */
+public final class Dossier {
+    /** Gives only proofs that have been verified, and are of what was asked. */
+    public interface Source {
+        AccountProof account(long number);
+
+        RecordProof record(RecordKey key);
+    }
+
+    private final Genesis genesis;
+    private final Source source;
+    private final Map<Long, AccountProof> accounts = new LinkedHashMap<>();
+    private final Map<RecordKey, RecordProof> records = new LinkedHashMap<>();
+
+    public Dossier(Genesis genesis, Source source) {
+        this.genesis = genesis;
+        this.source = source;
+    }
+
+    /** One that knows these verified proofs and no more. */
+    static Dossier of(Genesis genesis, List<AccountProof> accounts, List<RecordProof> records) {
+        return new Dossier(genesis, new Source() {
+            @Override
+            public AccountProof account(long number) {
+                return accounts.stream()
+                        .filter(proof -> proof.number() == number)
+                        .findFirst()
+                        .orElseThrow(() -> Reason.BAD_DRAFT.because("it has no proof of account " + number));
+            }
+
+            @Override
+            public RecordProof record(RecordKey key) {
+                return records.stream()
+                        .filter(proof -> proof.key().equals(key))
+                        .findFirst()
+                        .orElseThrow(
+                                () -> Reason.BAD_DRAFT.because("it has no proof of an asset or hold that it names"));
+            }
+        });
+    }
+
+    public Genesis genesis() {
+        return genesis;
+    }
+
+    public AccountProof proofOf(long account) {
+        return accounts.computeIfAbsent(account, source::account);
+    }
+
+    public RecordProof proofOf(RecordKey key) {
+        return records.computeIfAbsent(key, source::record);
+    }
+
+    public Account account(long number) {
+        if (number < 0) {
+            throw Reason.UNKNOWN_ACCOUNT.because("there is no account " + number + ": their numbers start at 0");
+        }
+        return proofOf(number)
+                .account()
+                .orElseThrow(() -> Reason.UNKNOWN_ACCOUNT.because("there is no account " + number));
+    }
+
+    public Asset asset(AssetId id) {
+        if (id.equals(AssetId.UNIT)) {
+            throw Reason.WRONG_ASSET.because("UNIT has no issuer: genesis fixed how much of it there is");
+        }
+        return proofOf(new RecordKey.OfAsset(id))
+                .record()
+                .map(Asset.class::cast)
+                .orElseThrow(() -> Reason.UNKNOWN_ASSET.because("there is no asset " + id));
+    }
+
+    public int scale(AssetId id) {
+        return id.equals(AssetId.UNIT) ? 0 : asset(id).goods().scale();
+    }
+
+    public Hold hold(HoldId id) {
+        return proofOf(new RecordKey.OfHold(id))
+                .record()
+                .map(Hold.class::cast)
+                .orElseThrow(() -> Reason.UNKNOWN_HOLD.because(
+                        "there is no hold " + id + ": it was never placed, or ended more than a day ago"));
+    }
+
+    /** The lowest number above all its accounts that this member may open. */
+    public long nextAccount(int member) {
+        return proofOf(new RecordKey.OfBook(member))
+                .record()
+                .map(MemberBook.class::cast)
+                .orElse(MemberBook.empty(member))
+                .nextAccount(genesis);
+    }
+
+    /** One that starts empty and learns from this one, so that it ends up with only what it was asked. */
+    Dossier extract() {
+        return new Dossier(genesis, new Source() {
+            @Override
+            public AccountProof account(long number) {
+                return proofOf(number);
+            }
+
+            @Override
+            public RecordProof record(RecordKey key) {
+                return proofOf(key);
+            }
+        });
+    }
+
+    Collection<AccountProof> accountProofs() {
+        return Collections.unmodifiableCollection(accounts.values());
+    }
+
+    Collection<RecordProof> recordProofs() {
+        return Collections.unmodifiableCollection(records.values());
+    }
+}

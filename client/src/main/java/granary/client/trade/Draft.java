@@ -1,0 +1,197 @@
+package granary.client.trade;
+
+import granary.client.Wallet;
+import granary.client.trade.TradeException.Reason;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.MerklePath;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signature;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.transaction.Authorisation;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import granary.protocol.transaction.TransactionKey;
+import granary.protocol.verify.Verifier;
+import java.security.SecureRandom;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A body on its way from signer to signer, with the signatures so far and the proofs that explain it. */
+public final class Draft {
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final Body body;
+    private final Dossier dossier;
+    private final Subjects subjects;
+    private final List<Party> parties;
+    private final Map<PublicKey, Signature> signatures;
+
+    /** The signatures must have been checked. */
+    Draft(Body body, Dossier known, Map<PublicKey, Signature> signatures) {
+        int signedBytes = body.encode().length + body.signers().size() * Authorisation.encodedBytes(0, 1);
+        if (signedBytes > Transaction.MAX_BYTES) {
+            throw tooLarge();
+        }
+        this.body = body;
+        this.signatures = Map.copyOf(signatures);
+        dossier = known.extract();
+        subjects = Subjects.of(body, dossier);
+        parties = new Parties(body.operations(), subjects).all();
+    }
+
+    /**
+     * Chooses the origin and the signers, and signs nothing.
+     *
+     * @param preferred where an account has more keys than it needs, these are named first, and then the wallet's
+     */
+    public static Draft of(
+            TransactionId id,
+            List<Operation> operations,
+            Bytes memo,
+            Dossier dossier,
+            Wallet wallet,
+            Collection<PublicKey> preferred) {
+        if (memo.length() > Transaction.MAX_BYTES) {
+            throw tooLarge();
+        }
+        var parties = new Parties(operations, Subjects.of(operations, dossier));
+        List<PublicKey> signers = parties.chooseKeys(wallet, preferred);
+        var body = new Body(Body.networkTag(dossier.genesis()), id, parties.origin(), signers, operations, memo);
+        return new Draft(body, dossier, Map.of());
+    }
+
+    /** A new id, under which a transaction can run from that time on and for as long as genesis allows. */
+    public static TransactionId idOpeningAt(Genesis genesis, long opensMillis) {
+        long timeMillis = opensMillis + genesis.timing().idSkewMillis();
+        if (opensMillis < 0 || timeMillis >>> 48 != 0) {
+            throw Reason.MALFORMED.because("no transaction can run at that time");
+        }
+        return TransactionId.at(timeMillis, RANDOM);
+    }
+
+    /** Checks every proof and signature, with no network. */
+    public static Draft read(String json, Verifier verifier) {
+        return read(Fields.parse(json), verifier);
+    }
+
+    public static Draft read(JsonNode json, Verifier verifier) {
+        return DraftFile.read(json, verifier);
+    }
+
+    public ObjectNode toJson() {
+        return DraftFile.write(this);
+    }
+
+    public Body body() {
+        return body;
+    }
+
+    public TransactionKey key() {
+        return new TransactionKey(body.origin(), body.id(), body.hash());
+    }
+
+    public Dossier dossier() {
+        return dossier;
+    }
+
+    /** With their keys as the proofs show them. */
+    public List<Party> parties() {
+        return parties;
+    }
+
+    public long opensMillis() {
+        return body.id().opensMillis(dossier.genesis().timing());
+    }
+
+    public long closesMillis() {
+        return body.id().closesMillis(dossier.genesis().timing());
+    }
+
+    public Optional<Signature> signature(PublicKey key) {
+        return Optional.ofNullable(signatures.get(key));
+    }
+
+    /** The keys that have yet to sign. */
+    public List<PublicKey> missing() {
+        return body.signers().stream()
+                .filter(key -> !signatures.containsKey(key))
+                .toList();
+    }
+
+    public List<Party> signedForBy(PublicKey key) {
+        return parties.stream()
+                .filter(party -> party.keys().keys().contains(key))
+                .toList();
+    }
+
+    /** Those of the body's signers that the wallet has, whether or not they have signed. */
+    public List<Signer> signersIn(Wallet wallet) {
+        return body.signers().stream()
+                .flatMap(key -> signedForBy(key).stream()
+                        .flatMap(party -> party.signerIn(wallet, key).stream())
+                        .limit(1))
+                .toList();
+    }
+
+    /** With whichever signatures the wallet can add, which may be none. */
+    public Draft signedBy(Wallet wallet) {
+        return signedBy(signersIn(wallet));
+    }
+
+    public Draft signedBy(List<Signer> signers) {
+        var more = new HashMap<>(signatures);
+        for (Signer signer : signers) {
+            if (!body.signers().contains(signer.publicKey())) {
+                throw Reason.NOT_A_SIGNER.because("this draft needs no signature from the key " + signer.publicKey());
+            }
+            more.computeIfAbsent(
+                    signer.publicKey(),
+                    _ -> Authorisation.sign(dossier.genesis(), signer, List.of(body.hash()))
+                            .getFirst()
+                            .signature());
+        }
+        return new Draft(body, dossier, more);
+    }
+
+    public Transaction transaction() {
+        List<PublicKey> missing = missing();
+        if (!missing.isEmpty()) {
+            throw Reason.MISSING_SIGNER.because(missing.stream()
+                    .map(this::nameOf)
+                    .collect(Collectors.joining(", ", "it is not yet signed by ", "")));
+        }
+        return Transaction.of(
+                body,
+                body.signers().stream()
+                        .map(key -> alone(signature(key).orElseThrow()))
+                        .toList());
+    }
+
+    /** The start of the key, and for whom it signs. */
+    public String nameOf(PublicKey key) {
+        List<String> names = signedForBy(key).stream().map(Party::toString).toList();
+        return "key %s for %s"
+                .formatted(key.toString().substring(0, 16), names.isEmpty() ? "nobody" : String.join(" and ", names));
+    }
+
+    Subjects subjects() {
+        return subjects;
+    }
+
+    static Authorisation alone(Signature signature) {
+        return new Authorisation(signature, 0, 1, MerklePath.EMPTY);
+    }
+
+    private static TradeException tooLarge() {
+        return Reason.TOO_LARGE.because("signed, it would have more than " + Transaction.MAX_BYTES + " bytes");
+    }
+}

@@ -1,0 +1,114 @@
+package granary.client.trade;
+
+import granary.client.trade.TradeException.Reason;
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.JoinMemory;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signature;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Statement;
+import granary.protocol.register.AccountProof;
+import granary.protocol.register.RecordProof;
+import granary.protocol.transaction.Body;
+import granary.protocol.verify.Verdict;
+import granary.protocol.verify.Verifier;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A draft as JSON. No field may be added, so nobody can put words into it that its body does not say. */
+final class DraftFile {
+    private static final String FORMAT = "granary-draft-1";
+    /** A hold names four accounts, and no operation names more. */
+    private static final int MAX_PROOFS = 4 * Body.MAX_OPERATIONS;
+
+    private DraftFile() {}
+
+    static ObjectNode write(Draft draft) {
+        ObjectNode json = JsonNodeFactory.instance
+                .objectNode()
+                .put("format", FORMAT)
+                .put("network", draft.dossier().genesis().network().toString())
+                .put("body", base64(draft.body()));
+        ArrayNode signatures = json.putArray("signatures");
+        for (PublicKey key : draft.body().signers()) {
+            draft.signature(key)
+                    .ifPresent(signature ->
+                            signatures.addObject().put("key", key.toString()).put("signature", base64(signature)));
+        }
+        ObjectNode proofs = json.putObject("proofs");
+        ArrayNode accounts = proofs.putArray("accounts");
+        draft.dossier().accountProofs().forEach(proof -> accounts.add(base64(proof)));
+        ArrayNode records = proofs.putArray("records");
+        draft.dossier().recordProofs().forEach(proof -> records.add(base64(proof)));
+        return json;
+    }
+
+    static Draft read(JsonNode json, Verifier verifier) {
+        try {
+            return check(new Fields(json), verifier);
+        } catch (MalformedException | TradeException e) {
+            throw Reason.BAD_DRAFT.because("the draft cannot be trusted: " + e.getMessage());
+        }
+    }
+
+    private static Draft check(Fields in, Verifier verifier) {
+        Genesis genesis = verifier.genesis();
+        MalformedException.require(in.text("format").equals(FORMAT), "its format is not " + FORMAT);
+        Body body = Reader.decode(Fields.bytes(in.get("body"), "body"), Body::read);
+        MalformedException.require(
+                in.text("network").equals(genesis.network().toString())
+                        && body.networkTag() == Body.networkTag(genesis),
+                "it is for another network");
+        Map<PublicKey, Signature> signatures = signatures(in.list("signatures"), body, genesis);
+        var proofs = new Fields(in.get("proofs"));
+        var dossier = Dossier.of(
+                genesis,
+                proofs(proofs.list("accounts"), AccountProof::read, verifier.register()::account),
+                proofs(proofs.list("records"), RecordProof::read, verifier.register()::record));
+        proofs.requireAllRead();
+        in.requireAllRead();
+        return new Draft(body, dossier, signatures);
+    }
+
+    private static Map<PublicKey, Signature> signatures(List<JsonNode> items, Body body, Genesis genesis) {
+        var signatures = new HashMap<PublicKey, Signature>();
+        for (JsonNode item : items) {
+            var in = new Fields(item);
+            PublicKey key = Fields.key(in.get("key"), "key");
+            Signature signature = Signature.of(Fields.bytes(in.get("signature"), "signature"));
+            in.requireAllRead();
+            MalformedException.require(
+                    body.signers().contains(key) && signatures.put(key, signature) == null,
+                    "it has a signature that it does not need");
+            Statement signed =
+                    Objects.requireNonNull(Draft.alone(signature).statementFor(body.hash(), new JoinMemory()));
+            MalformedException.require(
+                    Ed25519.SCHEME.verify(key, genesis.bytesToSign(signed), signature),
+                    "the key " + key + " did not sign this body");
+        }
+        return signatures;
+    }
+
+    private static <T> List<T> proofs(List<JsonNode> items, Function<Reader, T> read, Function<T, Verdict<T>> verify) {
+        MalformedException.require(items.size() <= MAX_PROOFS, "it has more proofs than a transaction can need");
+        return items.stream()
+                .map(item -> Reader.decode(Fields.bytes(item, "proofs"), read))
+                .map(proof -> verify.apply(proof).orThrow().value())
+                .toList();
+    }
+
+    private static String base64(Encodable value) {
+        return Base64.getEncoder().encodeToString(value.encode());
+    }
+}

@@ -1,0 +1,52 @@
+package granary.client.trade;
+
+import java.util.Locale;
+
+/** Why a request was not turned into a transaction. Nothing was sent. The message is for people. */
+public final class TradeException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    public enum Reason {
+        MALFORMED,
+        BAD_AMOUNT,
+        /** More decimal places than the asset has. */
+        WRONG_SCALE,
+        WRONG_ASSET,
+        UNKNOWN_ACCOUNT,
+        UNKNOWN_ASSET,
+        UNKNOWN_HOLD,
+        MISSING_SIGNER,
+        /** A key was offered that the transaction has no use for. */
+        NOT_A_SIGNER,
+        /** A draft that is broken, forged or for another network. */
+        BAD_DRAFT,
+        TOO_LARGE,
+        /** No executor proved in time what had to be looked up. The only one for which trying again may help. */
+        UNANSWERED;
+
+        TradeException because(String problem) {
+            return new TradeException(this, problem);
+        }
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        }
+    }
+
+    private final Reason reason;
+
+    public TradeException(Reason reason, String problem) {
+        // No stack trace: a file can have a hundred thousand of these.
+        super(problem, null, false, false);
+        this.reason = reason;
+    }
+
+    public Reason reason() {
+        return reason;
+    }
+
+    TradeException in(String place) {
+        return reason.because(place + ": " + getMessage());
+    }
+}

@@ -1,0 +1,20 @@
+package granary.member.ceremony;
+
+import granary.client.KeyFolder;
+import granary.client.Wallet;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signer;
+import java.util.Optional;
+
+/** Signs with the keys in one member's folder, and no others. */
+record MemberWallet(int self, Signer ownKey, Signer accountsKey, KeyFolder named) implements Wallet {
+    @Override
+    public Optional<Signer> signer(long account, PublicKey key) {
+        return accountsKey.publicKey().equals(key) ? Optional.of(accountsKey) : named.find(key);
+    }
+
+    @Override
+    public Optional<Signer> memberKey(int member) {
+        return member == self ? Optional.of(ownKey) : Optional.empty();
+    }
+}

@@ -1,0 +1,24 @@
+package granary.testbed.local;
+
+import granary.client.KeyFolder;
+import granary.client.Wallet;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signer;
+import java.util.Optional;
+
+/** Signs for every member of a local network, and for every account whose key was derived or made in its folder. */
+record DemoWallet(DemoKeys derived, KeyFolder named) implements Wallet {
+    @Override
+    public Optional<Signer> signer(long account, PublicKey key) {
+        return Optional.of(derived.account(account))
+                .filter(signer -> signer.publicKey().equals(key))
+                .or(() -> named.find(key));
+    }
+
+    @Override
+    public Optional<Signer> memberKey(int member) {
+        return member >= 0 && member < NetworkPlan.MEMBERS
+                ? Optional.of(derived.memberClient(member))
+                : Optional.empty();
+    }
+}
