@@ -25,6 +25,7 @@
     <module>runtime</module>
     <module>client</module>
     <module>member</module>
+    <module>gateway</module>
     <module>testbed</module>
     <module>cli</module>
   </modules>
@@ -78,6 +79,11 @@
       <dependency>
         <groupId>org.granary</groupId>
         <artifactId>member</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.granary</groupId>
+        <artifactId>gateway</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

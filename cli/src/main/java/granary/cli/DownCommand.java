@@ -6,7 +6,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "down", description = "Stop the local network's nodes. Its data is kept.")
+@Command(name = "down", description = "Stop the local network's nodes and gateway. Its data is kept.")
 final class DownCommand implements Callable<Integer> {
     @Mixin
     CommonOptions common;

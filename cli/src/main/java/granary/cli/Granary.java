@@ -21,6 +21,7 @@ import picocli.CommandLine.TypeConversionException;
             DownCommand.class,
             StatusCommand.class,
             NodeCommand.class,
+            GatewayCommand.class,
             CeremonyCommand.class,
             SimCommand.class,
             TransferCommand.class,

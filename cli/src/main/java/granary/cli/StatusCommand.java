@@ -54,6 +54,7 @@ final class StatusCommand implements Callable<Integer> {
                 "nodes",
                 reports.stream().map(report -> asJson(report, withFigures)).toList());
         status.put("genesis", network.genesisFile().toString());
+        status.putAll(GatewayCommand.asJson(network.dir()));
         return status;
     }
 
@@ -89,6 +90,7 @@ final class StatusCommand implements Callable<Integer> {
             lines.add(row("NODE", "STATE", "HEIGHT", "PID", "ADDRESS", ""));
             listed.forEach(report -> lines.add(row(report)));
         }
+        GatewayCommand.forPeople(network.dir()).ifPresent(gateway -> lines.add("\n" + gateway));
         return String.join("\n", lines);
     }
 

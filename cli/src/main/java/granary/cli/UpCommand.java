@@ -3,6 +3,7 @@ package granary.cli;
 import granary.client.Answer;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.SetupException;
+import granary.testbed.local.LocalGateway;
 import granary.testbed.local.LocalNetwork;
 import granary.testbed.local.NetworkPlan;
 import granary.testbed.local.NetworkPlan.Signing;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -68,7 +70,11 @@ final class UpCommand implements Callable<Integer> {
                     started == nodes.size()
                             ? "Starting " + started + " nodes."
                             : "Starting " + started + " of the " + nodes.size() + " nodes; the rest are running.");
+            Optional<LocalGateway> gateway =
+                    network.isTrial() ? Optional.empty() : Optional.of(new LocalGateway(network.dir()));
+            gateway.ifPresent(LocalGateway::start);
             Startup.await(network, common::progress);
+            gateway.ifPresent(LocalGateway::awaitListening);
             common.progress("Sending a first transfer.");
             return report(network, FirstTransfer.send(network));
         }
@@ -121,7 +127,10 @@ final class UpCommand implements Callable<Integer> {
         if (first instanceof Answer.Saved saved) {
             String news = "The ledger is up. A first transfer was saved at height %,d, and its receipt verified."
                     .formatted(saved.height());
-            common.print(json, news + margins + whatToTry(network));
+            String gateway = GatewayCommand.forPeople(network.dir())
+                    .map(line -> line + "\n\n")
+                    .orElse("");
+            common.print(json, news + margins + gateway + whatToTry(network));
             return ExitCode.DONE;
         }
         String news = "The nodes are running, but the outcome of a first transfer is " + first + ".";

@@ -20,10 +20,10 @@ import org.tomlj.TomlParseResult;
 import org.tomlj.TomlPosition;
 
 /** A flat TOML file, read so that all of its mistakes are told at once, each with its line and its fix. */
-final class Settings {
+public final class Settings {
     private static final int NO_LINE = Integer.MAX_VALUE;
 
-    record Key(String name, String exampleValue) {
+    public record Key(String name, String exampleValue) {
         String exampleLine() {
             return name + " = " + exampleValue;
         }
@@ -41,7 +41,7 @@ final class Settings {
     }
 
     /** Bad syntax is told at once, since the keys that it swallows would seem to be missing. */
-    static Settings read(Path file, List<Key> known) {
+    public static Settings read(Path file, List<Key> known) {
         String text = contents(file);
         var settings = new Settings(file, Toml.parse(text));
         settings.toml.errors().forEach(error -> settings.badSyntax(error, text, known));
@@ -60,7 +60,7 @@ final class Settings {
         return text(key).flatMap(checking(key, this::besideFile));
     }
 
-    Optional<String> text(Key key) {
+    public Optional<String> text(Key key) {
         return value(key, String.class, "text in quotes");
     }
 
@@ -69,7 +69,7 @@ final class Settings {
     }
 
     /** The same step, except that its complaint becomes a mistake on the key's line. */
-    <A, B> Function<A, Optional<B>> checking(Key key, Function<A, B> step) {
+    public <A, B> Function<A, Optional<B>> checking(Key key, Function<A, B> step) {
         return value -> {
             try {
                 return Optional.of(step.apply(value));
@@ -80,7 +80,7 @@ final class Settings {
         };
     }
 
-    void requireNoMistakes() {
+    public void requireNoMistakes() {
         if (!mistakes.isEmpty()) {
             throw new SetupException(mistakes.stream()
                     .sorted(Comparator.comparingInt(Mistake::line))

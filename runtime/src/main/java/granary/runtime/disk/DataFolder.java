@@ -19,6 +19,8 @@ public final class DataFolder implements AutoCloseable {
     /** Closing any descriptor of a file drops the process's lock on it, so a held one must not be opened again. */
     private static final Set<Path> HELD = ConcurrentHashMap.newKeySet();
 
+    private static final String DATABASE = "db";
+
     private final Path path;
     private final Layer layer;
     private final FileChannel lock;
@@ -31,16 +33,29 @@ public final class DataFolder implements AutoCloseable {
 
     /** Makes the folder if it is missing. */
     public static DataFolder hold(Path folder, Layer layer) {
+        return hold(folder, layer, "another node");
+    }
+
+    private static DataFolder hold(Path folder, Layer layer, String rival) {
         try {
             Path path = Files.createDirectories(folder).toRealPath();
             FileChannel lock = HELD.add(path) ? tryLock(path) : null;
             if (lock == null) {
-                throw new DiskFailedException("the data folder " + folder + " is in use by another node");
+                throw new DiskFailedException("the data folder " + folder + " is in use by " + rival);
             }
             return new DataFolder(path, layer, lock);
         } catch (IOException e) {
             throw new DiskFailedException("cannot use the data folder " + folder + ": " + e, e);
         }
+    }
+
+    /** For a client's own data, which gets the small buffers of a storage node. */
+    public static DataFolder holdForClient(Path folder) {
+        return hold(folder, Layer.STORAGE, "another process");
+    }
+
+    public static boolean holdsData(Path folder) {
+        return Files.exists(folder.resolve(DATABASE).resolve("CURRENT"));
     }
 
     public boolean isEmpty() {
@@ -103,7 +118,7 @@ public final class DataFolder implements AutoCloseable {
     }
 
     private Path database() {
-        return path.resolve("db");
+        return path.resolve(DATABASE);
     }
 
     private static @Nullable FileChannel tryLock(Path path) throws IOException {

@@ -52,6 +52,11 @@ final class JavaCommand {
                         ProcessBuilder.Redirect.appendTo(layout.log(node).toFile()));
     }
 
+    /** For a program that outlives the command that starts it. */
+    static ProcessBuilder detached(List<String> arguments) {
+        return java(Files.isExecutable(SETSID) ? List.of(SETSID.toString()) : List.of(), arguments);
+    }
+
     private static ProcessBuilder java(List<String> wrapper, List<String> arguments) {
         var words = new ArrayList<>(wrapper);
         words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());

@@ -16,7 +16,6 @@ import granary.runtime.NodeFiles;
 import granary.runtime.Operator;
 import granary.runtime.SetupException;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -105,6 +104,7 @@ public final class LocalNetwork implements AutoCloseable {
 
     /** Stops whatever runs from the folder, even if its genesis file is broken, and returns the nodes that did. */
     public static List<NodeId> stopAll(Path dir) {
+        new LocalGateway(dir).stop();
         var processes = new Processes(new Layout(dir));
         List<NodeId> running = processes.running(processes.nodes());
         processes.stop(running);
@@ -248,16 +248,9 @@ public final class LocalNetwork implements AutoCloseable {
         return reports.stream().map(CompletableFuture::join).toList();
     }
 
-    /** The last line of a node's log that is not part of a stack trace: why it ended, if it has. */
+    /** Why a node ended, if it has. */
     public String lastWords(NodeId node) {
-        try (Stream<String> lines = Files.lines(layout.log(node), StandardCharsets.ISO_8859_1)) {
-            return lines.filter(line -> !line.isBlank() && !line.startsWith("\t"))
-                    .reduce((_, later) -> later)
-                    .map(line -> line.replaceFirst("^granary: ", ""))
-                    .orElse("its log is empty");
-        } catch (IOException e) {
-            return "it has no log";
-        }
+        return Processes.lastWords(layout.log(node));
     }
 
     /** Connected as the exchange, or as the owner of a trial's host, and closed with this network. */

@@ -82,7 +82,7 @@ final class PortRange implements AutoCloseable {
         return guards.size() == firsts.size();
     }
 
-    private static boolean isFree(int port) {
+    static boolean isFree(int port) {
         Optional<ServerSocket> socket = listen(port);
         socket.ifPresent(PortRange::release);
         return socket.isPresent();

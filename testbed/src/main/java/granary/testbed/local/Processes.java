@@ -7,7 +7,9 @@ import granary.protocol.genesis.NodeId;
 import granary.runtime.SetupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -56,7 +58,7 @@ final class Processes {
             List<NodeId> stopped =
                     nodes.stream().distinct().filter(node -> of(node).isEmpty()).toList();
             for (NodeId node : stopped) {
-                launch(node, command.of(node, launcher));
+                launch(pidFile(node), command.of(node, launcher));
             }
             return stopped;
         });
@@ -95,10 +97,22 @@ final class Processes {
         }
     }
 
-    private void launch(NodeId node, ProcessBuilder command) throws IOException {
+    /** The last line of a log that is not part of a stack trace: why its process ended, if it has. */
+    static String lastWords(Path log) {
+        try (Stream<String> lines = Files.lines(log, StandardCharsets.ISO_8859_1)) {
+            return lines.filter(line -> !line.isBlank() && !line.startsWith("\t"))
+                    .reduce((_, later) -> later)
+                    .map(line -> line.replaceFirst("^granary: ", ""))
+                    .orElse("its log is empty");
+        } catch (IOException e) {
+            return "it has no log";
+        }
+    }
+
+    static void launch(PidFile pidFile, ProcessBuilder command) throws IOException {
         Process process = command.start();
         try {
-            pidFile(node).write(process.toHandle());
+            pidFile.write(process.toHandle());
         } catch (IOException e) {
             // Nothing could stop it later.
             process.destroyForcibly();

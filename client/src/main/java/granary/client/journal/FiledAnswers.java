@@ -1,0 +1,89 @@
+package granary.client.journal;
+
+import granary.client.Answer;
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Signatures;
+import granary.protocol.port.Writes;
+import granary.protocol.state.Outcome;
+import granary.protocol.state.ProvenBlock;
+import granary.protocol.state.ProvenResult;
+import granary.protocol.state.Receipt;
+import granary.protocol.state.Seal;
+import granary.protocol.transaction.TransactionKey;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Final answers as the journal keeps them. A seal is larger than the rest of a receipt, so it is kept only once. */
+final class FiledAnswers {
+    private static final int SAVED = 1;
+    private static final int EXPIRED = 2;
+
+    private record Anchor(ProvenBlock block, Seal seal) {}
+
+    private final JournalDisk disk;
+    private final Map<Bytes, Anchor> anchorsRead = new HashMap<>();
+
+    /** For one thread, and one list of transactions. */
+    FiledAnswers(JournalDisk disk) {
+        this.disk = disk;
+    }
+
+    static Writes writesFor(List<Answer> answers) {
+        var writes = new Writes();
+        var anchors = new HashSet<Bytes>();
+        for (Answer answer : answers) {
+            if (answer instanceof Answer.Saved saved) {
+                Receipt receipt = saved.receipt();
+                byte[] anchor = Table.ANCHOR
+                        .key()
+                        .i64(receipt.seal().height())
+                        .i64(receipt.height())
+                        .toArray();
+                if (anchors.add(Bytes.wrap(anchor))) {
+                    writes.put(
+                            anchor,
+                            new Writer()
+                                    .put(receipt.block())
+                                    .put(receipt.seal())
+                                    .toArray());
+                }
+                var value = new Writer().u8(SAVED).u8(saved.outcome().code()).put(receipt.proven());
+                writes.put(place(answer.key()), value.sized(anchor).toArray());
+            } else if (answer instanceof Answer.Expired(TransactionKey key, Signatures executors)) {
+                writes.put(place(key), new Writer().u8(EXPIRED).put(executors).toArray());
+            }
+        }
+        return writes;
+    }
+
+    Optional<Answer> find(TransactionKey key) {
+        return Optional.ofNullable(disk.get(place(key))).map(bytes -> read(key, new Reader(bytes)));
+    }
+
+    private Answer read(TransactionKey key, Reader in) {
+        if (in.u8() == EXPIRED) {
+            return new Answer.Expired(key, Signatures.read(in));
+        }
+        Outcome outcome = Outcome.ofCode(in.u8());
+        ProvenResult result = ProvenResult.read(in);
+        Anchor anchor = anchorsRead.computeIfAbsent(Bytes.wrap(in.sized()), this::readAnchor);
+        var receipt = new Receipt(result, anchor.block(), anchor.seal());
+        return outcome == Outcome.SETTLED ? new Answer.Settled(receipt) : new Answer.Refused(key, outcome, receipt);
+    }
+
+    private Anchor readAnchor(Bytes place) {
+        var in = new Reader(Objects.requireNonNull(disk.get(place.array())));
+        return new Anchor(ProvenBlock.read(in), Seal.read(in));
+    }
+
+    /** The id comes first, so that answers are filed in order of time and old files are left alone. */
+    private static byte[] place(TransactionKey key) {
+        return Table.ANSWER.key().put(key.id()).put(key.bodyHash()).toArray();
+    }
+}

@@ -1,0 +1,88 @@
+package granary.client.journal;
+
+import granary.protocol.port.Writes;
+import granary.runtime.disk.DataFolder;
+import granary.runtime.disk.DiskFailedException;
+import granary.runtime.disk.GroupCommitDisk;
+import granary.runtime.monitor.Figures;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The journal's database. Writes are made in order, and those that wait together share one sync. */
+final class JournalDisk implements AutoCloseable {
+    private final DataFolder folder;
+    private final GroupCommitDisk disk;
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private long begun;
+    private long synced;
+
+    private JournalDisk(DataFolder folder) {
+        this.folder = folder;
+        disk = new GroupCommitDisk(folder.open(), Runnable::run, ended::completeExceptionally, new Figures());
+        var _ = ended.whenComplete((_, _) -> wake(0));
+    }
+
+    static JournalDisk open(Path path) {
+        DataFolder folder = DataFolder.holdForClient(path);
+        try {
+            return new JournalDisk(folder);
+        } catch (RuntimeException e) {
+            folder.close();
+            throw e;
+        }
+    }
+
+    byte @Nullable [] get(byte[] key) {
+        requireOpen();
+        return disk.get(key);
+    }
+
+    /** Returns the write's number, for {@link #await}. */
+    synchronized long begin(Writes writes) {
+        disk.sync(writes, () -> wake(1));
+        return ++begun;
+    }
+
+    /** It ignores interruption: a caller that gave up could find its key unused while the write was still under way. */
+    synchronized void await(long write) {
+        boolean interrupted = false;
+        while (synced < write) {
+            requireOpen();
+            try {
+                wait();
+            } catch (InterruptedException _) {
+                interrupted = true;
+            }
+        }
+        if (interrupted) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    void sync(Writes writes) {
+        await(begin(writes));
+    }
+
+    CompletableFuture<Void> ended() {
+        return ended.copy();
+    }
+
+    @Override
+    public void close() {
+        disk.close();
+        ended.complete(null);
+        folder.close();
+    }
+
+    private synchronized void wake(int moreSynced) {
+        synced += moreSynced;
+        notifyAll();
+    }
+
+    private void requireOpen() {
+        if (ended.isDone()) {
+            throw new DiskFailedException("the journal in " + folder + " has failed, or is closed");
+        }
+    }
+}

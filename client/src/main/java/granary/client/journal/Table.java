@@ -1,0 +1,24 @@
+package granary.client.journal;
+
+import granary.protocol.codec.Writer;
+
+/** The first byte of every key in the journal's database. */
+enum Table {
+    NETWORK('n'),
+    FLOOR('f'),
+    /** By the caller's key: the hash of its request, and what was signed for it. */
+    SIGNED('s'),
+    ANSWER('a'),
+    /** A block's record with a seal, shared by the receipts of that block. */
+    ANCHOR('b');
+
+    private final int tag;
+
+    Table(int tag) {
+        this.tag = tag;
+    }
+
+    Writer key() {
+        return new Writer().u8(tag);
+    }
+}

@@ -1,0 +1,12 @@
+package granary.gateway;
+
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import java.nio.file.Path;
+
+/**
+ * Whom a gateway speaks for.
+ *
+ * @param member as which it connects, with {@code clientKey}
+ */
+public record Credentials(Genesis genesis, Path genesisFile, int member, Signer clientKey) {}

@@ -1,0 +1,123 @@
+package granary.gateway;
+
+import granary.client.GranaryClient;
+import granary.client.journal.Journal;
+import granary.gateway.api.AboutRoutes;
+import granary.gateway.api.Reads;
+import granary.gateway.api.Services;
+import granary.gateway.api.TransactionRoutes;
+import granary.gateway.http.Door;
+import granary.gateway.http.Failures;
+import granary.gateway.http.Routes;
+import granary.member.node.Address;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.verify.Verifier;
+import granary.runtime.ClientRuntime;
+import granary.runtime.SetupException;
+import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.JavalinConfig;
+import io.javalin.http.staticfiles.Location;
+import io.javalin.util.JavalinException;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running gateway. It needs no orderly end: a kill at any moment loses nothing that it has told anybody. */
+public final class Gateway implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+    private static final int MAX_CONNECTIONS = 4096;
+    private static final String CONSOLE = "/granary/gateway/console";
+
+    private final Journal journal;
+    private final ClientRuntime runtime = new ClientRuntime(2);
+    private final Javalin server;
+
+    private Gateway(GatewayConfig config, Credentials credentials, GatewayData data) {
+        journal = data.journal();
+        var verifier = new Verifier(credentials.genesis(), Ed25519.SCHEME);
+        var client = GranaryClient.connect(runtime, verifier, credentials.member(), credentials.clientKey());
+        var services = new Services(
+                verifier,
+                runtime,
+                credentials.member(),
+                credentials.clientKey(),
+                client,
+                journal,
+                new Reads(client, journal));
+        var door = new Door(data.token(), config.names(), config.origins());
+        server = Javalin.create(javalin -> {
+            configure(javalin);
+            javalin.routes.before(door::inspect);
+            routes(services, credentials).forEach(routes -> routes.addTo(javalin.routes, door));
+        });
+    }
+
+    /** Returns once it listens. Throws a {@link SetupException} if it cannot. */
+    public static Gateway start(GatewayConfig config, Credentials credentials) {
+        var gateway = new Gateway(config, credentials, GatewayData.open(config, credentials.genesis()));
+        Address listen = config.listen();
+        try {
+            gateway.server.start(listen.host(), listen.port());
+        } catch (JavalinException e) {
+            gateway.close();
+            throw new SetupException("cannot listen at " + listen + ": " + e.getMessage(), e);
+        }
+        if (!listen.resolve().getAddress().isLoopbackAddress()) {
+            LOG.warn(
+                    "listening at {} without TLS. Whoever reaches it can read the ledger: see docs/gateway.md", listen);
+        }
+        return gateway;
+    }
+
+    public int port() {
+        return server.port();
+    }
+
+    /** Returns once it is closed. Throws if its journal's disk fails, after which it can promise nothing. */
+    public void awaitEnd() {
+        try {
+            journal.ended().join();
+        } catch (CompletionException e) {
+            throw new SetupException("the gateway's journal has failed: " + e.getCause(), e);
+        }
+    }
+
+    /** Requests in progress are cut off, and their callers retry. */
+    @Override
+    public synchronized void close() {
+        runtime.close();
+        server.stop();
+        journal.close();
+    }
+
+    /** Each as {@code GET /health}. */
+    List<String> served() {
+        return server.unsafe.internalRouter.allHttpHandlers().stream()
+                .map(parsed -> parsed.endpoint)
+                .filter(endpoint -> endpoint.method.isHttpMethod())
+                .map(endpoint -> endpoint.method + " " + endpoint.path)
+                .toList();
+    }
+
+    private static List<Routes> routes(Services services, Credentials credentials) {
+        return List.of(new AboutRoutes(services, credentials.genesisFile()), new TransactionRoutes(services));
+    }
+
+    private static void configure(JavalinConfig javalin) {
+        javalin.startup.showJavalinBanner = false;
+        javalin.startup.showOldJavalinVersionWarning = false;
+        javalin.startup.startupWatcherEnabled = false;
+        javalin.concurrency.useVirtualThreads = true;
+        javalin.http.prefer405over404 = true;
+        javalin.http.compressionStrategy = CompressionStrategy.NONE;
+        javalin.jetty.modifyServer(jetty -> jetty.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, jetty)));
+        javalin.staticFiles.add(files -> {
+            files.directory = CONSOLE;
+            files.location = Location.CLASSPATH;
+        });
+        new Failures().addTo(javalin);
+    }
+}

@@ -1,0 +1,66 @@
+package granary.gateway;
+
+import granary.client.journal.Journal;
+import granary.gateway.http.Token;
+import granary.protocol.genesis.Genesis;
+import granary.runtime.KeyFile;
+import granary.runtime.SetupException;
+import granary.runtime.disk.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+
+/**
+ * The journal and the token, which live and die together. A journal that began again empty would sign a retry as a new
+ * payment, so a token is never used with any journal but the one that it was made for.
+ */
+record GatewayData(Journal journal, Token token) {
+    static GatewayData open(GatewayConfig config, Genesis genesis) {
+        if (Files.exists(config.tokenFile()) && !Journal.exists(config.journal())) {
+            throw new SetupException(
+                    ("the journal %s is missing, so a retry could pay twice. Follow 'A lost journal' in"
+                                    + " docs/gateway.md, which ends with deleting %s")
+                            .formatted(config.journal(), config.tokenFile()));
+        }
+        makePrivateFolder(config.data());
+        Journal journal = Journal.open(config.journal(), genesis);
+        try {
+            if (Files.notExists(config.tokenFile())) {
+                createToken(config.tokenFile());
+            }
+            return new GatewayData(journal, new Token(KeyFile.read(config.tokenFile())));
+        } catch (RuntimeException e) {
+            journal.close();
+            throw e;
+        }
+    }
+
+    private static void makePrivateFolder(Path folder) {
+        try {
+            if (Files.notExists(folder)) {
+                Files.createDirectory(
+                        folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+                Folders.sync(folder.resolve(".."));
+            }
+        } catch (IOException e) {
+            throw new SetupException("cannot make the folder " + folder + ": " + e, e);
+        }
+    }
+
+    private static void createToken(Path file) {
+        byte[] secret = new byte[KeyFile.BYTES];
+        new SecureRandom().nextBytes(secret);
+        Path draft = file.resolveSibling("token.new");
+        try {
+            Files.deleteIfExists(draft);
+            KeyFile.create(draft, secret);
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            Folders.sync(file.resolveSibling("."));
+        } catch (IOException e) {
+            throw new SetupException("cannot write " + file + ": " + e, e);
+        }
+    }
+}

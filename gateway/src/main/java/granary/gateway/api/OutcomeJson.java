@@ -1,0 +1,73 @@
+package granary.gateway.api;
+
+import granary.client.Answer;
+import granary.client.ReceiptFile;
+import granary.gateway.http.Call;
+import granary.gateway.http.ErrorCatalogue;
+import granary.gateway.http.Json;
+import granary.gateway.http.Problem;
+import granary.gateway.http.ProblemException;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionKey;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What became of a transaction, as callers see it. */
+final class OutcomeJson {
+    private OutcomeJson() {}
+
+    static ObjectNode putKey(ObjectNode json, TransactionKey key) {
+        return json.put("origin", Long.toString(key.origin()))
+                .put("id", key.id().toString())
+                .put("body_hash", key.bodyHash().toString());
+    }
+
+    static ObjectNode brief(Answer answer) {
+        ObjectNode json = putKey(Json.object(), answer.key()).put("outcome", answer.toString());
+        if (answer instanceof Answer.Saved saved) {
+            json.put("height", saved.height()).put("position", saved.position());
+        }
+        return json;
+    }
+
+    static ObjectNode proven(Answer answer) {
+        ObjectNode json = brief(answer);
+        return switch (answer) {
+            case Answer.Saved saved ->
+                json.put("time", Json.time(saved.receipt().block().record().timeMillis()))
+                        .put("proof", Json.base64(saved.receipt()));
+            case Answer.Expired expired -> json.put("absence", Json.base64(expired.executors()));
+            case Answer.Unknown _, Answer.Invalid _ -> json;
+        };
+    }
+
+    static ObjectNode proven(Answer answer, Transaction transaction) {
+        return proven(answer).put("transaction", Json.base64(transaction.bytes().array()));
+    }
+
+    /** Answers a request that sent this transaction. */
+    static void report(Call call, Answer answer, Transaction transaction, Genesis genesis) {
+        ObjectNode json = proven(answer, transaction);
+        if (answer instanceof Answer.Saved saved) {
+            json.set("receipt", Json.tree(new ReceiptFile(transaction, saved.receipt()).toJson(genesis)));
+        }
+        switch (answer) {
+            case Answer.Settled _ -> call.answer(json);
+            case Answer.Unknown(TransactionKey key) -> {
+                call.context()
+                        .header("Location", "/v1/transactions/" + key.origin() + "/" + key.id() + "/" + key.bodyHash());
+                call.answerUnknown(json);
+            }
+            case Answer.Refused refused ->
+                throw new ProblemException(
+                                ErrorCatalogue.refusal(refused.outcome()), "the ledger refused it, and nothing moved")
+                        .with("result", json);
+            case Answer.Expired _ ->
+                throw Problem.EXPIRED
+                        .because("the executors have signed that it never ran")
+                        .with("result", json);
+            case Answer.Invalid invalid ->
+                throw Problem.BAD_TRANSACTION.because(invalid.fault().explanation());
+        }
+    }
+}

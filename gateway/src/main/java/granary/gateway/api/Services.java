@@ -1,0 +1,26 @@
+package granary.gateway.api;
+
+import granary.client.GranaryClient;
+import granary.client.journal.Journal;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.verify.Verifier;
+import granary.runtime.ClientRuntime;
+
+/**
+ * What routes work with.
+ *
+ * @param member as which the gateway connects, with {@code clientKey}
+ */
+public record Services(
+        Verifier verifier,
+        ClientRuntime runtime,
+        int member,
+        Signer clientKey,
+        GranaryClient client,
+        Journal journal,
+        Reads reads) {
+    public Genesis genesis() {
+        return verifier.genesis();
+    }
+}

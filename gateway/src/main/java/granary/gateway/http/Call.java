@@ -1,0 +1,127 @@
+package granary.gateway.http;
+
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+
+/** One request that was let in, and its answer. Whatever is wrong with the request is a {@link ProblemException}. */
+public final class Call {
+    private static final int USUAL_WAIT_SECONDS = 30;
+    private static final int MAX_WAIT_SECONDS = 120;
+    private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
+    private static final Pattern KEY = Pattern.compile("[ -~]{1,255}");
+
+    private final Context context;
+    private final int maxBodyBytes;
+    private final long beganNanos = System.nanoTime();
+
+    Call(Context context, int maxBodyBytes, List<String> parameters) {
+        this.context = context;
+        this.maxBodyBytes = maxBodyBytes;
+        // A mistyped 'floor' that was ignored would quietly give a stale answer.
+        context.queryParamMap().forEach((name, values) -> {
+            if (!parameters.contains(name) || values.size() != 1) {
+                throw Problem.BAD_REQUEST.because(
+                        "the parameter '%s' is unknown or repeated; this route takes %s".formatted(name, parameters));
+            }
+        });
+        var _ = timeLeft();
+        var _ = floor();
+    }
+
+    public Context context() {
+        return context;
+    }
+
+    public Optional<String> query(String name) {
+        return Optional.ofNullable(context.queryParam(name));
+    }
+
+    public Optional<Long> queryNumber(String name) {
+        return query(name).map(text -> number(name, text));
+    }
+
+    public String path(String name) {
+        return context.pathParam(name);
+    }
+
+    public long pathNumber(String name) {
+        return number(name, path(name));
+    }
+
+    /** The least height that the caller will accept. */
+    public long floor() {
+        return queryNumber("floor").orElse(0L);
+    }
+
+    /** Of the caller's {@code wait}. Never negative. */
+    public Duration timeLeft() {
+        long seconds = queryNumber("wait").orElse((long) USUAL_WAIT_SECONDS);
+        if (seconds < 1 || seconds > MAX_WAIT_SECONDS) {
+            throw Problem.BAD_REQUEST.because("'wait' must be 1 to " + MAX_WAIT_SECONDS + " seconds");
+        }
+        Duration left = Duration.ofSeconds(seconds).minusNanos(System.nanoTime() - beganNanos);
+        return left.isNegative() ? Duration.ZERO : left;
+    }
+
+    /** The header's draft standard puts a key in quotes, and most callers do not. Both mean the same key. */
+    public String idempotencyKey() {
+        List<String> given = Collections.list(context.req().getHeaders("Idempotency-Key"));
+        String key = given.size() == 1 ? given.getFirst().replaceFirst("^\"(.*)\"$", "$1") : "";
+        if (!KEY.matcher(key).matches()) {
+            throw Problem.BAD_IDEMPOTENCY_KEY.because(
+                    "give one Idempotency-Key of 1 to 255 ASCII characters, and use it again for every retry");
+        }
+        return key;
+    }
+
+    public Fields body(List<String> known) {
+        return new Fields(Json.parse(bodyBytes()), known);
+    }
+
+    public void answer(JsonNode json) {
+        context.contentType("application/json").result(Json.bytes(json));
+    }
+
+    /** Says that an outcome is not known yet, which is no error. */
+    public void answerUnknown(JsonNode json) {
+        context.status(202).header("Retry-After", "1");
+        answer(json);
+    }
+
+    public static long number(String name, String text) {
+        if (!NUMBER.matcher(text).matches()) {
+            throw Problem.BAD_REQUEST.because("'" + name + "' must be a whole number that is not negative");
+        }
+        return Long.parseLong(text);
+    }
+
+    public static long millis(String name, String text) {
+        try {
+            return Instant.parse(text).toEpochMilli();
+        } catch (DateTimeParseException | ArithmeticException e) {
+            throw Problem.BAD_REQUEST.because("'" + name + "' must be a time such as 2027-09-30T14:00:00Z");
+        }
+    }
+
+    private byte[] bodyBytes() {
+        try {
+            if (context.req().getContentLengthLong() <= maxBodyBytes) {
+                byte[] body = context.bodyInputStream().readNBytes(maxBodyBytes + 1);
+                if (body.length <= maxBodyBytes) {
+                    return body;
+                }
+            }
+        } catch (IOException e) {
+            throw Problem.BAD_JSON.because("the body was cut short");
+        }
+        throw Problem.TOO_LARGE.because("this route takes a body of at most " + maxBodyBytes + " bytes");
+    }
+}

@@ -1,0 +1,50 @@
+package granary.gateway.http;
+
+import granary.protocol.state.Outcome;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Every error that the gateway can answer with. */
+public final class ErrorCatalogue {
+    private ErrorCatalogue() {}
+
+    public static List<ProblemType> all() {
+        return Stream.concat(
+                        Stream.of(Problem.values()).map(Problem::type),
+                        Stream.of(Outcome.values())
+                                .filter(outcome -> outcome != Outcome.SETTLED)
+                                .map(ErrorCatalogue::refusal))
+                .toList();
+    }
+
+    public static ProblemType refusal(Outcome outcome) {
+        return new ProblemType(outcome.toString(), 422, Retry.NEW_KEY, title(outcome));
+    }
+
+    private static String title(Outcome outcome) {
+        return switch (outcome) {
+            case SETTLED -> throw new IllegalArgumentException("that is no refusal");
+            case INSUFFICIENT_FUNDS -> "The account or the hold has too little";
+            case BAD_AMOUNT -> "An amount is not above zero";
+            case UNKNOWN_ACCOUNT -> "An account does not exist";
+            case SAME_ACCOUNT -> "The payer and the payee are one account";
+            case OVERFLOW -> "A balance, or the amount issued, would be too large";
+            case MISSING_SIGNER -> "Somebody who must sign has not";
+            case CONFLICT -> "Another transaction has used this id: see what that one did";
+            case WRONG_KEY -> "The origin's keys have not signed";
+            case UNKNOWN_ORIGIN -> "The origin does not exist";
+            case WRONG_ASSET -> "An account holds another asset";
+            case UNKNOWN_ASSET -> "An asset does not exist";
+            case NOT_ISSUER -> "The asset's issuer has not signed";
+            case ACCOUNT_FROZEN -> "An account is frozen";
+            case ACCOUNT_CLOSED -> "An account is closed";
+            case ACCOUNT_IN_USE -> "Only an empty account that governs no asset can be closed";
+            case ALREADY_EXISTS -> "The account or the asset exists already";
+            case NOT_PERMITTED -> "The account's number is not this member's to use";
+            case UNKNOWN_HOLD -> "The hold is not on file";
+            case HOLD_SPENT -> "The hold has been posted or released";
+            case HOLD_EXPIRED -> "The hold has expired";
+            case REGISTER_FULL -> "The member has as many records on file as it may";
+        };
+    }
+}

@@ -1,0 +1,82 @@
+package granary.gateway.http;
+
+import granary.client.journal.KeyReusedException;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.port.DiskDamagedException;
+import granary.runtime.disk.DiskFailedException;
+import io.javalin.config.JavalinConfig;
+import io.javalin.http.HttpResponseException;
+import io.javalin.http.MethodNotAllowedResponse;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Turns whatever ends a request into a problem from the catalogue. */
+public final class Failures {
+    private static final Logger LOG = LoggerFactory.getLogger(Failures.class);
+    private static final long QUIET_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private final AtomicLong loggedNanos = new AtomicLong(System.nanoTime() - QUIET_NANOS);
+
+    public void addTo(JavalinConfig config) {
+        config.routes.exception(Exception.class, (e, context) -> problem(e).answer(context));
+        config.routes.exception(HttpResponseException.class, (e, context) -> {
+            if (e instanceof MethodNotAllowedResponse) {
+                e.getDetails().values().forEach(methods -> context.header("Allow", methods));
+            }
+            ofStatus(e.getStatus()).because("/openapi.json lists the routes").answer(context);
+        });
+        config.jetty.modifyServer(server -> server.setErrorHandler(Failures::notEvenHttp));
+    }
+
+    private ProblemException problem(Throwable failure) {
+        String detail = String.valueOf(failure.getMessage());
+        return switch (failure) {
+            case ProblemException problem -> problem;
+            case CompletionException wrapped when wrapped.getCause() != null -> problem(wrapped.getCause());
+            case KeyReusedException _ -> Problem.KEY_REUSED.because(detail);
+            case MalformedException _ -> Problem.BAD_REQUEST.because(detail);
+            case TimeoutException _ -> Problem.UNANSWERED.because(detail);
+            case DiskFailedException _, DiskDamagedException _ -> logged(Problem.JOURNAL_FAILED, failure);
+            default -> logged(Problem.INTERNAL, failure);
+        };
+    }
+
+    /** Seldom, so that a caller who has found a fault cannot fill the disk with it. */
+    private ProblemException logged(Problem problem, Throwable failure) {
+        long last = loggedNanos.get();
+        if (System.nanoTime() - last >= QUIET_NANOS && loggedNanos.compareAndSet(last, System.nanoTime())) {
+            LOG.error("a request failed, and its caller was told to try again", failure);
+        }
+        return problem.because("the gateway's log says more");
+    }
+
+    /** For what the server turns away before any route sees it. */
+    private static boolean notEvenHttp(Request request, Response response, Callback callback) {
+        ObjectNode problem = ofStatus(response.getStatus())
+                .because(String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE)))
+                .toJson();
+        response.setStatus(problem.get("status").intValue());
+        response.getHeaders().put("Content-Type", "application/problem+json");
+        response.write(true, ByteBuffer.wrap(Json.bytes(problem)), callback);
+        return true;
+    }
+
+    private static Problem ofStatus(int status) {
+        return switch (status) {
+            case 404 -> Problem.NOT_FOUND;
+            case 405 -> Problem.WRONG_METHOD;
+            case 413, 414, 431 -> Problem.TOO_LARGE;
+            default -> status < 500 ? Problem.BAD_REQUEST : Problem.INTERNAL;
+        };
+    }
+}

@@ -1,0 +1,75 @@
+package granary.gateway.http;
+
+import granary.protocol.codec.Encodable;
+import java.time.Instant;
+import java.util.Base64;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** JSON as the gateway reads and writes it. */
+public final class Json {
+    /** A tree takes many times the room of its text, so this bounds memory where the length alone would not. */
+    private static final int MAX_TOKENS = 200_000;
+
+    private static final JsonMapper STRICT = JsonMapper.builder(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNestingDepth(16)
+                            .maxNumberLength(40)
+                            .maxTokenCount(MAX_TOKENS)
+                            .build())
+                    .build())
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .build();
+
+    private Json() {}
+
+    public static ObjectNode object() {
+        return STRICT.createObjectNode();
+    }
+
+    /** For text of our own making. */
+    public static JsonNode tree(String text) {
+        return JsonMapper.shared().readTree(text);
+    }
+
+    public static byte[] bytes(JsonNode json) {
+        return STRICT.writeValueAsBytes(json);
+    }
+
+    /** The same bytes whatever the spacing, or the order of the fields. */
+    public static byte[] canonical(JsonNode json) {
+        return STRICT.writer().with(JsonNodeFeature.WRITE_PROPERTIES_SORTED).writeValueAsBytes(json);
+    }
+
+    public static String base64(Encodable value) {
+        return base64(value.encode());
+    }
+
+    public static String base64(byte[] bytes) {
+        return Base64.getEncoder().encodeToString(bytes);
+    }
+
+    public static String time(long millis) {
+        return Instant.ofEpochMilli(millis).toString();
+    }
+
+    static JsonNode parse(byte[] body) {
+        try {
+            JsonNode json = STRICT.readTree(body);
+            if (json.isMissingNode()) {
+                throw Problem.BAD_JSON.because("the body is empty");
+            }
+            return json;
+        } catch (JacksonException e) {
+            throw Problem.BAD_JSON.because(String.valueOf(e.getOriginalMessage()));
+        }
+    }
+}

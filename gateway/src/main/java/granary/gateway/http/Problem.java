@@ -1,0 +1,50 @@
+package granary.gateway.http;
+
+import java.util.Locale;
+
+/** The gateway's own errors. The ledger's refusals are the rest of the {@link ErrorCatalogue}. */
+public enum Problem {
+    BAD_JSON(400, Retry.CORRECTED, "The body is not well-formed JSON"),
+    BAD_REQUEST(400, Retry.CORRECTED, "A field, parameter or header is missing, unknown or of the wrong form"),
+    BAD_AMOUNT(400, Retry.CORRECTED, "An amount must be a decimal string above zero"),
+    WRONG_SCALE(400, Retry.CORRECTED, "An amount has more decimal places than its asset"),
+    BAD_IDEMPOTENCY_KEY(400, Retry.CORRECTED, "The Idempotency-Key header is missing or malformed"),
+    BAD_DRAFT(400, Retry.CORRECTED, "The draft is damaged, forged or for another network"),
+    BAD_TRANSACTION(400, Retry.CORRECTED, "The transaction is malformed, forged or for another network"),
+    NO_TOKEN(401, Retry.CORRECTED, "Signing needs the gateway's token"),
+    FOREIGN_ORIGIN(403, Retry.CORRECTED, "Pages from that origin may not make this request"),
+    NOT_FOUND(404, Retry.CORRECTED, "There is no such thing"),
+    WRONG_METHOD(405, Retry.CORRECTED, "The route does not take that method"),
+    TOO_LARGE(413, Retry.CORRECTED, "The request is too large"),
+    WRONG_HOST(421, Retry.CORRECTED, "The gateway does not answer to that name"),
+    KEY_REUSED(422, Retry.CORRECTED, "The Idempotency-Key was first used for another request"),
+    UNKNOWN_ACCOUNT(422, Retry.CORRECTED, "The request names an account that does not exist"),
+    UNKNOWN_ASSET(422, Retry.CORRECTED, "The request names an asset that does not exist"),
+    UNKNOWN_HOLD(422, Retry.CORRECTED, "The request names a hold that is not on file"),
+    WRONG_ASSET(422, Retry.CORRECTED, "An account holds another asset than the one named"),
+    MISSING_SIGNER(422, Retry.CORRECTED, "The gateway does not hold a key that must sign"),
+    EXPIRED(422, Retry.NEW_KEY, "The transaction did not run within its window, and never will"),
+    BUSY(429, Retry.SAME, "Too many requests of this kind are in progress"),
+    INTERNAL(500, Retry.SAME, "The gateway has a fault, and the outcome is unknown"),
+    UNANSWERED(503, Retry.SAME, "The ledger proved no answer in time"),
+    BELOW_FLOOR(503, Retry.SAME, "The ledger has not been seen to reach that height"),
+    JOURNAL_FAILED(503, Retry.SAME, "The gateway cannot use its journal, and the outcome is unknown");
+
+    private final int status;
+    private final Retry retry;
+    private final String title;
+
+    Problem(int status, Retry retry, String title) {
+        this.status = status;
+        this.retry = retry;
+        this.title = title;
+    }
+
+    public ProblemException because(String detail) {
+        return new ProblemException(type(), detail);
+    }
+
+    ProblemType type() {
+        return new ProblemType(name().toLowerCase(Locale.ROOT).replace('_', '-'), status, retry, title);
+    }
+}

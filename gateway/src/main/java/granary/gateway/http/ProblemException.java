@@ -1,0 +1,51 @@
+package granary.gateway.http;
+
+import granary.protocol.codec.Encodable;
+import io.javalin.http.Context;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Ends a request with an RFC 9457 problem. */
+public final class ProblemException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    /** A detail may quote the request. */
+    private static final int MAX_DETAIL_CHARS = 500;
+
+    private final ProblemType type;
+    private final ObjectNode extensions = Json.object();
+
+    public ProblemException(ProblemType type, String detail) {
+        super(detail.substring(0, Math.min(detail.length(), MAX_DETAIL_CHARS)), null, false, false);
+        this.type = type;
+    }
+
+    public ProblemException with(String name, JsonNode value) {
+        extensions.set(name, value);
+        return this;
+    }
+
+    public ProblemException withProof(Encodable proof) {
+        extensions.put("proof", Json.base64(proof));
+        return this;
+    }
+
+    /** The same, said of one part of the request. */
+    public ProblemException at(String place) {
+        return new ProblemException(type, place + ": " + getMessage());
+    }
+
+    ObjectNode toJson() {
+        return type.toJson().put("detail", getMessage()).setAll(extensions);
+    }
+
+    void answer(Context context) {
+        if (type.retry() == Retry.SAME) {
+            context.header("Retry-After", "1");
+        }
+        if (type.equals(Problem.NO_TOKEN.type())) {
+            context.header("WWW-Authenticate", "Bearer");
+        }
+        context.status(type.status()).contentType("application/problem+json").result(Json.bytes(toJson()));
+    }
+}

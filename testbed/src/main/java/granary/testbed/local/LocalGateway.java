@@ -1,0 +1,141 @@
+package granary.testbed.local;
+
+import granary.runtime.SetupException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** The process of a local network's gateway, which signs for every demonstration account. */
+public final class LocalGateway {
+    private static final Duration TIME_TO_START = Duration.ofMinutes(2);
+    private static final Duration TIME_TO_STOP = Duration.ofSeconds(15);
+    private static final Duration POLL = Duration.ofMillis(25);
+    private static final List<String> JVM_FLAGS = List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:+UseG1GC",
+            "-XX:ParallelGCThreads=2",
+            "-Xms64m",
+            "-Xmx1g",
+            "-XX:+ExitOnOutOfMemoryError");
+
+    private final Layout layout;
+    private final Path home;
+    private final PidFile pidFile;
+
+    public LocalGateway(Path dir) {
+        layout = new Layout(dir);
+        home = layout.dir().resolve("gateway");
+        pidFile = new PidFile(home.resolve("pid"));
+    }
+
+    public Optional<ProcessHandle> process() {
+        return pidFile.process();
+    }
+
+    /** Empty until it is first started. It stays the same, unless something else takes the port meanwhile. */
+    public Optional<URI> url() {
+        return port().map(port -> URI.create("http://" + PortRange.HOST + ":" + port));
+    }
+
+    public Path logFile() {
+        return home.resolve("log");
+    }
+
+    /** Does not wait for it. Returns false if it was running already. */
+    public boolean start() {
+        return layout.exclusively(() -> {
+            if (process().isPresent()) {
+                return false;
+            }
+            Files.createDirectories(home);
+            int port = port().filter(PortRange::isFree).orElseGet(LocalGateway::newPort);
+            Files.writeString(home.resolve("port"), port + "\n");
+            var words = new ArrayList<>(JVM_FLAGS);
+            words.addAll(List.of(
+                    "granary.cli.Granary",
+                    "gateway",
+                    "run",
+                    "--dir",
+                    layout.dir().toString()));
+            words.addAll(List.of("--listen", PortRange.HOST + ":" + port));
+            Processes.launch(
+                    pidFile,
+                    JavaCommand.detached(words)
+                            .directory(home.toFile())
+                            .redirectOutput(
+                                    ProcessBuilder.Redirect.appendTo(logFile().toFile())));
+            return true;
+        });
+    }
+
+    public URI awaitListening() {
+        if (!await(() -> process().isEmpty() || isListening(), TIME_TO_START)
+                || process().isEmpty()) {
+            throw new SetupException("the gateway did not start: %s%nIts log is %s."
+                    .formatted(Processes.lastWords(logFile()), logFile()));
+        }
+        return url().orElseThrow();
+    }
+
+    /** Sends SIGTERM, then SIGKILL if it lingers, and waits. Returns whether it was running. */
+    public boolean stop() {
+        Optional<ProcessHandle> running = process();
+        running.ifPresent(ProcessHandle::destroy);
+        if (pidFile.isPaused() || !await(() -> process().isEmpty(), TIME_TO_STOP)) {
+            kill();
+        }
+        return running.isPresent();
+    }
+
+    /** Sends SIGKILL, and waits. */
+    public void kill() {
+        process().ifPresent(ProcessHandle::destroyForcibly);
+        if (!await(() -> process().isEmpty(), TIME_TO_START)) {
+            throw new SetupException("could not end the gateway's process");
+        }
+    }
+
+    private Optional<Integer> port() {
+        try {
+            return Optional.of(
+                    Integer.parseInt(Files.readString(home.resolve("port")).strip()));
+        } catch (IOException | NumberFormatException neverStarted) {
+            return Optional.empty();
+        }
+    }
+
+    private boolean isListening() {
+        try (var _ = new Socket(InetAddress.ofLiteral(PortRange.HOST), port().orElseThrow())) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static int newPort() {
+        try (PortRange range = PortRange.findFree(1)) {
+            return range.port(0);
+        }
+    }
+
+    private static boolean await(BooleanSupplier condition, Duration patience) {
+        long deadlineNanos = System.nanoTime() + patience.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                return false;
+            }
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+        return true;
+    }
+}
