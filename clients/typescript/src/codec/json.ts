@@ -88,6 +88,15 @@ export function objectsIn(parent: JsonObject, name: string): readonly JsonObject
   return value;
 }
 
+export function textsIn(parent: JsonObject, name: string): readonly string[] {
+  const value = parent[name];
+  wellFormed(
+    Array.isArray(value) && value.every((item) => typeof item === 'string'),
+    `"${name}" is missing, or is not a list of strings`,
+  );
+  return value;
+}
+
 export function allowOnly(parent: JsonObject, ...names: string[]): void {
   const stranger = Object.keys(parent).find((name) => !names.includes(name));
   wellFormed(stranger === undefined, `"${stranger}" is not a known field`);

@@ -45,8 +45,3 @@ export function checkShown(shown: Json | undefined, proven: Json | undefined, fi
     holds(false, 'misreported', `"${field}" is ${printJson(shown)}, but the proof shows ${printJson(proven)}`);
   }
 }
-
-/** A time as Java's `Instant` prints it, which leaves out a fraction of zero. */
-export function instant(timeMillis: number): string {
-  return new Date(timeMillis).toISOString().replace('.000Z', 'Z');
-}

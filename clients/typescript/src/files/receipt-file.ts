@@ -1,12 +1,13 @@
 import { fromHex, toHex } from '../codec/bytes.ts';
+import { instant } from '../codec/instant.ts';
 import { type JsonObject, objectIn, printJson, textIn } from '../codec/json.ts';
 import { decode, encode } from '../codec/layout.ts';
 import type { Genesis } from '../ledger/genesis.ts';
-import { Operation } from '../ledger/operation.ts';
 import { Transaction } from '../ledger/transaction.ts';
 import { checkReceipt, type Outcome, ProvenResult, type Receipt } from '../proof/receipt.ts';
 import { ProvenBlock, Seal } from '../proof/seal.ts';
-import { checkShown, type Finding, find, instant, openFile } from './proof-file.ts';
+import { operationFields } from './operation-fields.ts';
+import { checkShown, type Finding, find, openFile } from './proof-file.ts';
 
 const FORMAT = 'granary-receipt-1';
 
@@ -71,10 +72,4 @@ function fields(genesis: Genesis, transaction: Transaction, { proven, block, sea
       seal: toHex(encode(Seal, seal)),
     },
   };
-}
-
-function operationFields(operation: Operation): JsonObject {
-  return operation.type === 'transfer'
-    ? { from: operation.from, to: operation.to, amount: operation.amount }
-    : { bytes: toHex(encode(Operation, operation)) };
 }
