@@ -18,7 +18,8 @@ const EXPLANATIONS = {
   'bad-proof': 'the proof does not lead to the signed root',
   'wrong-subject': 'the proof is about something other than what was asked',
   'stale-read': 'the answer is older than what the reader has seen',
-  incomplete: 'entries are missing, repeated or out of order',
+  'false-entries': 'an entry was dropped, repeated or invented',
+  'withheld-entries': 'the entries stop short of all that there are',
   misreported: 'what the answer says is not what its proof shows',
 } as const;
 
@@ -51,7 +52,7 @@ export class GatewayLiedError extends GranaryError {
 /** What a gateway says went wrong (RFC 9457). Nothing proves it. */
 export interface Problem {
   readonly status: number;
-  readonly type?: string;
+  readonly code?: string;
   readonly detail?: string;
 }
 

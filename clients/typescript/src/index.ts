@@ -16,6 +16,7 @@ export { type ReceiptFile, verifyReceiptFile, writeReceiptFile } from './files/r
 export type { Answer } from './gateway/answer.ts';
 export { type CallOptions, type ClientOptions, GranaryClient } from './gateway/client.ts';
 export type { FloorStore } from './gateway/floor.ts';
+export type { Period } from './gateway/statement-reply.ts';
 export { type AssetId, formatAmount, type Goods, parseAmount, UNIT } from './ledger/asset.ts';
 export type { Entry } from './ledger/entry.ts';
 export { Genesis } from './ledger/genesis.ts';
@@ -31,6 +32,7 @@ export {
 export { type Account, type Asset, type Hold, type MemberBook, nextAccount } from './ledger/records.ts';
 export { type Body, type BodyParts, newBody, sign, signAll, Transaction } from './ledger/transaction.ts';
 export type { FeedPage } from './proof/feed.ts';
-export { type Reading, verifyAccount, verifyFeedPage, verifyRecord } from './proof/offline.ts';
+export { type Reading, verifyAccount, verifyFeedPage, verifyRecord, verifyStatement } from './proof/offline.ts';
 export type { Outcome, Receipt } from './proof/receipt.ts';
 export type { Seal } from './proof/seal.ts';
+export type { Position, Statement } from './proof/statement.ts';

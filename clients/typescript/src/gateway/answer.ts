@@ -4,6 +4,7 @@ import type { Genesis } from '../ledger/genesis.ts';
 import type { TransactionKey } from '../ledger/id.ts';
 import { checkExpiry, checkReceipt, type Outcome, Receipt } from '../proof/receipt.ts';
 import { Signatures } from '../proof/seal.ts';
+import { proofIn, type Reply } from './link.ts';
 
 interface Saved {
   readonly key: TransactionKey;
@@ -30,13 +31,17 @@ export type Answer =
    */
   | { readonly status: 'unknown'; readonly key: TransactionKey; readonly cause: Error };
 
-/** @param claim the gateway's word for the outcome, which only says how to read the proof */
-export function checkAnswer(genesis: Genesis, key: TransactionKey, claim: unknown, proof: Uint8Array): ProvenAnswer {
-  if (claim === 'expired') {
-    const executors = decode(Signatures, proof);
+/** The gateway's own word for the outcome is never read. A refusal's proof comes inside a problem, as its `result`. */
+export function answerIn(genesis: Genesis, key: TransactionKey, reply: Reply): ProvenAnswer | undefined {
+  const result = (reply.result ?? reply) as Reply;
+  const absence = proofIn(result, 'absence');
+  if (absence !== undefined) {
+    const executors = decode(Signatures, absence);
     checkExpiry(genesis, key, executors);
     return { status: 'expired', key, executors };
   }
+  const proof = proofIn(result);
+  if (proof === undefined) return undefined;
   const receipt = decode(Receipt, proof);
   const outcome = checkReceipt(genesis, key, receipt);
   const saved = { key, height: receipt.block.record.height, position: receipt.proven.position, receipt };

@@ -1,4 +1,5 @@
 import { toBase64 } from '../codec/bytes.ts';
+import { instant } from '../codec/instant.ts';
 import { encode } from '../codec/layout.ts';
 import { holds, NoAnswerError, ProofError } from '../errors.ts';
 import type { AssetId } from '../ledger/asset.ts';
@@ -10,11 +11,14 @@ import { type Account, type Asset, emptyBook, type Hold, type MemberBook, Record
 import type { Transaction } from '../ledger/transaction.ts';
 import type { FeedPage } from '../proof/feed.ts';
 import { type Reading, verifyAccount, verifyFeedPage, verifyRecord } from '../proof/offline.ts';
-import { type Answer, checkAnswer } from './answer.ts';
+import type { Statement } from '../proof/statement.ts';
+import { type Answer, answerIn } from './answer.ts';
 import { Floor, type FloorStore } from './floor.ts';
-import { Link } from './link.ts';
+import { Link, pause, proofIn, type Reply } from './link.ts';
+import { type Period, statementIn } from './statement-reply.ts';
 
 const USUAL_TIMEOUT_MILLIS = 30_000;
+const QUIET_FEED_PAUSE_MILLIS = 100;
 /** Wide enough for a clock that is somewhat off. What the reader has seen saved is guarded by the floor instead. */
 const MAX_SEAL_AGE_MILLIS = 30_000;
 
@@ -88,7 +92,7 @@ export class GranaryClient {
   /** The value is undefined if it is proven that there is no such account. */
   async account(number: bigint | number, options?: CallOptions): Promise<Reading<Account | undefined>> {
     const asked = BigInt(number);
-    const believe = (proof: Uint8Array) => verifyAccount(this.genesis, asked, proof);
+    const believe = byProof((proof) => verifyAccount(this.genesis, asked, proof));
     return this.#read(`account ${asked}`, `/v1/accounts/${asked}`, believe, options);
   }
 
@@ -108,7 +112,7 @@ export class GranaryClient {
 
   /** Up to 1,024 of a member's entries. The cursor is the number of entries that came before: 0 at first. */
   feed(member: number, cursor: number, options?: CallOptions): Promise<Reading<FeedPage>> {
-    const believe = (proof: Uint8Array) => verifyFeedPage(this.genesis, member, cursor, proof);
+    const believe = byProof((proof) => verifyFeedPage(this.genesis, member, cursor, proof));
     return this.#read(`member ${member}'s feed`, `/v1/members/${member}/entries?cursor=${cursor}`, believe, options);
   }
 
@@ -119,10 +123,27 @@ export class GranaryClient {
         const { value: page } = await this.feed(member, next, options);
         next = page.nextCursor;
         yield* page.entries;
+        if (page.entries.length === 0) await pause(QUIET_FEED_PAUSE_MILLIS, options?.signal);
       } catch (error) {
         if (!(error instanceof NoAnswerError && options?.signal?.aborted)) throw error;
       }
     }
+  }
+
+  /**
+   * Every entry of a period, with its opening and closing balance. A period that has not ended is cut at the seal's time.
+   * The value is undefined if it is proven that there is no such account.
+   */
+  async statement(
+    number: bigint | number,
+    period: Period = {},
+    options?: CallOptions,
+  ): Promise<Reading<Statement | undefined>> {
+    const asked = BigInt(number);
+    const query = new URLSearchParams({ from: instant(period.fromMillis ?? 0) });
+    if (period.toMillis !== undefined) query.set('to', instant(period.toMillis));
+    const believe = (reply: Reply) => statementIn(this.genesis, asked, period, reply);
+    return this.#read(`account ${asked}'s statement`, `/v1/accounts/${asked}/statement?${query}`, believe, options);
   }
 
   async #record<K extends Exclude<RecordKey, { type: 'account' }>>(
@@ -133,13 +154,19 @@ export class GranaryClient {
   ) {
     // A name that the caller got wrong must fail here, and not later as though the gateway had lied.
     encode(RecordKey, key);
-    return this.#read(about, path, (proof) => verifyRecord(this.genesis, key, proof), options);
+    return this.#read(
+      about,
+      path,
+      byProof((proof) => verifyRecord(this.genesis, key, proof)),
+      options,
+    );
   }
 
-  async #read<T>(about: string, path: string, verify: (proof: Uint8Array) => Reading<T>, options?: CallOptions) {
+  async #read<T>(about: string, path: string, verify: (reply: Reply) => Reading<T> | undefined, options?: CallOptions) {
     const floor = await this.#floor.height();
-    const believe = (proof: Uint8Array) => {
-      const read = verify(proof);
+    const believe = (reply: Reply) => {
+      const read = verify(reply);
+      if (read === undefined) return undefined;
       holds(read.height >= floor, 'stale-read', `it is from height ${read.height}, but height ${floor} has been seen`);
       // No lie: the ledger may be standing still, or our clock may be wrong.
       if (read.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS) throw new NoAnswerError('its proof is over 30 s old');
@@ -153,8 +180,7 @@ export class GranaryClient {
 
   async #answer(key: TransactionKey, request: { path: string; body?: string }, options?: CallOptions): Promise<Answer> {
     const about = `transaction ${key.id}`;
-    const believe = (proof: Uint8Array, reply: Record<string, unknown>) =>
-      checkAnswer(this.genesis, key, reply.status, proof);
+    const believe = (reply: Reply) => answerIn(this.genesis, key, reply);
     try {
       const answer = await within(options, (deadline) => this.#link.ask({ ...request, about, believe }, deadline));
       if (answer.status !== 'expired') await this.#floor.raise(answer.height);
@@ -163,6 +189,13 @@ export class GranaryClient {
       return { status: 'unknown', key, cause: cause instanceof Error ? cause : new Error(String(cause)) };
     }
   }
+}
+
+function byProof<T>(verify: (proof: Uint8Array) => T): (reply: Reply) => T | undefined {
+  return (reply) => {
+    const proof = proofIn(reply);
+    return proof && verify(proof);
+  };
 }
 
 async function within<T>(options: CallOptions | undefined, run: (deadline: AbortSignal) => Promise<T>): Promise<T> {

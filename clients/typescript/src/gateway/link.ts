@@ -5,17 +5,23 @@ const MAX_REPLY_BYTES = 256 * 2 ** 20;
 const FIRST_PAUSE_MILLIS = 50;
 const LONGEST_PAUSE_MILLIS = 2000;
 
+/** A reply's fields, none of which is believed. */
+export type Reply = Readonly<Record<string, unknown>>;
+
 export interface Question<T> {
   /** For messages, such as "account 7". */
   readonly about: string;
   readonly path: string;
   /** Makes it a POST. */
   readonly body?: string;
-  /** Verifies a proof. It throws a verdict if that is false, and NoAnswerError if it is true but will not do. */
-  believe(proof: Uint8Array, reply: Readonly<Record<string, unknown>>): T;
+  /**
+   * Finds the proof in a reply and verifies it. It returns undefined if there is none, throws a verdict if it is false,
+   * and throws NoAnswerError if it is true but will not do.
+   */
+  believe(reply: Reply): T | undefined;
 }
 
-/** HTTP to one gateway. Nothing but a reply's `proof` can end a question with an answer. */
+/** HTTP to one gateway. Nothing but a proof can end a question with an answer. */
 export class Link {
   readonly #base: string;
 
@@ -45,12 +51,13 @@ export class Link {
 
   async #askOnce<T>(question: Question<T>, deadline: AbortSignal): Promise<T> {
     const { status, reply } = await this.#exchange(question, deadline);
-    if (reply.proof === undefined || reply.proof === null) {
-      const problem = { status, type: textOf(reply.type), detail: textOf(reply.detail) };
-      throw new NoAnswerError(`it replied ${status}${problem.detail ? `, "${problem.detail}"` : ''}`, problem);
-    }
-    wellFormed(typeof reply.proof === 'string', 'the proof is not text');
-    return question.believe(fromBase64(reply.proof), reply);
+    const answer = question.believe(reply);
+    if (answer !== undefined) return answer;
+    const problem = { status, code: textOf(reply.code), detail: textOf(reply.detail) };
+    throw new NoAnswerError(
+      `it replied ${status}${problem.detail ? `, ${JSON.stringify(problem.detail)}` : ''}`,
+      problem,
+    );
   }
 
   async #exchange({ path, body }: Question<unknown>, signal: AbortSignal) {
@@ -63,6 +70,14 @@ export class Link {
       throw new NoAnswerError(cause instanceof Error ? `${message} (${cause.message})` : message);
     }
   }
+}
+
+/** The bytes that a field holds in base64, if it is there. */
+export function proofIn(reply: Reply, name = 'proof'): Uint8Array | undefined {
+  const field = reply[name];
+  if (field === undefined || field === null) return undefined;
+  wellFormed(typeof field === 'string', `"${name}" is not text`);
+  return fromBase64(field);
 }
 
 function isWorthRetrying(problem: Problem | undefined): boolean {
@@ -94,14 +109,14 @@ function textOf(value: unknown): string | undefined {
   return typeof value === 'string' ? value.slice(0, 500) : undefined;
 }
 
-function pause(millis: number, deadline: AbortSignal): Promise<void> {
+export function pause(millis: number, deadline?: AbortSignal): Promise<void> {
   return new Promise((resolve) => {
     const end = () => {
       clearTimeout(timer);
-      deadline.removeEventListener('abort', end);
+      deadline?.removeEventListener('abort', end);
       resolve();
     };
-    const timer = setTimeout(end, deadline.aborted ? 0 : millis);
-    deadline.addEventListener('abort', end);
+    const timer = setTimeout(end, deadline?.aborted ? 0 : millis);
+    deadline?.addEventListener('abort', end);
   });
 }

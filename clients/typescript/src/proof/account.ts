@@ -11,7 +11,7 @@ import { checkSeal, Seal, type Trail } from './seal.ts';
 /** In place of a row's balance, once the account has moved to the register. */
 const MOVED = -1n;
 
-const AccountRow = struct({ number: i64, member: u16, key: publicKey, balance: i64, entries: hash });
+export const AccountRow = struct({ number: i64, member: u16, key: publicKey, balance: i64, entries: hash });
 
 const ProvenRow = checked(
   struct({ level: u8, index: count, rows: list(u16, AccountRow), path: Path }),

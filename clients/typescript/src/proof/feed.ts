@@ -1,4 +1,4 @@
-import { count, i32, list, struct, u16, type ValueOf } from '../codec/layout.ts';
+import { checked, count, i32, list, struct, u16, type ValueOf } from '../codec/layout.ts';
 import { Path, rootFrom } from '../crypto/merkle.ts';
 import { holds } from '../errors.ts';
 import { Entry, entryHash } from '../ledger/entry.ts';
@@ -11,10 +11,15 @@ const PAGE_ENTRIES = 1024;
 export const ProvenEntry = struct({ entry: Entry, index: i32, path: Path });
 export type ProvenEntry = ValueOf<typeof ProvenEntry>;
 
+const BlockEntries = struct({
+  block: ProvenBlock,
+  entries: checked(list(u16, ProvenEntry), (entries) => entries.length > 0, 'a block is shown without entries'),
+});
+
 export const FeedProof = struct({
   member: u16,
-  cursor: count,
-  blocks: list(u16, struct({ block: ProvenBlock, entries: list(u16, ProvenEntry) })),
+  cursor: checked(count, (cursor) => cursor >= 0, 'a cursor is not negative'),
+  blocks: list(u16, BlockEntries),
   book: RecordProof,
 });
 export type FeedProof = ValueOf<typeof FeedProof>;
@@ -32,8 +37,9 @@ export function checkFeed(genesis: Genesis, member: number, cursor: number, proo
   const length = checkRecord(genesis, { type: 'book', member }, proof.book)?.entries ?? 0;
   const entries = proof.blocks.flatMap((proven) => checkEntries(proof.book.seal, proven.block, proven.entries));
   const areInSequence = entries.every((entry, at) => entry.member === member && entry.sequence === cursor + at);
+  holds(areInSequence, 'false-entries');
   // The member's book says how long its feed is, so a tail that is withheld shows too.
-  holds(areInSequence && entries.length === Math.min(PAGE_ENTRIES, Math.max(0, length - cursor)), 'incomplete');
+  holds(entries.length === Math.min(PAGE_ENTRIES, Math.max(0, length - cursor)), 'withheld-entries');
   const nextCursor = cursor + entries.length;
   return { entries, nextCursor, hasMore: nextCursor < length };
 }

@@ -7,6 +7,7 @@ import { AccountProof, checkAccount } from './account.ts';
 import { checkFeed, type FeedPage, FeedProof } from './feed.ts';
 import { checkRecord, RecordProof } from './register.ts';
 import type { Seal } from './seal.ts';
+import { checkStatement, type Statement, StatementProof } from './statement.ts';
 
 /** What was so at one height, and the proof of it, which anybody can check with the genesis file. */
 export interface Reading<T> {
@@ -48,6 +49,13 @@ export function verifyFeedPage(
   const bytes = bytesOf(proof);
   const decoded = decode(FeedProof, bytes);
   return reading(checkFeed(genesis, member, cursor, decoded), decoded.book.seal, bytes);
+}
+
+/** Whose statement it is, and of what period, is for the caller to look at. */
+export function verifyStatement(genesis: Genesis, proof: Uint8Array | string): Reading<Statement> {
+  const bytes = bytesOf(proof);
+  const decoded = decode(StatementProof, bytes);
+  return reading(checkStatement(genesis, decoded), decoded.account.seal, bytes);
 }
 
 function reading<T>(value: T, seal: Seal, proof: Uint8Array): Reading<T> {

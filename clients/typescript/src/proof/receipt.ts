@@ -35,7 +35,7 @@ export type Outcome = ValueOf<typeof Outcome>;
 
 const LEAVE_THE_ID_UNUSED: readonly Outcome[] = ['conflict', 'wrong-key', 'unknown-origin'];
 
-const Result = struct({ key: TransactionKey, outcome: Outcome });
+export const Result = struct({ key: TransactionKey, outcome: Outcome });
 export const ProvenResult = struct({ result: Result, position: i32, path: Path });
 
 /** Proof of one result. The seal is of the result's block, or of any later one. */

@@ -32,7 +32,7 @@ export const Vote = struct({
   block: hash,
 });
 
-const StateSummary = struct({ accounts: count, accountsRoot: hash, historyRoot: hash, registerRoot: hash });
+export const StateSummary = struct({ accounts: count, accountsRoot: hash, historyRoot: hash, registerRoot: hash });
 
 /** Two layers' word on one block. Everything that this package believes hangs from a seal. */
 export const Seal = struct({
@@ -44,7 +44,7 @@ export const Seal = struct({
 });
 export type Seal = ValueOf<typeof Seal>;
 
-const BlockRecord = struct({
+export const BlockRecord = struct({
   height: count,
   block: hash,
   timeMillis: count,

@@ -255,7 +255,8 @@ var EXPLANATIONS = {
   "bad-proof": "the proof does not lead to the signed root",
   "wrong-subject": "the proof is about something other than what was asked",
   "stale-read": "the answer is older than what the reader has seen",
-  incomplete: "entries are missing, repeated or out of order",
+  "false-entries": "an entry was dropped, repeated or invented",
+  "withheld-entries": "the entries stop short of all that there are",
   misreported: "what the answer says is not what its proof shows"
 };
 var ProofError = class extends GranaryError {
@@ -2621,6 +2622,14 @@ function objectsIn(parent, name) {
   wellFormed(Array.isArray(value) && value.every(isObject), `"${name}" is missing, or is not a list of objects`);
   return value;
 }
+function textsIn(parent, name) {
+  const value = parent[name];
+  wellFormed(
+    Array.isArray(value) && value.every((item) => typeof item === "string"),
+    `"${name}" is missing, or is not a list of strings`
+  );
+  return value;
+}
 function allowOnly(parent, ...names) {
   const stranger = Object.keys(parent).find((name) => !names.includes(name));
   wellFormed(stranger === void 0, `"${stranger}" is not a known field`);
@@ -2739,6 +2748,15 @@ function list(length, item) {
     }
   };
 }
+function optional(item) {
+  return {
+    read: (input) => flag.read(input) ? item.read(input) : void 0,
+    write(value, output) {
+      flag.write(value !== void 0, output);
+      if (value !== void 0) item.write(value, output);
+    }
+  };
+}
 function struct(fields2) {
   const names = Object.keys(fields2);
   return {
@@ -2777,107 +2795,37 @@ function union(what, first, variants) {
   };
 }
 
-// src/ledger/asset.ts
-var NO_MEMBER = 65535;
-var MAX_AMOUNT = 2n ** 63n - 1n;
-var UNIT = "UNIT";
-var AssetId = checked(
-  converted(
-    struct({ member: u16, code: text(u8) }),
-    ({ member, code }) => member === NO_MEMBER && code === UNIT ? UNIT : `${code}@${member}`,
-    (id) => id === UNIT ? { member: NO_MEMBER, code: UNIT } : { member: memberOfAsset(id), code: id.split("@")[0] ?? "" }
-  ),
-  (id) => id === UNIT || /^[A-Z0-9][A-Z0-9.-]{0,31}@(0|[1-9]\d{0,4})$/.test(id) && memberOfAsset(id) < NO_MEMBER,
-  "an asset is written CODE@MEMBER, such as USD@41, or is UNIT"
-);
-var words = checked(
-  text(u8),
-  (name) => /^[A-Za-z0-9]([A-Za-z0-9 .#/-]{0,38}[A-Za-z0-9.])?$/.test(name),
-  "a name has 1 to 40 letters and digits, with spaces or .#/- between"
-);
-var scale = checked(u8, (places) => places <= 9, "a scale is 0 to 9 decimal places");
-var cropYear = checked(u16, (year) => year >= 1e3 && year <= 9999, "a crop year has four digits");
-var Goods = union("kind of goods", 1, {
-  currency: struct({ name: words, scale }),
-  grain: struct({ commodity: words, grade: words, cropYear, measure: words, scale })
-});
-function memberOfAsset(id) {
-  return Number(id.split("@")[1]);
+// src/files/proof-file.ts
+function find(check) {
+  const passed = [];
+  try {
+    return { genuine: true, value: check((words2) => passed.push(words2)), passed };
+  } catch (error) {
+    if (!isVerdict(error)) throw error;
+    return { genuine: false, reason: error.message, passed };
+  }
 }
-function parseAmount(decimal, places) {
-  const [, whole, fraction = ""] = /^(\d{1,19})(?:\.(\d+))?$/.exec(decimal) ?? [];
-  wellFormed(whole !== void 0, `'${decimal}' is not an amount: write digits, with at most one point`);
-  wellFormed(fraction.length <= places, `'${decimal}' has more than the asset's ${places} decimal places`);
-  const minorUnits = BigInt(whole + fraction.padEnd(places, "0"));
-  wellFormed(minorUnits > 0n && minorUnits <= MAX_AMOUNT, `'${decimal}' is zero, or too large`);
-  return minorUnits;
+function openFile(genesis, format, text2) {
+  const shown = parseJson(text2);
+  wellFormed(textIn(shown, "format") === format, `the format is not ${format}`);
+  wellFormed(textIn(shown, "network") === genesis.network, "it names another network");
+  return shown;
 }
-function formatAmount(minorUnits, places) {
-  if (minorUnits < 0n) return `-${formatAmount(-minorUnits, places)}`;
-  const digits = minorUnits.toString().padStart(places + 1, "0");
-  return places === 0 ? digits : `${digits.slice(0, -places)}.${digits.slice(-places)}`;
-}
-
-// src/ledger/id.ts
-var UUID_V7 = /^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$/;
-var TransactionId = checked(
-  converted(fixed(16), withDashes, (id) => id.replaceAll("-", "")),
-  (id) => UUID_V7.test(id),
-  "an id must be a UUIDv7"
-);
-var TransactionKey = struct({ origin: i64, id: TransactionId, bodyHash: hash });
-function newTransactionId(timeMillis = Date.now()) {
-  wellFormed(Number.isInteger(timeMillis) && timeMillis >= 0 && timeMillis < 2 ** 48, "an id cannot hold that time");
-  const random = toHex(randomBytes(10));
-  const variant = (8 + Number.parseInt(random.charAt(3), 16) % 4).toString(16);
-  const time = timeMillis.toString(16).padStart(12, "0");
-  return withDashes(`${time}7${random.slice(0, 3)}${variant}${random.slice(4, 19)}`);
-}
-function windowOf(id, timing) {
-  const timeMillis = Number.parseInt(id.replace("-", "").slice(0, 12), 16);
-  return { opensMillis: timeMillis - timing.idSkewMillis, closesMillis: timeMillis + timing.idWindowMillis };
-}
-function withDashes(digits) {
-  return digits.replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
-}
-
-// src/ledger/operation.ts
-var Keyring = checked(
-  struct({ threshold: u8, keys: list(u8, publicKey) }),
-  ({ threshold, keys }) => threshold >= 1 && threshold <= keys.length && keys.length <= 8 && new Set(keys).size === keys.length,
-  "an account has 1 to 8 different keys, and a threshold between 1 and their number"
-);
-var AccountStatus = oneOf("status of an account", 0, ["open", "frozen", "closed"]);
-var HoldId = checked(
-  converted(
-    struct({ origin: i64, id: TransactionId, step: u8 }),
-    (parts) => holdId(parts, parts.step),
-    (hold) => {
-      const [origin = "", id = "", step = ""] = hold.split(".");
-      return { origin: BigInt(origin), id, step: Number(step) };
+function checkShown(shown, proven, field = "") {
+  holds(shown !== void 0, "misreported", `"${field}" is missing`);
+  holds(proven !== void 0, "misreported", `"${field}" is not something that the proof shows`);
+  if (Array.isArray(shown) && Array.isArray(proven)) {
+    for (let at = 0; at < Math.max(shown.length, proven.length); at++) {
+      checkShown(shown[at], proven[at], `${field}[${at}]`);
     }
-  ),
-  (hold) => /^(0|[1-9]\d{0,18})\.[^.]+\.([12]?\d|3[01])$/.test(hold),
-  "a hold is written ORIGIN.UUID.STEP"
-);
-var Operation = union("operation", 1, {
-  transfer: struct({ from: i64, to: i64, amount: i64 }),
-  "define-asset": struct({ asset: AssetId, goods: Goods, issuer: i64 }),
-  issue: struct({ asset: AssetId, to: i64, amount: i64 }),
-  redeem: struct({ asset: AssetId, from: i64, amount: i64 }),
-  "open-account": struct({ account: i64, asset: AssetId, keys: Keyring }),
-  "set-status": struct({ account: i64, status: AccountStatus }),
-  rekey: struct({ account: i64, keys: Keyring }),
-  // An expiry of zero is never.
-  "place-hold": struct({ from: i64, to: i64, amount: i64, poster: i64, releaser: i64, expiresMillis: i64 }),
-  "post-hold": struct({ hold: HoldId, amount: i64 }),
-  "release-hold": struct({ hold: HoldId })
-});
-function holdId(placing, step) {
-  return `${placing.origin}.${placing.id}.${step}`;
-}
-function originOfMember(member) {
-  return 2n ** 62n + BigInt(member);
+  } else if (isObject(shown) && isObject(proven)) {
+    const [mine, theirs] = [new Map(Object.entries(proven)), new Map(Object.entries(shown))];
+    for (const name of /* @__PURE__ */ new Set([...mine.keys(), ...theirs.keys()])) {
+      checkShown(theirs.get(name), mine.get(name), field === "" ? name : `${field}.${name}`);
+    }
+  } else if (shown !== proven) {
+    holds(false, "misreported", `"${field}" is ${printJson(shown)}, but the proof shows ${printJson(proven)}`);
+  }
 }
 
 // src/crypto/hash.ts
@@ -2930,6 +2878,109 @@ function half(index) {
 }
 function neighbourOf(index) {
   return index % 2 === 0 ? index + 1 : index - 1;
+}
+
+// src/ledger/id.ts
+var UUID_V7 = /^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$/;
+var TransactionId = checked(
+  converted(fixed(16), withDashes, (id) => id.replaceAll("-", "")),
+  (id) => UUID_V7.test(id),
+  "an id must be a UUIDv7"
+);
+var TransactionKey = struct({ origin: i64, id: TransactionId, bodyHash: hash });
+function newTransactionId(timeMillis = Date.now()) {
+  wellFormed(Number.isInteger(timeMillis) && timeMillis >= 0 && timeMillis < 2 ** 48, "an id cannot hold that time");
+  const random = toHex(randomBytes(10));
+  const variant = (8 + Number.parseInt(random.charAt(3), 16) % 4).toString(16);
+  const time = timeMillis.toString(16).padStart(12, "0");
+  return withDashes(`${time}7${random.slice(0, 3)}${variant}${random.slice(4, 19)}`);
+}
+function windowOf(id, timing) {
+  const timeMillis = Number.parseInt(id.replace("-", "").slice(0, 12), 16);
+  return { opensMillis: timeMillis - timing.idSkewMillis, closesMillis: timeMillis + timing.idWindowMillis };
+}
+function withDashes(digits) {
+  return digits.replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+}
+
+// src/ledger/asset.ts
+var NO_MEMBER = 65535;
+var MAX_AMOUNT = 2n ** 63n - 1n;
+var UNIT = "UNIT";
+var AssetId = checked(
+  converted(
+    struct({ member: u16, code: text(u8) }),
+    ({ member, code }) => member === NO_MEMBER && code === UNIT ? UNIT : `${code}@${member}`,
+    (id) => id === UNIT ? { member: NO_MEMBER, code: UNIT } : { member: memberOfAsset(id), code: id.split("@")[0] ?? "" }
+  ),
+  (id) => id === UNIT || /^[A-Z0-9][A-Z0-9.-]{0,31}@(0|[1-9]\d{0,4})$/.test(id) && memberOfAsset(id) < NO_MEMBER,
+  "an asset is written CODE@MEMBER, such as USD@41, or is UNIT"
+);
+var words = checked(
+  text(u8),
+  (name) => /^[A-Za-z0-9]([A-Za-z0-9 .#/-]{0,38}[A-Za-z0-9.])?$/.test(name),
+  "a name has 1 to 40 letters and digits, with spaces or .#/- between"
+);
+var scale = checked(u8, (places) => places <= 9, "a scale is 0 to 9 decimal places");
+var cropYear = checked(u16, (year) => year >= 1e3 && year <= 9999, "a crop year has four digits");
+var Goods = union("kind of goods", 1, {
+  currency: struct({ name: words, scale }),
+  grain: struct({ commodity: words, grade: words, cropYear, measure: words, scale })
+});
+function memberOfAsset(id) {
+  return Number(id.split("@")[1]);
+}
+function parseAmount(decimal, places) {
+  const [, whole, fraction = ""] = /^(\d{1,19})(?:\.(\d+))?$/.exec(decimal) ?? [];
+  wellFormed(whole !== void 0, `'${decimal}' is not an amount: write digits, with at most one point`);
+  wellFormed(fraction.length <= places, `'${decimal}' has more than the asset's ${places} decimal places`);
+  const minorUnits = BigInt(whole + fraction.padEnd(places, "0"));
+  wellFormed(minorUnits > 0n && minorUnits <= MAX_AMOUNT, `'${decimal}' is zero, or too large`);
+  return minorUnits;
+}
+function formatAmount(minorUnits, places) {
+  if (minorUnits < 0n) return `-${formatAmount(-minorUnits, places)}`;
+  const digits = minorUnits.toString().padStart(places + 1, "0");
+  return places === 0 ? digits : `${digits.slice(0, -places)}.${digits.slice(-places)}`;
+}
+
+// src/ledger/operation.ts
+var Keyring = checked(
+  struct({ threshold: u8, keys: list(u8, publicKey) }),
+  ({ threshold, keys }) => threshold >= 1 && threshold <= keys.length && keys.length <= 8 && new Set(keys).size === keys.length,
+  "an account has 1 to 8 different keys, and a threshold between 1 and their number"
+);
+var AccountStatus = oneOf("status of an account", 0, ["open", "frozen", "closed"]);
+var HoldId = checked(
+  converted(
+    struct({ origin: i64, id: TransactionId, step: u8 }),
+    (parts) => holdId(parts, parts.step),
+    (hold) => {
+      const [origin = "", id = "", step = ""] = hold.split(".");
+      return { origin: BigInt(origin), id, step: Number(step) };
+    }
+  ),
+  (hold) => /^(0|[1-9]\d{0,18})\.[^.]+\.([12]?\d|3[01])$/.test(hold),
+  "a hold is written ORIGIN.UUID.STEP"
+);
+var Operation = union("operation", 1, {
+  transfer: struct({ from: i64, to: i64, amount: i64 }),
+  "define-asset": struct({ asset: AssetId, goods: Goods, issuer: i64 }),
+  issue: struct({ asset: AssetId, to: i64, amount: i64 }),
+  redeem: struct({ asset: AssetId, from: i64, amount: i64 }),
+  "open-account": struct({ account: i64, asset: AssetId, keys: Keyring }),
+  "set-status": struct({ account: i64, status: AccountStatus }),
+  rekey: struct({ account: i64, keys: Keyring }),
+  // An expiry of zero is never.
+  "place-hold": struct({ from: i64, to: i64, amount: i64, poster: i64, releaser: i64, expiresMillis: i64 }),
+  "post-hold": struct({ hold: HoldId, amount: i64 }),
+  "release-hold": struct({ hold: HoldId })
+});
+function holdId(placing, step) {
+  return `${placing.origin}.${placing.id}.${step}`;
+}
+function originOfMember(member) {
+  return 2n ** 62n + BigInt(member);
 }
 
 // src/ledger/transaction.ts
@@ -3040,6 +3091,56 @@ async function sign(genesis, parts, ...signers) {
   return transaction;
 }
 
+// src/ledger/records.ts
+var HoldTerms = converted(
+  Operation,
+  (operation) => {
+    wellFormed(operation.type === "place-hold", "a hold's terms are those of another operation");
+    return operation;
+  },
+  (terms) => terms
+);
+var RecordKey = union("kind of record", 1, {
+  account: struct({ number: i64 }),
+  asset: struct({ id: AssetId }),
+  hold: struct({ id: HoldId }),
+  book: struct({ member: u16 }),
+  catalogue: struct({ member: u16 })
+});
+var Filed = union("kind of record", 1, {
+  account: struct({
+    number: i64,
+    member: u16,
+    asset: AssetId,
+    status: AccountStatus,
+    issuer: flag,
+    keys: Keyring,
+    balance: i64,
+    held: i64,
+    entries: hash
+  }),
+  asset: struct({ id: AssetId, goods: Goods, issuer: i64, issued: i64 }),
+  hold: struct({
+    id: HoldId,
+    bodyHash: hash,
+    terms: HoldTerms,
+    state: oneOf("state of a hold", 0, ["active", "posted", "released", "expired"]),
+    remaining: i64,
+    endedMillis: count
+  }),
+  book: struct({ member: u16, entries: count, records: i32, highestAccount: i64 }),
+  catalogue: struct({ member: u16, assets: list(u16, AssetId) })
+});
+function emptyBook(member) {
+  return { type: "book", member, entries: 0, records: 0, highestAccount: -1n };
+}
+function nextAccount(genesis, book) {
+  const members = BigInt(genesis.members.length);
+  const founding = BigInt(genesis.foundingAccounts);
+  const lowest = book.highestAccount < founding ? founding : book.highestAccount + 1n;
+  return lowest + (BigInt(book.member) + members - lowest % members) % members;
+}
+
 // src/proof/seal.ts
 var REMEMBERED_SIGNATURES = 1024;
 var Signatures = checked(
@@ -3104,201 +3205,6 @@ function checkQuorum(committee2, message, signatures) {
     if (knownValid.size >= REMEMBERED_SIGNATURES) knownValid.clear();
     knownValid.add(claim);
   }
-}
-
-// src/proof/receipt.ts
-var Outcome = oneOf("outcome", 0, [
-  "settled",
-  "insufficient-funds",
-  "bad-amount",
-  "unknown-account",
-  "same-account",
-  "overflow",
-  "missing-signer",
-  "conflict",
-  "wrong-key",
-  "unknown-origin",
-  "wrong-asset",
-  "unknown-asset",
-  "not-issuer",
-  "account-frozen",
-  "account-closed",
-  "account-in-use",
-  "already-exists",
-  "not-permitted",
-  "unknown-hold",
-  "hold-spent",
-  "hold-expired",
-  "register-full"
-]);
-var LEAVE_THE_ID_UNUSED = ["conflict", "wrong-key", "unknown-origin"];
-var Result = struct({ key: TransactionKey, outcome: Outcome });
-var ProvenResult = struct({ result: Result, position: i32, path: Path });
-var Receipt = struct({ proven: ProvenResult, block: ProvenBlock, seal: Seal });
-function checkReceipt(genesis, key, receipt, trail) {
-  const { proven, block, seal } = receipt;
-  checkSeal(genesis, seal, trail);
-  checkBlock(seal, block);
-  trail?.(`block ${block.record.height} is in the history under that state`);
-  const root = rootFrom(proven.path, hashOf("leaf", Result, proven.result), proven.position, block.record.results);
-  holds(root === block.record.resultsRoot, "bad-proof");
-  trail?.(`the result is at position ${proven.position} of that block`);
-  const { key: shown, outcome } = proven.result;
-  const isOwn = shown.bodyHash === key.bodyHash;
-  const displaces = !LEAVE_THE_ID_UNUSED.includes(outcome) && seal.attestation.timeMillis > windowOf(key.id, genesis.timing).closesMillis;
-  holds(
-    shown.origin === key.origin && shown.id === key.id && (isOwn || displaces),
-    "wrong-subject",
-    "the result is that of another transaction"
-  );
-  trail?.(
-    isOwn ? "it is the result of this very transaction" : "another transaction used this id, whose window has closed"
-  );
-  return isOwn ? outcome : "conflict";
-}
-function checkExpiry(genesis, key, executors) {
-  checkQuorum(genesis.execution, genesis.bytesToSign("absence", TransactionKey, key), executors);
-}
-
-// src/files/proof-file.ts
-function find(check) {
-  const passed = [];
-  try {
-    return { genuine: true, value: check((words2) => passed.push(words2)), passed };
-  } catch (error) {
-    if (!isVerdict(error)) throw error;
-    return { genuine: false, reason: error.message, passed };
-  }
-}
-function openFile(genesis, format, text2) {
-  const shown = parseJson(text2);
-  wellFormed(textIn(shown, "format") === format, `the format is not ${format}`);
-  wellFormed(textIn(shown, "network") === genesis.network, "it names another network");
-  return shown;
-}
-function checkShown(shown, proven, field = "") {
-  holds(shown !== void 0, "misreported", `"${field}" is missing`);
-  holds(proven !== void 0, "misreported", `"${field}" is not something that the proof shows`);
-  if (Array.isArray(shown) && Array.isArray(proven)) {
-    for (let at = 0; at < Math.max(shown.length, proven.length); at++) {
-      checkShown(shown[at], proven[at], `${field}[${at}]`);
-    }
-  } else if (isObject(shown) && isObject(proven)) {
-    const [mine, theirs] = [new Map(Object.entries(proven)), new Map(Object.entries(shown))];
-    for (const name of /* @__PURE__ */ new Set([...mine.keys(), ...theirs.keys()])) {
-      checkShown(theirs.get(name), mine.get(name), field === "" ? name : `${field}.${name}`);
-    }
-  } else if (shown !== proven) {
-    holds(false, "misreported", `"${field}" is ${printJson(shown)}, but the proof shows ${printJson(proven)}`);
-  }
-}
-function instant(timeMillis) {
-  return new Date(timeMillis).toISOString().replace(".000Z", "Z");
-}
-
-// src/files/receipt-file.ts
-var FORMAT = "granary-receipt-1";
-function verifyReceiptFile(genesis, text2) {
-  return find((trail) => {
-    const shown = openFile(genesis, FORMAT, text2);
-    const proof = (name) => fromHex(textIn(objectIn(shown, "proof"), name));
-    const transaction = Transaction.parse(proof("transaction"));
-    const receipt = {
-      proven: decode(ProvenResult, proof("result")),
-      block: decode(ProvenBlock, proof("block")),
-      seal: decode(Seal, proof("seal"))
-    };
-    const outcome = checkReceipt(genesis, transaction.key, receipt, trail);
-    transaction.verify(genesis);
-    trail("every signer of the transaction signed it");
-    checkShown(shown, fields(genesis, transaction, receipt));
-    trail("every field of the file says what the proof shows");
-    const { height, timeMillis } = receipt.block.record;
-    return { transaction, outcome, height, position: receipt.proven.position, timeMillis, receipt };
-  });
-}
-function writeReceiptFile(genesis, transaction, receipt) {
-  return `${printJson(fields(genesis, transaction, receipt))}
-`;
-}
-function fields(genesis, transaction, { proven, block, seal }) {
-  const { key } = transaction;
-  const isOwn = proven.result.key.bodyHash === key.bodyHash;
-  const outcome = isOwn ? proven.result.outcome : "conflict";
-  return {
-    format: FORMAT,
-    network: genesis.network,
-    id: key.id,
-    origin: key.origin,
-    outcome: outcome === "settled" ? outcome : `refused:${outcome}`,
-    height: BigInt(block.record.height),
-    position: BigInt(proven.position),
-    time: instant(block.record.timeMillis),
-    operations: transaction.body.operations.map(operationFields),
-    body_hash: key.bodyHash,
-    ...isOwn ? {} : { id_used_by: proven.result.key.bodyHash },
-    sealed_height: BigInt(seal.attestation.height),
-    state_root: seal.attestation.stateRoot,
-    proof: {
-      transaction: toHex(transaction.bytes),
-      result: toHex(encode(ProvenResult, proven)),
-      block: toHex(encode(ProvenBlock, block)),
-      seal: toHex(encode(Seal, seal))
-    }
-  };
-}
-function operationFields(operation) {
-  return operation.type === "transfer" ? { from: operation.from, to: operation.to, amount: operation.amount } : { bytes: toHex(encode(Operation, operation)) };
-}
-
-// src/ledger/records.ts
-var HoldTerms = converted(
-  Operation,
-  (operation) => {
-    wellFormed(operation.type === "place-hold", "a hold's terms are those of another operation");
-    return operation;
-  },
-  (terms) => terms
-);
-var RecordKey = union("kind of record", 1, {
-  account: struct({ number: i64 }),
-  asset: struct({ id: AssetId }),
-  hold: struct({ id: HoldId }),
-  book: struct({ member: u16 }),
-  catalogue: struct({ member: u16 })
-});
-var Filed = union("kind of record", 1, {
-  account: struct({
-    number: i64,
-    member: u16,
-    asset: AssetId,
-    status: AccountStatus,
-    issuer: flag,
-    keys: Keyring,
-    balance: i64,
-    held: i64,
-    entries: hash
-  }),
-  asset: struct({ id: AssetId, goods: Goods, issuer: i64, issued: i64 }),
-  hold: struct({
-    id: HoldId,
-    bodyHash: hash,
-    terms: HoldTerms,
-    state: oneOf("state of a hold", 0, ["active", "posted", "released", "expired"]),
-    remaining: i64,
-    endedMillis: count
-  }),
-  book: struct({ member: u16, entries: count, records: i32, highestAccount: i64 }),
-  catalogue: struct({ member: u16, assets: list(u16, AssetId) })
-});
-function emptyBook(member) {
-  return { type: "book", member, entries: 0, records: 0, highestAccount: -1n };
-}
-function nextAccount(genesis, book) {
-  const members = BigInt(genesis.members.length);
-  const founding = BigInt(genesis.foundingAccounts);
-  const lowest = book.highestAccount < founding ? founding : book.highestAccount + 1n;
-  return lowest + (BigInt(book.member) + members - lowest % members) % members;
 }
 
 // src/proof/register.ts
@@ -3366,6 +3272,552 @@ function rowUnder({ state }, { index, rows: [row], path }) {
   return { type: "account", ...shared, asset: UNIT, status: "open", issuer: false, keys, held: 0n };
 }
 
+// src/draft/dossier.ts
+var MAX_PROOFS = 4 * 32;
+var UnprovenError = class extends MalformedError {
+  constructor(subject) {
+    super(`it has no proof of ${subject.type} ${subject.id}`);
+    this.subject = subject;
+  }
+  subject;
+};
+var Dossier = class _Dossier {
+  /** Verifies every proof. */
+  constructor(genesis, accountProofs, recordProofs) {
+    this.genesis = genesis;
+    this.accountProofs = accountProofs;
+    this.recordProofs = recordProofs;
+    const most = Math.max(accountProofs.length, recordProofs.length);
+    wellFormed(most <= MAX_PROOFS, "it has more proofs than a transaction can need");
+    const accounts = accountProofs.map((bytes2) => decode(AccountProof, bytes2));
+    for (const proof of accounts) {
+      this.#learn({ type: "account", id: subjectOf(proof) }, checkAccount(genesis, subjectOf(proof), proof));
+    }
+    for (const proof of recordProofs.map((bytes2) => decode(RecordProof, bytes2))) {
+      const record = checkRecord(genesis, proof.key, proof);
+      if (proof.key.type === "asset" || proof.key.type === "hold") this.#learn(proof.key, record);
+    }
+    const times = accounts.map((proof) => proof.seal.attestation.timeMillis);
+    this.oldestMillis = times.length === 0 ? void 0 : Math.min(...times);
+  }
+  genesis;
+  accountProofs;
+  recordProofs;
+  /** The time of the oldest proof of an account, whose keys may have changed since. */
+  oldestMillis;
+  #known = /* @__PURE__ */ new Map();
+  with(subject, proof) {
+    return subject.type === "account" ? new _Dossier(this.genesis, [...this.accountProofs, proof], this.recordProofs) : new _Dossier(this.genesis, this.accountProofs, [...this.recordProofs, proof]);
+  }
+  account(id) {
+    return this.#recall({ type: "account", id });
+  }
+  asset(id) {
+    return this.#recall({ type: "asset", id });
+  }
+  hold(id) {
+    return this.#recall({ type: "hold", id });
+  }
+  #learn({ type, id }, record) {
+    if (!this.#known.has(`${type} ${id}`)) this.#known.set(`${type} ${id}`, record);
+  }
+  #recall(subject) {
+    const name = `${subject.type} ${subject.id}`;
+    if (!this.#known.has(name)) throw new UnprovenError(subject);
+    const record = this.#known.get(name);
+    wellFormed(record !== void 0, `there is no ${name}`);
+    return record;
+  }
+};
+
+// src/draft/subjects.ts
+var Subjects = class {
+  genesis;
+  /** The assets that it names and does not define. */
+  provenAssets = /* @__PURE__ */ new Map();
+  #dossier;
+  #opened = /* @__PURE__ */ new Map();
+  #defined = /* @__PURE__ */ new Map();
+  #placed = /* @__PURE__ */ new Map();
+  /** Looks up all that the body names, and refuses one that could not settle whatever the balances. */
+  constructor(body, dossier) {
+    this.genesis = dossier.genesis;
+    this.#dossier = dossier;
+    body.operations.forEach((operation, step) => {
+      this.#admit(operation);
+      if (operation.type === "place-hold") this.#placed.set(holdId(body, step), operation);
+    });
+  }
+  account(number) {
+    return this.#opened.get(number) ?? this.#dossier.account(number);
+  }
+  asset(id) {
+    wellFormed(id !== UNIT, "UNIT has no issuer: genesis fixed how much of it there is");
+    const defined = this.#defined.get(id);
+    if (defined !== void 0) return defined;
+    const proven = this.#dossier.asset(id);
+    this.provenAssets.set(id, proven);
+    return proven;
+  }
+  scale(id) {
+    return id === UNIT ? 0 : this.asset(id).goods.scale;
+  }
+  terms(id) {
+    return this.#placed.get(id) ?? this.#dossier.hold(id).terms;
+  }
+  #admit(operation) {
+    wellFormed(!("amount" in operation) || operation.amount > 0n, "an amount must be above 0");
+    switch (operation.type) {
+      case "transfer":
+        return this.#requirePayment(operation);
+      case "issue":
+        return this.#requireIssued(operation.asset, operation.to);
+      case "redeem":
+        return this.#requireIssued(operation.asset, operation.from);
+      case "define-asset":
+        return this.#define(operation);
+      case "open-account":
+        return this.#open(operation);
+      case "set-status":
+      case "rekey":
+        return this.scale(this.account(operation.account).asset);
+      case "place-hold":
+        return this.#requireTerms(operation);
+      case "post-hold":
+      case "release-hold":
+        return this.#requireTerms(this.terms(operation.hold));
+    }
+  }
+  #requireHolds(number, asset) {
+    const held = this.account(number).asset;
+    wellFormed(held === asset, `account ${number} holds ${held}, not ${asset}`);
+  }
+  #requirePayment({ from, to }) {
+    wellFormed(from !== to, `account ${from} cannot pay itself`);
+    const { asset } = this.account(from);
+    this.scale(asset);
+    this.#requireHolds(to, asset);
+  }
+  #requireIssued(id, holder) {
+    this.account(this.asset(id).issuer);
+    this.#requireHolds(holder, id);
+  }
+  #requireTerms(terms) {
+    this.#requirePayment(terms);
+    this.account(terms.poster);
+    this.account(terms.releaser);
+  }
+  #define({ asset, goods, issuer }) {
+    const member = memberOfAsset(asset);
+    wellFormed(this.account(issuer).member === member, `the issuer of ${asset} must be an account of its member`);
+    wellFormed(!this.#defined.has(asset), `${asset} is defined twice`);
+    this.#defined.set(asset, { goods, issuer });
+  }
+  #open({ account, asset, keys }) {
+    const { foundingAccounts, members } = this.genesis;
+    wellFormed(
+      account >= foundingAccounts && account < 2n ** 53n,
+      `a new account's number is at least ${foundingAccounts}, and below 2^53`
+    );
+    wellFormed(!this.#opened.has(account), `account ${account} is opened twice`);
+    this.scale(asset);
+    this.#opened.set(account, { member: Number(account % BigInt(members.length)), asset, status: "open", keys });
+  }
+};
+
+// src/draft/draft.ts
+var FORMAT = "granary-draft-1";
+var BLANK_SIGNATURE = "00".repeat(64);
+var Draft = class _Draft {
+  constructor(body, dossier, signatures) {
+    this.body = body;
+    this.dossier = dossier;
+    this.signatures = signatures;
+    holds(body.networkTag === dossier.genesis.networkTag, "wrong-network");
+    const { bodyHash } = keyOf(body);
+    for (const [key, signature2] of signatures) {
+      wellFormed(body.signers.includes(key), `this draft needs no signature from the key ${key}`);
+      const isSigned = authorises(dossier.genesis, key, alone(signature2), bodyHash);
+      holds(isSigned, "bad-signature", `the key ${key} did not sign this body`);
+    }
+    Transaction.of(
+      body,
+      body.signers.map(() => alone(BLANK_SIGNATURE))
+    );
+    this.subjects = new Subjects(body, dossier);
+  }
+  body;
+  dossier;
+  signatures;
+  subjects;
+  /** Fetches the proof of everything that a body names, so that the other parties need no network. It signs nothing. */
+  static async of(client, body, options) {
+    const read = (subject) => subject.type === "account" ? client.account(subject.id, options) : client[subject.type](subject.id, options);
+    for (let dossier = new Dossier(client.genesis, [], []); ; ) {
+      try {
+        return new _Draft(body, dossier, /* @__PURE__ */ new Map());
+      } catch (error) {
+        if (!(error instanceof UnprovenError)) throw error;
+        dossier = dossier.with(error.subject, (await read(error.subject)).proof);
+      }
+    }
+  }
+  /** Reads a draft file and checks every proof and signature, with no network. Throws ProofError or MalformedError. */
+  static parse(genesis, text2) {
+    const file = openFile(genesis, FORMAT, text2);
+    const proofs = objectIn(file, "proofs");
+    allowOnly(file, "format", "network", "body", "signatures", "proofs");
+    allowOnly(proofs, "accounts", "records");
+    const signatures = /* @__PURE__ */ new Map();
+    for (const entry of objectsIn(file, "signatures")) {
+      allowOnly(entry, "key", "signature");
+      const key = toHex(fromHex(textIn(entry, "key")));
+      const signature2 = fromBase64(textIn(entry, "signature"));
+      wellFormed(signature2.length === 64 && !signatures.has(key), "a signature is broken, or is given twice");
+      signatures.set(key, toHex(signature2));
+    }
+    const bytesIn = (name) => textsIn(proofs, name).map(fromBase64);
+    const dossier = new Dossier(genesis, bytesIn("accounts"), bytesIn("records"));
+    return new _Draft(decode(Body, fromBase64(textIn(file, "body"))), dossier, signatures);
+  }
+  /** The keys that have yet to sign. */
+  get missing() {
+    return this.body.signers.filter((key) => !this.signatures.has(key));
+  }
+  /** Show the signer `plainWords(draft)` first. */
+  async signedBy(signer) {
+    const key = signer.publicKey;
+    wellFormed(this.body.signers.includes(key), `this draft needs no signature from the key ${key}`);
+    const [{ signature: signature2 }] = await authorise(this.dossier.genesis, [this.body], signer);
+    return new _Draft(this.body, this.dossier, new Map([...this.signatures, [key, signature2]]));
+  }
+  transaction() {
+    wellFormed(this.missing.length === 0, `it is not yet signed by ${this.missing.join(", ")}`);
+    return Transaction.of(
+      this.body,
+      this.body.signers.map((key) => alone(this.signatures.get(key)))
+    );
+  }
+  /** The file to pass on, which the `granary` command and a gateway read too. */
+  toFile() {
+    const { genesis, accountProofs, recordProofs } = this.dossier;
+    const signatures = this.body.signers.flatMap((key) => {
+      const signature2 = this.signatures.get(key);
+      return signature2 === void 0 ? [] : { key, signature: toBase64(fromHex(signature2)) };
+    });
+    const body = toBase64(encode(Body, this.body));
+    const proofs = { accounts: accountProofs.map(toBase64), records: recordProofs.map(toBase64) };
+    return `${printJson({ format: FORMAT, network: genesis.network, body, signatures, proofs })}
+`;
+  }
+};
+function alone(signature2) {
+  return { signature: signature2, index: 0, bodies: 1, path: [] };
+}
+
+// src/codec/instant.ts
+var CYCLE_YEARS = 400n;
+var CYCLE_MILLIS = 146097n * 86400000n;
+function instant(timeMillis) {
+  const millis = BigInt(timeMillis);
+  const near = new Date(Number(millis % CYCLE_MILLIS)).toISOString();
+  const year = BigInt(near.slice(0, 4)) + millis / CYCLE_MILLIS * CYCLE_YEARS;
+  const sign2 = year < 0n ? "-" : year > 9999n ? "+" : "";
+  const digits = (year < 0n ? -year : year).toString().padStart(4, "0");
+  return sign2 + digits + near.slice(4).replace(".000Z", "Z");
+}
+
+// src/draft/safe-text.ts
+var HARMLESS = /^(?:[ -~€£¥]|(?=\p{L})[\p{sc=Latin}\p{sc=Greek}\p{sc=Cyrillic}\p{sc=Han}\p{sc=Hira}\p{sc=Kana}])$/u;
+function safeText(text2) {
+  return Array.from(text2, (character) => {
+    if (character === "\\") return "\\\\";
+    return HARMLESS.test(character) ? character : `\\u{${character.codePointAt(0)?.toString(16)}}`;
+  }).join("");
+}
+function safeMemo(memo) {
+  const text2 = fromUtf8(memo);
+  return text2 === void 0 ? `\\x{${toHex(memo)}}` : safeText(text2);
+}
+
+// src/draft/parties.ts
+function partiesOf(operations, subjects) {
+  const statusSet = /* @__PURE__ */ new Map();
+  const account = (number) => ({ name: `account ${number}`, keys: subjects.account(number).keys });
+  const member = (number) => {
+    const { name = "", clientKey = "" } = subjects.genesis.members[number] ?? {};
+    return { name: `${safeText(name)} (member ${number})`, keys: { threshold: 1, keys: [clientKey] } };
+  };
+  const memberOf = (number) => member(subjects.account(number).member);
+  const signing = (operation) => {
+    switch (operation.type) {
+      case "transfer":
+      case "place-hold":
+        return [account(operation.from)];
+      case "define-asset":
+        return [account(operation.issuer), member(memberOfAsset(operation.asset))];
+      case "issue":
+        return [account(subjects.asset(operation.asset).issuer)];
+      case "redeem":
+        return [account(operation.from), account(subjects.asset(operation.asset).issuer)];
+      case "open-account":
+        return [memberOf(operation.account)];
+      case "set-status":
+        statusSet.set(operation.account, operation.status);
+        return [memberOf(operation.account)];
+      case "rekey": {
+        const status = statusSet.get(operation.account) ?? subjects.account(operation.account).status;
+        return [account(operation.account), ...status === "frozen" ? [memberOf(operation.account)] : []];
+      }
+      case "post-hold":
+        return [account(subjects.terms(operation.hold).poster)];
+      case "release-hold":
+        return [account(subjects.terms(operation.hold).releaser)];
+    }
+  };
+  return [...new Map(operations.flatMap(signing).map((party) => [party.name, party])).values()];
+}
+
+// src/draft/sentences.ts
+function sentenceOf(operation, subjects) {
+  const account = (number) => `account ${number} at ${memberName(subjects.account(number).member, subjects)}`;
+  const amount = (minorUnits, holder) => amountIn(holder, minorUnits, subjects);
+  switch (operation.type) {
+    case "transfer": {
+      const { from, to } = operation;
+      return `Pay ${amount(operation.amount, from)} from ${account(from)} to ${account(to)}.`;
+    }
+    case "define-asset": {
+      const { asset, goods, issuer } = operation;
+      return `Define ${asset} as ${goodsInWords(goods)}. Only ${account(issuer)} may issue and redeem it.`;
+    }
+    case "issue":
+      return `Issue ${amount(operation.amount, operation.to)} to ${account(operation.to)}.`;
+    case "redeem":
+      return `Redeem ${amount(operation.amount, operation.from)} from ${account(operation.from)}.`;
+    case "open-account":
+      return `Open ${account(operation.account)} to hold ${operation.asset}, under ${keysInWords(operation.keys)}.`;
+    case "set-status": {
+      const which = account(operation.account);
+      return { open: `Thaw ${which}.`, frozen: `Freeze ${which}.`, closed: `Close ${which}, for good.` }[operation.status];
+    }
+    case "rekey":
+      return `Put ${account(operation.account)} under ${keysInWords(operation.keys)}, in place of its present keys.`;
+    case "place-hold": {
+      const { from, to, poster, releaser, expiresMillis } = operation;
+      const expiry = expiresMillis === 0n ? "never expires" : `expires after ${instant(expiresMillis)}`;
+      const held = `Hold ${amount(operation.amount, from)} in ${account(from)} for ${account(to)}.`;
+      return `${held} It can be paid out by ${account(poster)} and released by ${account(releaser)}, and ${expiry}.`;
+    }
+    case "post-hold": {
+      const { from, to } = subjects.terms(operation.hold);
+      const paid = amount(operation.amount, from);
+      return `Pay ${paid} from ${account(from)} to ${account(to)}, out of hold ${operation.hold}.`;
+    }
+    case "release-hold": {
+      const terms = subjects.terms(operation.hold);
+      const held = `the ${amount(terms.amount, terms.from)} held for ${account(terms.to)}`;
+      return `Release to ${account(terms.from)} what is left of ${held} in hold ${operation.hold}.`;
+    }
+  }
+}
+function goodsInWords(goods) {
+  const what = goods.type === "currency" ? goods.name : `${goods.commodity}, grade ${goods.grade}, crop of ${goods.cropYear}, in ${goods.measure}`;
+  return `${what}, counted to ${formatAmount(1n, goods.scale)}`;
+}
+function memberName(member, { genesis }) {
+  return safeText(genesis.members[member]?.name ?? "");
+}
+function amountIn(account, minorUnits, subjects) {
+  const { asset } = subjects.account(account);
+  const plain = formatAmount(minorUnits, subjects.scale(asset));
+  return `${plain.replace(/\d+/, (whole) => whole.replace(/\B(?=(\d{3})+$)/g, ","))} ${asset}`;
+}
+function keysInWords({ threshold, keys }) {
+  return keys.length === 1 ? `the key ${keys[0]}` : `any ${threshold} of the keys ${keys.join(", ")}`;
+}
+
+// src/draft/plain-words.ts
+function plainWords(draft, yours = []) {
+  const { body, subjects } = draft;
+  const parties = partiesOf(body.operations, subjects);
+  const { opensMillis, closesMillis } = windowOf(body.id, subjects.genesis.timing);
+  const words2 = {
+    memo: safeMemo(body.memo),
+    operations: body.operations.map((operation) => sentenceOf(operation, subjects)),
+    assets: [...subjects.provenAssets.values()].map(
+      ({ id, goods }) => `${id} is ${goodsInWords(goods)}, issued by ${memberName(memberOfAsset(id), subjects)}.`
+    ),
+    signers: body.signers.map((key) => {
+      const state = draft.missing.includes(key) ? "waiting:" : "signed: ";
+      const names = parties.filter((party) => party.keys.keys.includes(key)).map((party) => party.name);
+      return `${state} key ${key.slice(0, 16)} for ${names.join(" and ") || "nobody"}${yours.includes(key) ? " (yours)" : ""}`;
+    }),
+    window: `It can run from ${instant(opensMillis)} to ${instant(closesMillis)}, and at no other time.`,
+    cautions: cautionsOn(draft, parties)
+  };
+  return { ...words2, text: layOut(body.id, words2) };
+}
+function cautionsOn({ body, dossier }, parties) {
+  const cautions = parties.filter(({ keys }) => keys.keys.filter((key) => body.signers.includes(key)).length < keys.threshold).map(({ name }) => `WARNING: by its proofs, these keys cannot sign for ${name}. If it is yours now, they can.`);
+  if (dossier.oldestMillis !== void 0) {
+    const proven = instant(dossier.oldestMillis);
+    cautions.push(`Keys are as proven at ${proven} or later. Yours signs for every account above that it controls.`);
+  }
+  return cautions;
+}
+function layOut(id, words2) {
+  const section = (heading, items) => items.length === 0 ? [] : ["", heading, ...items.map((item) => `  ${item}`)];
+  const memo = (words2.memo.match(/.{1,64}/gu) ?? []).map((line) => `| ${line}`);
+  const steps = words2.operations.map((sentence, step) => `${step + 1}. ${sentence}`);
+  return [
+    `Transaction ${id}`,
+    ...section("Its drafter's memo, which changes nothing:", memo),
+    ...section(steps.length === 1 ? "It does this:" : "It does all of this, or none of it:", steps),
+    ...section("Where:", words2.assets),
+    ...section("Signatures:", words2.signers),
+    "",
+    words2.window,
+    ...words2.cautions
+  ].join("\n");
+}
+
+// src/proof/receipt.ts
+var Outcome = oneOf("outcome", 0, [
+  "settled",
+  "insufficient-funds",
+  "bad-amount",
+  "unknown-account",
+  "same-account",
+  "overflow",
+  "missing-signer",
+  "conflict",
+  "wrong-key",
+  "unknown-origin",
+  "wrong-asset",
+  "unknown-asset",
+  "not-issuer",
+  "account-frozen",
+  "account-closed",
+  "account-in-use",
+  "already-exists",
+  "not-permitted",
+  "unknown-hold",
+  "hold-spent",
+  "hold-expired",
+  "register-full"
+]);
+var LEAVE_THE_ID_UNUSED = ["conflict", "wrong-key", "unknown-origin"];
+var Result = struct({ key: TransactionKey, outcome: Outcome });
+var ProvenResult = struct({ result: Result, position: i32, path: Path });
+var Receipt = struct({ proven: ProvenResult, block: ProvenBlock, seal: Seal });
+function checkReceipt(genesis, key, receipt, trail) {
+  const { proven, block, seal } = receipt;
+  checkSeal(genesis, seal, trail);
+  checkBlock(seal, block);
+  trail?.(`block ${block.record.height} is in the history under that state`);
+  const root = rootFrom(proven.path, hashOf("leaf", Result, proven.result), proven.position, block.record.results);
+  holds(root === block.record.resultsRoot, "bad-proof");
+  trail?.(`the result is at position ${proven.position} of that block`);
+  const { key: shown, outcome } = proven.result;
+  const isOwn = shown.bodyHash === key.bodyHash;
+  const displaces = !LEAVE_THE_ID_UNUSED.includes(outcome) && seal.attestation.timeMillis > windowOf(key.id, genesis.timing).closesMillis;
+  holds(
+    shown.origin === key.origin && shown.id === key.id && (isOwn || displaces),
+    "wrong-subject",
+    "the result is that of another transaction"
+  );
+  trail?.(
+    isOwn ? "it is the result of this very transaction" : "another transaction used this id, whose window has closed"
+  );
+  return isOwn ? outcome : "conflict";
+}
+function checkExpiry(genesis, key, executors) {
+  checkQuorum(genesis.execution, genesis.bytesToSign("absence", TransactionKey, key), executors);
+}
+
+// src/files/operation-fields.ts
+function operationFields(operation) {
+  switch (operation.type) {
+    case "define-asset": {
+      const { goods, ...rest } = operation;
+      return { ...rest, ...goodsFields(goods) };
+    }
+    case "open-account":
+    case "rekey":
+      return { ...operation, keys: operation.keys.keys, threshold: BigInt(operation.keys.threshold) };
+    case "place-hold": {
+      const { expiresMillis, ...rest } = operation;
+      return expiresMillis === 0n ? rest : { ...rest, expires: instant(expiresMillis) };
+    }
+    case "transfer":
+    case "issue":
+    case "redeem":
+    case "set-status":
+    case "post-hold":
+    case "release-hold":
+      return operation;
+  }
+}
+function goodsFields(goods) {
+  const scale2 = BigInt(goods.scale);
+  if (goods.type === "currency") return { currency: goods.name, scale: scale2 };
+  const { commodity, grade, measure } = goods;
+  return { commodity, grade, crop_year: BigInt(goods.cropYear), measure, scale: scale2 };
+}
+
+// src/files/receipt-file.ts
+var FORMAT2 = "granary-receipt-1";
+function verifyReceiptFile(genesis, text2) {
+  return find((trail) => {
+    const shown = openFile(genesis, FORMAT2, text2);
+    const proof = (name) => fromHex(textIn(objectIn(shown, "proof"), name));
+    const transaction = Transaction.parse(proof("transaction"));
+    const receipt = {
+      proven: decode(ProvenResult, proof("result")),
+      block: decode(ProvenBlock, proof("block")),
+      seal: decode(Seal, proof("seal"))
+    };
+    const outcome = checkReceipt(genesis, transaction.key, receipt, trail);
+    transaction.verify(genesis);
+    trail("every signer of the transaction signed it");
+    checkShown(shown, fields(genesis, transaction, receipt));
+    trail("every field of the file says what the proof shows");
+    const { height, timeMillis } = receipt.block.record;
+    return { transaction, outcome, height, position: receipt.proven.position, timeMillis, receipt };
+  });
+}
+function writeReceiptFile(genesis, transaction, receipt) {
+  return `${printJson(fields(genesis, transaction, receipt))}
+`;
+}
+function fields(genesis, transaction, { proven, block, seal }) {
+  const { key } = transaction;
+  const isOwn = proven.result.key.bodyHash === key.bodyHash;
+  const outcome = isOwn ? proven.result.outcome : "conflict";
+  return {
+    format: FORMAT2,
+    network: genesis.network,
+    id: key.id,
+    origin: key.origin,
+    outcome: outcome === "settled" ? outcome : `refused:${outcome}`,
+    height: BigInt(block.record.height),
+    position: BigInt(proven.position),
+    time: instant(block.record.timeMillis),
+    operations: transaction.body.operations.map(operationFields),
+    body_hash: key.bodyHash,
+    ...isOwn ? {} : { id_used_by: proven.result.key.bodyHash },
+    sealed_height: BigInt(seal.attestation.height),
+    state_root: seal.attestation.stateRoot,
+    proof: {
+      transaction: toHex(transaction.bytes),
+      result: toHex(encode(ProvenResult, proven)),
+      block: toHex(encode(ProvenBlock, block)),
+      seal: toHex(encode(Seal, seal))
+    }
+  };
+}
+
 // src/ledger/entry.ts
 var Kind = oneOf("kind of entry", 0, [
   "transfer",
@@ -3405,10 +3857,14 @@ function entryHash(entry) {
 // src/proof/feed.ts
 var PAGE_ENTRIES = 1024;
 var ProvenEntry = struct({ entry: Entry, index: i32, path: Path });
+var BlockEntries = struct({
+  block: ProvenBlock,
+  entries: checked(list(u16, ProvenEntry), (entries) => entries.length > 0, "a block is shown without entries")
+});
 var FeedProof = struct({
   member: u16,
-  cursor: count,
-  blocks: list(u16, struct({ block: ProvenBlock, entries: list(u16, ProvenEntry) })),
+  cursor: checked(count, (cursor) => cursor >= 0, "a cursor is not negative"),
+  blocks: list(u16, BlockEntries),
   book: RecordProof
 });
 function checkFeed(genesis, member, cursor, proof) {
@@ -3416,7 +3872,8 @@ function checkFeed(genesis, member, cursor, proof) {
   const length = checkRecord(genesis, { type: "book", member }, proof.book)?.entries ?? 0;
   const entries = proof.blocks.flatMap((proven) => checkEntries(proof.book.seal, proven.block, proven.entries));
   const areInSequence = entries.every((entry, at) => entry.member === member && entry.sequence === cursor + at);
-  holds(areInSequence && entries.length === Math.min(PAGE_ENTRIES, Math.max(0, length - cursor)), "incomplete");
+  holds(areInSequence, "false-entries");
+  holds(entries.length === Math.min(PAGE_ENTRIES, Math.max(0, length - cursor)), "withheld-entries");
   const nextCursor = cursor + entries.length;
   return { entries, nextCursor, hasMore: nextCursor < length };
 }
@@ -3426,6 +3883,64 @@ function checkEntries(seal, block, proven) {
     holds(rootFrom(path, entryHash(entry), index, block.record.entries) === block.record.entriesRoot, "bad-proof");
     return entry;
   });
+}
+
+// src/proof/statement.ts
+var StatementProof = checked(
+  struct({
+    fromMillis: count,
+    toMillis: count,
+    account: AccountProof,
+    asset: optional(RecordProof),
+    // From the last entry before the period, or else the account's first, to the last in the period.
+    chain: list(i32, Entry),
+    later: optional(struct({ proven: ProvenEntry, block: ProvenBlock, seal: Seal }))
+  }),
+  ({ fromMillis, toMillis }) => fromMillis >= 0 && fromMillis <= toMillis,
+  "the period ends before it begins"
+);
+function checkStatement(genesis, proof, trail) {
+  const { fromMillis, toMillis, chain: chain2 } = proof;
+  const account = checkAccount(genesis, subjectOf(proof.account), proof.account, trail);
+  wellFormed(account !== void 0, "there is no such account");
+  const scale2 = provenScale(genesis, account.asset, proof.asset);
+  trail?.(`account ${account.number} is in that state`);
+  const later = checkEnd(genesis, account, proof);
+  trail?.(later ? "the account's next entry lies after the period" : "the account has had no entry since the period");
+  checkChain(proof, later?.previous ?? account.entries);
+  trail?.("the entries form an unbroken chain from there back to before the period");
+  const entries = chain2.filter((entry) => entry.timeMillis >= fromMillis);
+  const { balance, held } = chain2.at(-1) ?? (later ? before(later) : account);
+  const closing = { balance, held };
+  return { account, scale: scale2, fromMillis, toMillis, opening: entries[0] ? before(entries[0]) : closing, entries, closing };
+}
+function provenScale(genesis, id, proof) {
+  if (id === UNIT && proof === void 0) return 0;
+  const asset = proof && checkRecord(genesis, { type: "asset", id }, proof);
+  wellFormed(asset !== void 0, "the asset is not the account's");
+  return asset.goods.scale;
+}
+function checkEnd(genesis, account, { later, toMillis, account: proof }) {
+  if (later === void 0) {
+    holds(proof.seal.attestation.timeMillis >= toMillis - 1, "withheld-entries");
+    return void 0;
+  }
+  const { entry } = later.proven;
+  holds(entry.account === account.number && entry.timeMillis >= toMillis, "bad-proof");
+  checkSeal(genesis, later.seal);
+  checkEntries(later.seal, later.block, [later.proven]);
+  return entry;
+}
+function checkChain({ chain: chain2, fromMillis, toMillis }, head) {
+  const start = chain2.reduceRight((expected, entry, at) => {
+    const belongs = entry.timeMillis < toMillis && (at === 0 || entry.timeMillis >= fromMillis);
+    holds(belongs && entryHash(entry) === expected, "false-entries");
+    return entry.previous;
+  }, head);
+  holds(start === ZERO_HASH || chain2[0] !== void 0 && chain2[0].timeMillis < fromMillis, "withheld-entries");
+}
+function before(entry) {
+  return { balance: entry.balance - entry.amount, held: entry.held - entry.heldAmount };
 }
 
 // src/proof/offline.ts
@@ -3444,49 +3959,17 @@ function verifyFeedPage(genesis, member, cursor, proof) {
   const decoded = decode(FeedProof, bytes2);
   return reading(checkFeed(genesis, member, cursor, decoded), decoded.book.seal, bytes2);
 }
+function verifyStatement(genesis, proof) {
+  const bytes2 = bytesOf(proof);
+  const decoded = decode(StatementProof, bytes2);
+  return reading(checkStatement(genesis, decoded), decoded.account.seal, bytes2);
+}
 function reading(value, seal, proof) {
   return { value, height: seal.attestation.height, timeMillis: seal.attestation.timeMillis, seal, proof };
 }
 function bytesOf(proof) {
   return typeof proof === "string" ? fromBase64(proof) : proof;
 }
-
-// src/gateway/answer.ts
-function checkAnswer(genesis, key, claim, proof) {
-  if (claim === "expired") {
-    const executors = decode(Signatures, proof);
-    checkExpiry(genesis, key, executors);
-    return { status: "expired", key, executors };
-  }
-  const receipt = decode(Receipt, proof);
-  const outcome = checkReceipt(genesis, key, receipt);
-  const saved = { key, height: receipt.block.record.height, position: receipt.proven.position, receipt };
-  return outcome === "settled" ? { status: outcome, ...saved } : { status: "refused", outcome, ...saved };
-}
-
-// src/gateway/floor.ts
-var Floor = class {
-  constructor(store) {
-    this.store = store;
-  }
-  store;
-  #height = 0;
-  #keptHeight = 0;
-  async height() {
-    this.#note(await this.store?.load() ?? 0);
-    return this.#height;
-  }
-  async raise(height) {
-    this.#note(height);
-    if (height <= this.#keptHeight) return;
-    await this.store?.raise(height);
-    this.#keptHeight = Math.max(this.#keptHeight, height);
-  }
-  #note(height) {
-    if (!Number.isSafeInteger(height) || height < 0) throw new RangeError(`${height} is not a height`);
-    this.#height = Math.max(this.#height, height);
-  }
-};
 
 // src/gateway/link.ts
 var MAX_REPLY_BYTES = 256 * 2 ** 20;
@@ -3517,12 +4000,13 @@ var Link = class {
   }
   async #askOnce(question, deadline) {
     const { status, reply } = await this.#exchange(question, deadline);
-    if (reply.proof === void 0 || reply.proof === null) {
-      const problem = { status, type: textOf(reply.type), detail: textOf(reply.detail) };
-      throw new NoAnswerError(`it replied ${status}${problem.detail ? `, "${problem.detail}"` : ""}`, problem);
-    }
-    wellFormed(typeof reply.proof === "string", "the proof is not text");
-    return question.believe(fromBase64(reply.proof), reply);
+    const answer = question.believe(reply);
+    if (answer !== void 0) return answer;
+    const problem = { status, code: textOf(reply.code), detail: textOf(reply.detail) };
+    throw new NoAnswerError(
+      `it replied ${status}${problem.detail ? `, ${JSON.stringify(problem.detail)}` : ""}`,
+      problem
+    );
   }
   async #exchange({ path, body }, signal) {
     const post = body === void 0 ? {} : { method: "POST", body, headers: { "Content-Type": "application/json" } };
@@ -3535,6 +4019,12 @@ var Link = class {
     }
   }
 };
+function proofIn(reply, name = "proof") {
+  const field = reply[name];
+  if (field === void 0 || field === null) return void 0;
+  wellFormed(typeof field === "string", `"${name}" is not text`);
+  return fromBase64(field);
+}
 function isWorthRetrying(problem) {
   return problem === void 0 || problem.status < 400 || problem.status >= 500 || [408, 429].includes(problem.status);
 }
@@ -3563,16 +4053,78 @@ function pause(millis, deadline) {
   return new Promise((resolve) => {
     const end = () => {
       clearTimeout(timer);
-      deadline.removeEventListener("abort", end);
+      deadline?.removeEventListener("abort", end);
       resolve();
     };
-    const timer = setTimeout(end, deadline.aborted ? 0 : millis);
-    deadline.addEventListener("abort", end);
+    const timer = setTimeout(end, deadline?.aborted ? 0 : millis);
+    deadline?.addEventListener("abort", end);
   });
+}
+
+// src/gateway/answer.ts
+function answerIn(genesis, key, reply) {
+  const result = reply.result ?? reply;
+  const absence = proofIn(result, "absence");
+  if (absence !== void 0) {
+    const executors = decode(Signatures, absence);
+    checkExpiry(genesis, key, executors);
+    return { status: "expired", key, executors };
+  }
+  const proof = proofIn(result);
+  if (proof === void 0) return void 0;
+  const receipt = decode(Receipt, proof);
+  const outcome = checkReceipt(genesis, key, receipt);
+  const saved = { key, height: receipt.block.record.height, position: receipt.proven.position, receipt };
+  return outcome === "settled" ? { status: outcome, ...saved } : { status: "refused", outcome, ...saved };
+}
+
+// src/gateway/floor.ts
+var Floor = class {
+  constructor(store) {
+    this.store = store;
+  }
+  store;
+  #height = 0;
+  #keptHeight = 0;
+  async height() {
+    this.#note(await this.store?.load() ?? 0);
+    return this.#height;
+  }
+  async raise(height) {
+    this.#note(height);
+    if (height <= this.#keptHeight) return;
+    await this.store?.raise(height);
+    this.#keptHeight = Math.max(this.#keptHeight, height);
+  }
+  #note(height) {
+    if (!Number.isSafeInteger(height) || height < 0) throw new RangeError(`${height} is not a height`);
+    this.#height = Math.max(this.#height, height);
+  }
+};
+
+// src/gateway/statement-reply.ts
+function statementIn(genesis, number, period, reply) {
+  const statement = reply.proof?.statement;
+  if (typeof statement !== "string") return absenceIn(genesis, number, reply);
+  const read = verifyStatement(genesis, fromHex(statement));
+  const toMillis = Math.min(period.toMillis ?? Number.POSITIVE_INFINITY, read.timeMillis + 1);
+  const fromMillis = Math.min(period.fromMillis ?? 0, toMillis);
+  holds(read.value.account.number === number, "wrong-subject", "the statement is of another account");
+  const isThePeriod = read.value.fromMillis === fromMillis && read.value.toMillis === toMillis;
+  holds(isThePeriod, "wrong-subject", "the statement is of another period");
+  return read;
+}
+function absenceIn(genesis, number, reply) {
+  const proof = proofIn(reply);
+  if (proof === void 0) return void 0;
+  const read = verifyAccount(genesis, number, proof);
+  holds(read.value === void 0, "wrong-subject", "the account exists, but there is no statement");
+  return { ...read, value: void 0 };
 }
 
 // src/gateway/client.ts
 var USUAL_TIMEOUT_MILLIS = 3e4;
+var QUIET_FEED_PAUSE_MILLIS = 100;
 var MAX_SEAL_AGE_MILLIS = 3e4;
 var GranaryClient = class {
   genesis;
@@ -3613,7 +4165,7 @@ var GranaryClient = class {
   /** The value is undefined if it is proven that there is no such account. */
   async account(number, options) {
     const asked = BigInt(number);
-    const believe = (proof) => verifyAccount(this.genesis, asked, proof);
+    const believe = byProof((proof) => verifyAccount(this.genesis, asked, proof));
     return this.#read(`account ${asked}`, `/v1/accounts/${asked}`, believe, options);
   }
   asset(id, options) {
@@ -3629,7 +4181,7 @@ var GranaryClient = class {
   }
   /** Up to 1,024 of a member's entries. The cursor is the number of entries that came before: 0 at first. */
   feed(member, cursor, options) {
-    const believe = (proof) => verifyFeedPage(this.genesis, member, cursor, proof);
+    const believe = byProof((proof) => verifyFeedPage(this.genesis, member, cursor, proof));
     return this.#read(`member ${member}'s feed`, `/v1/members/${member}/entries?cursor=${cursor}`, believe, options);
   }
   /** A member's entries as they come, until the signal aborts. To resume, give the last one's `sequence + 1`. */
@@ -3639,19 +4191,37 @@ var GranaryClient = class {
         const { value: page } = await this.feed(member, next, options);
         next = page.nextCursor;
         yield* page.entries;
+        if (page.entries.length === 0) await pause(QUIET_FEED_PAUSE_MILLIS, options?.signal);
       } catch (error) {
         if (!(error instanceof NoAnswerError && options?.signal?.aborted)) throw error;
       }
     }
   }
+  /**
+   * Every entry of a period, with its opening and closing balance. A period that has not ended is cut at the seal's time.
+   * The value is undefined if it is proven that there is no such account.
+   */
+  async statement(number, period = {}, options) {
+    const asked = BigInt(number);
+    const query = new URLSearchParams({ from: instant(period.fromMillis ?? 0) });
+    if (period.toMillis !== void 0) query.set("to", instant(period.toMillis));
+    const believe = (reply) => statementIn(this.genesis, asked, period, reply);
+    return this.#read(`account ${asked}'s statement`, `/v1/accounts/${asked}/statement?${query}`, believe, options);
+  }
   async #record(key, about, path, options) {
     encode(RecordKey, key);
-    return this.#read(about, path, (proof) => verifyRecord(this.genesis, key, proof), options);
+    return this.#read(
+      about,
+      path,
+      byProof((proof) => verifyRecord(this.genesis, key, proof)),
+      options
+    );
   }
   async #read(about, path, verify, options) {
     const floor = await this.#floor.height();
-    const believe = (proof) => {
-      const read2 = verify(proof);
+    const believe = (reply) => {
+      const read2 = verify(reply);
+      if (read2 === void 0) return void 0;
       holds(read2.height >= floor, "stale-read", `it is from height ${read2.height}, but height ${floor} has been seen`);
       if (read2.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS) throw new NoAnswerError("its proof is over 30 s old");
       return read2;
@@ -3663,7 +4233,7 @@ var GranaryClient = class {
   }
   async #answer(key, request, options) {
     const about = `transaction ${key.id}`;
-    const believe = (proof, reply) => checkAnswer(this.genesis, key, reply.status, proof);
+    const believe = (reply) => answerIn(this.genesis, key, reply);
     try {
       const answer = await within(options, (deadline) => this.#link.ask({ ...request, about, believe }, deadline));
       if (answer.status !== "expired") await this.#floor.raise(answer.height);
@@ -3673,6 +4243,12 @@ var GranaryClient = class {
     }
   }
 };
+function byProof(verify) {
+  return (reply) => {
+    const proof = proofIn(reply);
+    return proof && verify(proof);
+  };
+}
 async function within(options, run) {
   const { timeoutMillis = USUAL_TIMEOUT_MILLIS, signal } = options ?? {};
   const deadline = new AbortController();
@@ -3840,6 +4416,7 @@ function within2(value, least, most) {
   return value >= least && value <= most;
 }
 export {
+  Draft,
   GatewayLiedError,
   Genesis,
   GranaryClient,
@@ -3858,6 +4435,7 @@ export {
   nextAccount,
   originOfMember,
   parseAmount,
+  plainWords,
   sign,
   signAll,
   signerFromSeed,
@@ -3868,6 +4446,7 @@ export {
   verifyReceiptFile,
   verifyRecord,
   verifySignature,
+  verifyStatement,
   windowOf,
   writeReceiptFile
 };

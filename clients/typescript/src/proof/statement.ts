@@ -1,0 +1,95 @@
+import { checked, count, i32, list, optional, struct, type ValueOf } from '../codec/layout.ts';
+import { ZERO_HASH } from '../crypto/hash.ts';
+import { holds, wellFormed } from '../errors.ts';
+import { type AssetId, UNIT } from '../ledger/asset.ts';
+import { Entry, entryHash } from '../ledger/entry.ts';
+import type { Genesis } from '../ledger/genesis.ts';
+import type { Account } from '../ledger/records.ts';
+import { AccountProof, checkAccount, subjectOf } from './account.ts';
+import { checkEntries, ProvenEntry } from './feed.ts';
+import { checkRecord, RecordProof } from './register.ts';
+import { checkSeal, ProvenBlock, Seal, type Trail } from './seal.ts';
+
+export const StatementProof = checked(
+  struct({
+    fromMillis: count,
+    toMillis: count,
+    account: AccountProof,
+    asset: optional(RecordProof),
+    // From the last entry before the period, or else the account's first, to the last in the period.
+    chain: list(i32, Entry),
+    later: optional(struct({ proven: ProvenEntry, block: ProvenBlock, seal: Seal })),
+  }),
+  ({ fromMillis, toMillis }) => fromMillis >= 0 && fromMillis <= toMillis,
+  'the period ends before it begins',
+);
+export type StatementProof = ValueOf<typeof StatementProof>;
+
+/** What an account can spend, and what is held apart from that. */
+export interface Position {
+  readonly balance: bigint;
+  readonly held: bigint;
+}
+
+/** Everything that happened to an account from `fromMillis` up to, but not including, `toMillis`. */
+export interface Statement {
+  /** As it stood under the seal, which may be long after the period. */
+  readonly account: Account;
+  readonly scale: number;
+  readonly fromMillis: number;
+  readonly toMillis: number;
+  readonly opening: Position;
+  readonly entries: readonly Entry[];
+  readonly closing: Position;
+}
+
+/** Each entry holds the hash of the one before, so only the end of the chain needs a path to a seal. */
+export function checkStatement(genesis: Genesis, proof: StatementProof, trail?: Trail): Statement {
+  const { fromMillis, toMillis, chain } = proof;
+  const account = checkAccount(genesis, subjectOf(proof.account), proof.account, trail);
+  wellFormed(account !== undefined, 'there is no such account');
+  const scale = provenScale(genesis, account.asset, proof.asset);
+  trail?.(`account ${account.number} is in that state`);
+  const later = checkEnd(genesis, account, proof);
+  trail?.(later ? "the account's next entry lies after the period" : 'the account has had no entry since the period');
+  checkChain(proof, later?.previous ?? account.entries);
+  trail?.('the entries form an unbroken chain from there back to before the period');
+
+  const entries = chain.filter((entry) => entry.timeMillis >= fromMillis);
+  const { balance, held } = chain.at(-1) ?? (later ? before(later) : account);
+  const closing = { balance, held };
+  return { account, scale, fromMillis, toMillis, opening: entries[0] ? before(entries[0]) : closing, entries, closing };
+}
+
+function provenScale(genesis: Genesis, id: AssetId, proof: RecordProof | undefined): number {
+  if (id === UNIT && proof === undefined) return 0;
+  const asset = proof && checkRecord(genesis, { type: 'asset', id }, proof);
+  wellFormed(asset !== undefined, "the asset is not the account's");
+  return asset.goods.scale;
+}
+
+/** An entry after the period proves where it ends. Without one, the account must be seen at or after that end. */
+function checkEnd(genesis: Genesis, account: Account, { later, toMillis, account: proof }: StatementProof) {
+  if (later === undefined) {
+    holds(proof.seal.attestation.timeMillis >= toMillis - 1, 'withheld-entries');
+    return undefined;
+  }
+  const { entry } = later.proven;
+  holds(entry.account === account.number && entry.timeMillis >= toMillis, 'bad-proof');
+  checkSeal(genesis, later.seal);
+  checkEntries(later.seal, later.block, [later.proven]);
+  return entry;
+}
+
+function checkChain({ chain, fromMillis, toMillis }: StatementProof, head: string): void {
+  const start = chain.reduceRight((expected, entry, at) => {
+    const belongs = entry.timeMillis < toMillis && (at === 0 || entry.timeMillis >= fromMillis);
+    holds(belongs && entryHash(entry) === expected, 'false-entries');
+    return entry.previous;
+  }, head);
+  holds(start === ZERO_HASH || (chain[0] !== undefined && chain[0].timeMillis < fromMillis), 'withheld-entries');
+}
+
+function before(entry: Entry): Position {
+  return { balance: entry.balance - entry.amount, held: entry.held - entry.heldAmount };
+}

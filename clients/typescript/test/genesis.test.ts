@@ -1,0 +1,33 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { hash } from '../src/codec/layout.ts';
+import { Genesis, MalformedError, toHex } from '../src/index.ts';
+import { GENESIS, GENESIS_JSON, sampleKey } from './vectors.ts';
+
+async function signedBy(name: string): Promise<string> {
+  const signature = toHex(await sampleKey(name).sign(GENESIS.bytesToSign('genesis', hash, GENESIS.network)));
+  return JSON.stringify({ ...JSON.parse(GENESIS_JSON), signatures: [{ member: 0, signature }] });
+}
+
+test('genesis is taken only if every member has signed it', async () => {
+  const forged = await signedBy('ordering:0');
+
+  assert.equal(Genesis.parse(await signedBy('member:0')).network, GENESIS.network);
+  assert.throws(() => Genesis.parse(GENESIS_JSON), /lacks a valid signature from Prairie Cooperative/);
+  assert.throws(() => Genesis.parse(forged), /lacks a valid signature/);
+});
+
+test('a genesis file that was changed is refused, unless only an address was', () => {
+  const executor = GENESIS.execution.keys[0] as string;
+  const changes = [
+    [executor, sampleKey('a stranger').publicKey],
+    ['"accounts" : 5', '"accounts" : 6'],
+    ['"accounts" : 5', '"accounts" : 5, "quorum" : 1'],
+    ['300000', '300001'],
+    ['Prairie', 'Prayrie'],
+  ] as const;
+  for (const [before, after] of changes) {
+    assert.throws(() => Genesis.inspect(GENESIS_JSON.replace(before, after)), MalformedError, after);
+  }
+  assert.equal(Genesis.inspect(GENESIS_JSON.replace('7600', '7700')).genesis.network, GENESIS.network);
+});

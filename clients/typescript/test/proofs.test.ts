@@ -1,0 +1,82 @@
+/** Proofs that are consistent with themselves, and so get past the hashes, but prove nothing. */
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { encode } from '../src/codec/layout.ts';
+import { hashOf, join } from '../src/crypto/hash.ts';
+import { MerkleTree, rootFrom } from '../src/crypto/merkle.ts';
+import { MalformedError, verifyAccount, verifyRecord } from '../src/index.ts';
+import { emptyBook, Filed, RecordKey } from '../src/ledger/records.ts';
+import { AccountProof } from '../src/proof/account.ts';
+import { type ProvenRecords, RecordProof } from '../src/proof/register.ts';
+import { checkSeal, Signatures, Vote } from '../src/proof/seal.ts';
+import { rowReply, sealOf, signedBy } from './sample-ledger.ts';
+import { GENESIS } from './vectors.ts';
+
+const SEAL = sealOf(3, {});
+
+test('a seal needs a quorum of each layer, and no false signature beyond it', () => {
+  const forged = { signer: 3, signature: '01'.repeat(64) };
+
+  checkSeal(GENESIS, SEAL);
+  assert.throws(() => checkSeal(GENESIS, { ...SEAL, executors: SEAL.executors.slice(1) }), {
+    fault: 'too-few-signatures',
+  });
+  assert.throws(() => checkSeal(GENESIS, { ...SEAL, orderers: SEAL.orderers.slice(1) }), {
+    fault: 'too-few-signatures',
+  });
+  assert.throws(() => checkSeal(GENESIS, { ...SEAL, executors: [...SEAL.executors, forged] }), {
+    fault: 'bad-signature',
+  });
+  assert.throws(() => encode(Signatures, [forged, forged]), MalformedError);
+});
+
+test('a seal needs a vote to finalize its own block', () => {
+  for (const vote of [
+    { ...SEAL.vote, choice: 'notarize' as const },
+    { ...SEAL.vote, block: 'ee'.repeat(32) },
+  ]) {
+    const orderers = signedBy('ordering', [0, 1, 2], GENESIS.bytesToSign('vote', Vote, vote));
+    assert.throws(() => checkSeal(GENESIS, { ...SEAL, vote, orderers }), { fault: 'not-finalized' });
+  }
+});
+
+test('a row that has moved says nothing of its account', () => {
+  assert.throws(() => verifyAccount(GENESIS, 2, rowReply(3, -1n).proof), /no longer in use/);
+});
+
+test('the register proves an opened account missing, but not a founding one', () => {
+  const absence = (number: bigint) =>
+    encode(AccountProof, { type: 'register', number, proven: { records: [], path: [] }, seal: SEAL });
+
+  assert.equal(verifyAccount(GENESIS, 5, absence(5n)).value, undefined);
+  assert.throws(() => verifyAccount(GENESIS, 4, absence(4n)), /in the table/);
+});
+
+test("a record cannot be hidden behind its neighbour's proof", () => {
+  const books = Array.from({ length: 16 }, (_, member) => emptyBook(member));
+  const left = books.find((book) => hashOf('recordKey', RecordKey, book) < '8');
+  const right = books.find((book) => hashOf('recordKey', RecordKey, book) >= '8');
+  assert.ok(left && right);
+  const [leftLeaf, rightLeaf] = [hashOf('leaf', Filed, left), hashOf('leaf', Filed, right)];
+  const seal = sealOf(3, { registerRoot: join(leftLeaf, rightLeaf) });
+  const key = { type: 'book', member: left.member } as const;
+  const shownBy = (proven: ProvenRecords) => verifyRecord(GENESIS, key, encode(RecordProof, { key, proven, seal }));
+
+  assert.deepEqual(shownBy({ records: [left], path: [rightLeaf] }).value, left);
+  assert.deepEqual(shownBy({ records: [left, right], path: [] }).value, left);
+  assert.throws(() => shownBy({ records: [right], path: [leftLeaf] }), { fault: 'bad-proof' });
+  assert.throws(() => shownBy({ records: [], path: [rightLeaf] }), { fault: 'bad-proof' });
+  assert.throws(() => shownBy({ records: [left, left], path: [] }), { fault: 'bad-proof' });
+});
+
+test('a path proves its leaf at one index only, in trees of every shape', () => {
+  for (let size = 1; size <= 13; size++) {
+    const leaves = Array.from({ length: size }, (_, at) => at.toString(16).padStart(64, 'f'));
+    const tree = new MerkleTree(leaves);
+    leaves.forEach((leaf, at) => {
+      for (let claimed = -1; claimed <= size; claimed++) {
+        assert.equal(rootFrom(tree.path(at), leaf, claimed, size) === tree.root, claimed === at);
+      }
+    });
+  }
+});

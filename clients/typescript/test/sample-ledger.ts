@@ -1,0 +1,74 @@
+/** Genuine proofs of any state, made with the sample network's published keys. */
+import { toBase64, toHex } from '../src/codec/bytes.ts';
+import { encode } from '../src/codec/layout.ts';
+import { hashOf, ZERO_HASH } from '../src/crypto/hash.ts';
+import { MerkleTree } from '../src/crypto/merkle.ts';
+import { newTransactionId, type Outcome, sign, type Transaction } from '../src/index.ts';
+import { TransactionKey } from '../src/ledger/id.ts';
+import { AccountProof, AccountRow } from '../src/proof/account.ts';
+import { Receipt, Result } from '../src/proof/receipt.ts';
+import { Attestation, BlockRecord, type Seal, Signatures, StateSummary, Vote } from '../src/proof/seal.ts';
+import { GENESIS, sampleKey } from './vectors.ts';
+
+export const NOW_MILLIS = GENESIS.createdMillis;
+const BLOCK = 'b1'.repeat(32);
+
+export function transfer(amount: bigint, id = newTransactionId(NOW_MILLIS)): Promise<Transaction> {
+  const operations = [{ type: 'transfer', from: 1n, to: 2n, amount }] as const;
+  return sign(GENESIS, { id, origin: 1n, operations }, sampleKey('account:1'));
+}
+
+export function signedBy(layer: string, signers: number[], message: Uint8Array): Signatures {
+  return signers.map((signer) => ({
+    signer,
+    signature: toHex(sampleKey(`${layer}:${signer}`).sign(message) as Uint8Array),
+  }));
+}
+
+export function sealOf(height: number, roots: Partial<Seal['state']>, timeMillis = NOW_MILLIS): Seal {
+  const state = { accounts: 5, accountsRoot: ZERO_HASH, historyRoot: ZERO_HASH, registerRoot: ZERO_HASH, ...roots };
+  const stateRoot = hashOf('state', StateSummary, state);
+  const attestation = { height, block: BLOCK, timeMillis, stateRoot, resultsRoot: ZERO_HASH };
+  const vote = { choice: 'finalize', view: BigInt(height), block: BLOCK } as const;
+  const executors = signedBy('execution', [0, 2], GENESIS.bytesToSign('attestation', Attestation, attestation));
+  const orderers = signedBy('ordering', [0, 1, 3], GENESIS.bytesToSign('vote', Vote, vote));
+  return { attestation, executors, vote, orderers, state };
+}
+
+/** Of account 2, as a gateway sends it. */
+export function rowReply(height: number, balance: bigint, timeMillis = NOW_MILLIS): { proof: string } {
+  const row = (number: bigint) => ({ number, member: 0, key: BLOCK, balance, entries: ZERO_HASH });
+  const tree = new MerkleTree([0n, 1n, 2n, 3n, 4n].map((number) => hashOf('leaf', AccountRow, row(number))));
+  const proven = { level: 0, index: 2, rows: [row(2n)], path: tree.path(2) };
+  const seal = sealOf(height, { accountsRoot: tree.root }, timeMillis);
+  return { proof: toBase64(encode(AccountProof, { type: 'table', proven, seal })) };
+}
+
+export function receiptOf(key: TransactionKey, outcome: Outcome, height: number, sealedMillis = NOW_MILLIS): Receipt {
+  const result = { key, outcome };
+  const resultsRoot = hashOf('leaf', Result, result);
+  const record = {
+    height,
+    block: BLOCK,
+    timeMillis: NOW_MILLIS,
+    results: 1,
+    resultsRoot,
+    entries: 0,
+    entriesRoot: ZERO_HASH,
+  };
+  const history = new MerkleTree([...Array(height - 1).fill(BLOCK), hashOf('leaf', BlockRecord, record)]);
+  return {
+    proven: { result, position: 0, path: [] },
+    block: { record, path: history.path(height - 1) },
+    seal: sealOf(height, { historyRoot: history.root }, sealedMillis),
+  };
+}
+
+export function receiptReply(receipt: Receipt): { proof: string } {
+  return { proof: toBase64(encode(Receipt, receipt)) };
+}
+
+export function absenceReply(key: TransactionKey, executors: number[], layer = 'execution'): { absence: string } {
+  const signatures = signedBy(layer, executors, GENESIS.bytesToSign('absence', TransactionKey, key));
+  return { absence: toBase64(encode(Signatures, signatures)) };
+}
