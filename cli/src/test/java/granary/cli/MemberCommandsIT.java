@@ -185,7 +185,7 @@ class MemberCommandsIT {
         try (var runtime = new ClientRuntime(1);
                 var client = GranaryClient.connect(
                         runtime, verifier, 0, network.keys().memberClient(0))) {
-            List<AccountRow> accounts = client.allAccounts(PATIENCE).join().accounts();
+            List<AccountRow> accounts = client.wholeState(PATIENCE).join().rows();
 
             assertThat(accounts).hasSize(5000);
             assertThat(accounts.stream().mapToLong(AccountRow::balance).sum()).isEqualTo(5000 * 1000);

@@ -8,9 +8,13 @@ import granary.protocol.message.ClientMessage;
 import granary.protocol.message.Message;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
+import granary.protocol.register.Branch;
+import granary.protocol.register.Filed;
+import granary.protocol.register.RecordKey;
 import granary.protocol.state.AccountRange;
 import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
 import java.util.Optional;
@@ -37,7 +41,13 @@ public final class ClientMachine implements Machine {
     private final Dispersal dispersal;
     private final Watching watching;
     private final Outbox outbox;
-    private final Judge judge;
+    private final Judge<Pending> judge;
+    private final Complaints complaints;
+    private final LedgerClock ledger;
+    private final Postponed postponed;
+    private final Lookout lookout;
+    private final Judge<Lookout.Watched> lookoutsJudge;
+    private final Lookups lookups;
     private final Reads reads;
 
     public ClientMachine(Verifier verifier, int member, Host host) {
@@ -46,15 +56,21 @@ public final class ClientMachine implements Machine {
         this.host = host;
         networkTag = Body.networkTag(genesis);
         links = new Links(host);
-        var ledger = new LedgerClock(host.clock());
+        ledger = new LedgerClock(host.clock());
         var checks = new Checks(verifier, host, links, ledger);
         dispersers = new DisperserChoice(genesis, member, host.clock(), links);
         dispersal = new Dispersal(genesis, host, ledger, dispersers);
         watching = new Watching(host, new ExecutorChoice(genesis, member, links, now));
         var oversight = new Oversight(genesis, host.clock(), ledger, dispersers, dispersal, watching);
         outbox = new Outbox(host.clock(), dispersal, watching, oversight);
-        judge = new Judge(verifier, checks, links, ledger, floor, outbox, watching);
+        judge = new Judge<>(verifier, checks, links, ledger, floor, outbox);
+        complaints = new Complaints(verifier, checks, outbox);
+        postponed = new Postponed(host.clock(), ledger, genesis.timing());
+        lookout = new Lookout(
+                host, genesis.timing(), new ExecutorChoice(genesis, member, links, now), postponed::nowMillis);
+        lookoutsJudge = new Judge<>(verifier, checks, links, ledger, floor, lookout);
         reads = new Reads(verifier, host, checks, links, floor, new ExecutorChoice(genesis, member, links, now));
+        lookups = new Lookups(genesis, host.clock(), reads);
     }
 
     /** A transaction that is already pending or done gets the same outcome, in the same place. */
@@ -63,7 +79,29 @@ public final class ClientMachine implements Machine {
             answer.accept(new Answer.Invalid(transaction.key(), Fault.WRONG_NETWORK));
             return;
         }
-        outbox.submit(new Pending.Caller(transaction, host.clock().steadyMillis() + bounded(timeoutMillis), answer));
+        var caller = new Pending.Caller(transaction, deadlineAfter(timeoutMillis), answer);
+        whenDue(transaction.key(), caller.deadlineMillis(), () -> outbox.submit(caller), answer);
+    }
+
+    /** What becomes, or became, of a transaction that anybody may have sent. */
+    public void outcome(TransactionKey key, long timeoutMillis, Consumer<Answer> answer) {
+        long deadlineMillis = deadlineAfter(timeoutMillis);
+        whenDue(key, deadlineMillis, () -> lookout.watch(key, deadlineMillis, answer), answer);
+    }
+
+    /** As {@link #read}, of an account wherever it is kept. */
+    public void account(long number, long timeoutMillis, Consumer<Optional<AccountReading>> answer) {
+        lookups.account(number, bounded(timeoutMillis), answer);
+    }
+
+    /** As {@link #read}, of a record of the register. The type is the one that is filed under such a key. */
+    public <T extends Filed> void lookup(
+            RecordKey key, Class<T> type, long timeoutMillis, Consumer<Optional<RecordReading<T>>> answer) {
+        lookups.record(key, type, bounded(timeoutMillis), answer);
+    }
+
+    void branch(Branch branch, long timeoutMillis, Consumer<Optional<BranchQuestion.Proven>> answer) {
+        reads.ask(new BranchQuestion(branch), bounded(timeoutMillis), answer);
     }
 
     /** Reads at or above the floor. The answer is empty if no executor proved one in time. */
@@ -106,6 +144,7 @@ public final class ClientMachine implements Machine {
             offerAgain(node);
         } else if (peer instanceof NodeId node && node.layer() == Layer.EXECUTION) {
             outbox.launched().forEach(parcel -> watching.connected(parcel, node));
+            lookout.connected(node);
             reads.connected(node);
         }
     }
@@ -136,18 +175,41 @@ public final class ClientMachine implements Machine {
 
     private void fromExecutor(NodeId executor, Message message) {
         switch (message) {
-            case ClientMessage.Outcomes outcomes -> judge.outcomes(executor, outcomes);
-            case ClientMessage.Absent(var absence) -> judge.absent(executor, absence);
-            case ClientMessage.Displaced(var key) -> judge.displaced(executor, key);
+            case ClientMessage.Outcomes outcomes -> eachJudge(one -> one.outcomes(executor, outcomes));
+            case ClientMessage.Absent(var absence) -> eachJudge(one -> one.absent(executor, absence));
+            case ClientMessage.Displaced(var key) -> eachJudge(one -> one.displaced(executor, key));
             case ClientMessage.Reply reply -> reads.reply(executor, reply);
             default -> links.caught(executor, Fault.UNEXPECTED_MESSAGE);
         }
     }
 
+    private void eachJudge(Consumer<Judge<?>> hearing) {
+        hearing.accept(judge);
+        if (!lookout.isIdle()) {
+            hearing.accept(lookoutsJudge);
+        }
+    }
+
+    private void whenDue(TransactionKey key, long deadlineMillis, Runnable go, Consumer<Answer> answer) {
+        if (!postponed.isEarly(key.id())) {
+            go.run();
+            return;
+        }
+        if (ledger.height() < 0 && reads.isIdle()) {
+            // Our clock may be behind, and any seal tells the ledger's time.
+            read(AccountRange.of(0), deadlineMillis - host.clock().steadyMillis(), _ -> {});
+        }
+        postponed.keep(key.id(), deadlineMillis, go, () -> answer.accept(new Answer.Unknown(key)));
+    }
+
+    private long deadlineAfter(long timeoutMillis) {
+        return host.clock().steadyMillis() + bounded(timeoutMillis);
+    }
+
     private void complaint(NodeId disperser, ClientMessage.Invalid invalid) {
         Pending pending = dispersal.accused(disperser, invalid);
         if (pending != null && FAULTS_OF_THE_BYTES.contains(invalid.fault())) {
-            judge.complaint(disperser, pending, () -> {
+            complaints.examine(disperser, pending, () -> {
                 links.caught(disperser, Fault.UNEXPECTED_MESSAGE);
                 dispersers.lost(disperser);
                 offerAgain(disperser);

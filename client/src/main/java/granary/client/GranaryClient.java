@@ -4,8 +4,18 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.register.Asset;
+import granary.protocol.register.Branch;
+import granary.protocol.register.Catalogue;
+import granary.protocol.register.Filed;
+import granary.protocol.register.Hold;
+import granary.protocol.register.MemberBook;
+import granary.protocol.register.RecordKey;
 import granary.protocol.state.AccountRange;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.HostedClient;
@@ -27,9 +37,9 @@ import java.util.function.Predicate;
  * threads. Each future completes on a virtual thread of its own, so what a caller chains to it may block.
  */
 public final class GranaryClient implements AutoCloseable {
-    /** A call of the machine whose answer is empty if nothing was proven in time. */
+    /** A call of the machine, which answers exactly once. */
     private interface Call<T> {
-        void make(ClientMachine machine, long timeoutMillis, Consumer<Optional<T>> answer);
+        void make(ClientMachine machine, long timeoutMillis, Consumer<T> answer);
     }
 
     private final HostedClient<ClientMachine> hosted;
@@ -65,7 +75,7 @@ public final class GranaryClient implements AutoCloseable {
 
     /**
      * Never fails: a timeout, or closing the client, gives {@link Answer.Unknown}. Submitting a transaction that is
-     * pending or done gives the same outcome, in the same place.
+     * pending or done gives the same outcome, in the same place. One whose id's time lies ahead is kept here until it may run, so the timeout must reach that far.
      */
     public CompletableFuture<Answer> submit(Transaction transaction, Duration timeout) {
         var future = new CompletableFuture<Answer>();
@@ -78,30 +88,69 @@ public final class GranaryClient implements AutoCloseable {
      * mostly on the client's own thread, so it must neither block nor throw.
      */
     public void submit(Transaction transaction, Duration timeout, Consumer<Answer> listener) {
-        long timeoutMillis = TimeUnit.MILLISECONDS.convert(timeout);
-        Runnable unknown = () -> listener.accept(new Answer.Unknown(transaction.key()));
-        ask(
-                unknown,
-                machine -> machine.submit(
-                        transaction, timeoutMillis, answer -> finish(machine, unknown, () -> listener.accept(answer))));
+        answered(
+                transaction.key(),
+                timeout,
+                listener,
+                (machine, millis, answer) -> machine.submit(transaction, millis, answer));
     }
 
-    /** As {@link #read(AccountRange, Duration)}, for one account, whose number is not negative. */
+    /**
+     * What became, or becomes, of a transaction that anybody may have sent: so a payee gets its receipt. Nothing is
+     * submitted. Never fails: a timeout gives {@link Answer.Unknown}.
+     */
+    public CompletableFuture<Answer> outcome(TransactionKey key, Duration timeout) {
+        var future = new CompletableFuture<Answer>();
+        answered(
+                key,
+                timeout,
+                answer -> Thread.startVirtualThread(() -> future.complete(answer)),
+                (machine, millis, answer) -> machine.outcome(key, millis, answer));
+        return future;
+    }
+
+    /** As {@link #read(AccountRange, Duration)}, for one row, whose number is not negative. For a balance, use {@link #account}. */
     public CompletableFuture<Reading> read(long account, Duration timeout) {
         return read(AccountRange.of(account), timeout);
     }
 
-    /** Reads at or above the {@link #floor}. Fails with a {@link TimeoutException} if no executor proves it in time. */
+    /** Reads rows of the table at or above the {@link #floor}. Fails with a {@link TimeoutException} if no executor proves it in time. */
     public CompletableFuture<Reading> read(AccountRange range, Duration timeout) {
         return proven(timeout, (machine, millis, answer) -> machine.read(range, millis, answer));
     }
 
-    /**
-     * Every account, all under the accounts root of the seal that comes with them. That takes many reads, so it times
-     * out unless the balances hold still for long enough.
-     */
-    public CompletableFuture<Reading> allAccounts(Duration timeout) {
-        return Errand.start(timeout, errand -> new Census(range -> read(range, errand.remaining())).take());
+    /** An account, wherever it is kept, or that there is none. Like every read below, it is as fresh as {@link #read}. */
+    public CompletableFuture<AccountReading> account(long number, Duration timeout) {
+        return proven(timeout, (machine, millis, answer) -> machine.account(number, millis, answer));
+    }
+
+    /** {@link AssetId#UNIT} has no record. */
+    public CompletableFuture<RecordReading<Asset>> asset(AssetId id, Duration timeout) {
+        return lookup(new RecordKey.OfAsset(id), Asset.class, timeout);
+    }
+
+    /** A hold stays on file for a day after it has ended. */
+    public CompletableFuture<RecordReading<Hold>> hold(HoldId id, Duration timeout) {
+        return lookup(new RecordKey.OfHold(id), Hold.class, timeout);
+    }
+
+    /** A member that has no record yet has {@link MemberBook#empty}. */
+    public CompletableFuture<RecordReading<MemberBook>> book(int member, Duration timeout) {
+        return lookup(new RecordKey.OfBook(member), MemberBook.class, timeout);
+    }
+
+    /** A member that has defined no asset has no record. */
+    public CompletableFuture<RecordReading<Catalogue>> catalogue(int member, Duration timeout) {
+        return lookup(new RecordKey.OfCatalogue(member), Catalogue.class, timeout);
+    }
+
+    /** Every row and record, under one seal. That takes many reads, so it times out unless the ledger is quiet meanwhile. */
+    public CompletableFuture<WholeState> wholeState(Duration timeout) {
+        return Errand.start(
+                timeout,
+                errand -> new Census(
+                                range -> read(range, errand.remaining()), branch -> branch(branch, errand.remaining()))
+                        .take());
     }
 
     /** The highest height that this client has seen saved or read. */
@@ -126,7 +175,27 @@ public final class GranaryClient implements AutoCloseable {
         hosted.close();
     }
 
-    private <T> CompletableFuture<T> proven(Duration timeout, Call<T> call) {
+    private <T extends Filed> CompletableFuture<RecordReading<T>> lookup(
+            RecordKey key, Class<T> type, Duration timeout) {
+        // A key that has no layout must fail its caller here, and not stop the machine.
+        var _ = key.encode();
+        return proven(timeout, (machine, millis, answer) -> machine.lookup(key, type, millis, answer));
+    }
+
+    private CompletableFuture<BranchQuestion.Proven> branch(Branch branch, Duration timeout) {
+        return proven(timeout, (machine, millis, answer) -> machine.branch(branch, millis, answer));
+    }
+
+    private void answered(TransactionKey key, Duration timeout, Consumer<Answer> listener, Call<Answer> call) {
+        long timeoutMillis = TimeUnit.MILLISECONDS.convert(timeout);
+        Runnable unknown = () -> listener.accept(new Answer.Unknown(key));
+        ask(
+                unknown,
+                machine -> call.make(
+                        machine, timeoutMillis, answer -> finish(machine, unknown, () -> listener.accept(answer))));
+    }
+
+    private <T> CompletableFuture<T> proven(Duration timeout, Call<Optional<T>> call) {
         var future = new CompletableFuture<T>();
         long timeoutMillis = TimeUnit.MILLISECONDS.convert(timeout);
         Runnable unanswered =

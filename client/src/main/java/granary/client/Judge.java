@@ -1,6 +1,5 @@
 package granary.client;
 
-import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
@@ -12,7 +11,6 @@ import granary.protocol.state.Outcome;
 import granary.protocol.state.ProvenResult;
 import granary.protocol.state.Receipt;
 import granary.protocol.state.Seal;
-import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
@@ -23,7 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Turns what nodes claim about our transactions into answers, once it is proven. Nothing else decides an outcome. */
-final class Judge {
+final class Judge<I extends Inquiry> {
     private static final long FOLLOW_UP_MILLIS = 2000;
 
     private final Verifier verifier;
@@ -31,25 +29,16 @@ final class Judge {
     private final Links links;
     private final LedgerClock ledger;
     private final Floor floor;
-    private final Outbox outbox;
-    private final Watching watching;
+    private final Docket<I> docket;
     private long followedUpMillis = LedgerClock.NEVER;
 
-    Judge(
-            Verifier verifier,
-            Checks checks,
-            Links links,
-            LedgerClock ledger,
-            Floor floor,
-            Outbox outbox,
-            Watching watching) {
+    Judge(Verifier verifier, Checks checks, Links links, LedgerClock ledger, Floor floor, Docket<I> docket) {
         this.verifier = verifier;
         this.checks = checks;
         this.links = links;
         this.ledger = ledger;
         this.floor = floor;
-        this.outbox = outbox;
-        this.watching = watching;
+        this.docket = docket;
     }
 
     void outcomes(NodeId executor, ClientMessage.Outcomes outcomes) {
@@ -79,17 +68,17 @@ final class Judge {
     }
 
     void absent(NodeId executor, Signed<Absence> absence) {
-        Pending pending = outbox.find(absence.statement().key());
+        I inquiry = docket.find(absence.statement().key());
         if (absence.signer() != executor.index()) {
             links.caught(executor, Fault.UNEXPECTED_MESSAGE);
-        } else if (pending != null) {
+        } else if (inquiry != null) {
             checks.run(
                     executor,
-                    () -> pending.isOpen() && !pending.hasAbsenceFrom(executor),
+                    () -> inquiry.isOpen() && !inquiry.hasAbsenceFrom(executor),
                     () -> verifier.execution().absence(absence),
                     verdict -> {
                         switch (verdict) {
-                            case Verified<Signed<Absence>> verified -> count(pending, verified);
+                            case Verified<Signed<Absence>> verified -> count(inquiry, verified);
                             case Rejected<Signed<Absence>>(Fault fault) -> links.caught(executor, fault);
                         }
                     });
@@ -97,38 +86,16 @@ final class Judge {
     }
 
     void displaced(NodeId executor, TransactionKey key) {
-        Pending pending = outbox.find(key);
-        if (pending != null) {
-            pending.displacedSays(executor);
-            concludeConflict(pending);
-            outbox.send();
+        I inquiry = docket.find(key);
+        if (inquiry != null) {
+            inquiry.displacedSays(executor);
+            concludeConflict(inquiry);
+            docket.send();
         }
-    }
-
-    /** A disperser's complaint is only a reason to look. If the transaction is sound, the disperser lied. */
-    void complaint(NodeId disperser, Pending pending, Runnable lied) {
-        if (pending.knownValid) {
-            lied.run();
-            return;
-        }
-        List<Bytes> bytes = List.of(pending.transaction.bytes());
-        checks.run(
-                disperser,
-                pending::isOpen,
-                () -> verifier.batches().transactions(bytes).getFirst(),
-                verdict -> {
-                    switch (verdict) {
-                        case Rejected<Transaction>(Fault fault) -> outbox.invalid(pending, fault);
-                        case Verified<Transaction> _ -> {
-                            pending.knownValid = true;
-                            lied.run();
-                        }
-                    }
-                });
     }
 
     private boolean isWanted(ProvenResult proven) {
-        return !outbox.sharingId(proven.result().key()).isEmpty();
+        return !docket.sharingId(proven.result().key()).isEmpty();
     }
 
     private List<Verdict<List<Verified<Receipt>>>> receipts(Verified<Seal> seal, List<BlockResults> blocks) {
@@ -148,18 +115,18 @@ final class Judge {
         }
         receipts.forEach(receipt -> ownResult(executor, receipt));
         receipts.forEach(this::otherBodysResult);
-        outbox.send();
+        docket.send();
     }
 
     private void ownResult(NodeId executor, Receipt receipt) {
-        Pending pending = outbox.find(receipt.key());
-        if (pending != null) {
+        I inquiry = docket.find(receipt.key());
+        if (inquiry != null) {
             floor.raise(receipt.height());
-            pending.deniers().forEach(liar -> links.caught(liar, Fault.FALSE_ROOT));
+            inquiry.deniers().forEach(liar -> links.caught(liar, Fault.FALSE_ROOT));
             Answer.Saved answer = receipt.outcome() == Outcome.SETTLED
                     ? new Answer.Settled(receipt)
                     : new Answer.Refused(receipt.key(), receipt.outcome(), receipt);
-            outbox.saved(pending, answer, executor);
+            docket.saved(inquiry, answer, executor);
         }
     }
 
@@ -169,10 +136,10 @@ final class Judge {
         if (!closed || !receipt.outcome().usesId()) {
             return;
         }
-        for (Pending pending : outbox.sharingId(receipt.key())) {
-            if (!pending.key().equals(receipt.key())) {
-                pending.rival = receipt;
-                concludeConflict(pending);
+        for (I inquiry : docket.sharingId(receipt.key())) {
+            if (!inquiry.key().equals(receipt.key())) {
+                inquiry.rival = receipt;
+                concludeConflict(inquiry);
             }
         }
     }
@@ -181,15 +148,15 @@ final class Judge {
      * The rival's receipt proves that our body can never settle. But ours may have a refusal of its own, in another
      * place, which one liar could hide; so a quorum must say that it has none, and then an honest executor has looked.
      */
-    private void concludeConflict(Pending pending) {
-        Receipt rival = pending.rival;
+    private void concludeConflict(I inquiry) {
+        Receipt rival = inquiry.rival;
         if (rival != null
-                && pending.displacedWitnesses()
+                && inquiry.displacedWitnesses()
                         >= verifier.genesis().execution().quorum()) {
             floor.raise(rival.height());
-            outbox.answer(pending, new Answer.Refused(pending.key(), Outcome.CONFLICT, rival));
-        } else if (pending.isOpen()) {
-            askAllIfClosing(pending);
+            docket.answer(inquiry, new Answer.Refused(inquiry.key(), Outcome.CONFLICT, rival));
+        } else if (inquiry.isOpen()) {
+            askAllIfClosing(inquiry);
         }
     }
 
@@ -197,24 +164,24 @@ final class Judge {
      * One liar, saying that every window has closed, must not have everything watched everywhere. But our idea of the
      * ledger's time may be wrong, so now and then even an unlikely word is followed up.
      */
-    private void askAllIfClosing(Pending pending) {
+    private void askAllIfClosing(I inquiry) {
         Timing timing = verifier.genesis().timing();
         long ledgerMillis = ledger.estimateMillis();
-        if (pending.key().id().closesMillis(timing) <= ledgerMillis + timing.idSkewMillis()) {
-            watching.askAll(pending.parcel);
+        if (inquiry.key().id().closesMillis(timing) <= ledgerMillis + timing.idSkewMillis()) {
+            docket.askAll(inquiry);
         } else if (Math.abs(ledgerMillis - followedUpMillis) >= FOLLOW_UP_MILLIS) {
             followedUpMillis = ledgerMillis;
-            watching.askAll(pending.parcel);
+            docket.askAll(inquiry);
         }
     }
 
-    private void count(Pending pending, Verified<Signed<Absence>> absence) {
-        if (pending.isOpen()) {
+    private void count(I inquiry, Verified<Signed<Absence>> absence) {
+        if (inquiry.isOpen()) {
             verifier.execution()
-                    .expiry(absence.value().statement(), pending.absent(absence))
+                    .expiry(absence.value().statement(), inquiry.absent(absence))
                     .ifPresentOrElse(
-                            executors -> outbox.answer(pending, new Answer.Expired(pending.key(), executors)),
-                            () -> askAllIfClosing(pending));
+                            executors -> docket.answer(inquiry, new Answer.Expired(inquiry.key(), executors)),
+                            () -> askAllIfClosing(inquiry));
         }
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Every transaction that has no answer yet. It packs them into parcels, lets a window of those out at a time, and keeps
  * the deadlines. A backlog waits here, not in the network.
  */
-final class Outbox {
+final class Outbox implements Docket<Pending> {
     private static final long LINGER_MILLIS = 20;
     private static final long TICK_MILLIS = 50;
     private static final long OVERSLEPT_MILLIS = 200;
@@ -70,22 +70,18 @@ final class Outbox {
         keepTicking();
     }
 
-    @Nullable
-    Pending find(TransactionKey key) {
-        for (Pending pending : sharingId(key)) {
-            if (pending.key().equals(key)) {
-                return pending;
-            }
-        }
-        return null;
-    }
-
-    /** The open bodies with this origin and id. */
-    List<Pending> sharingId(TransactionKey key) {
+    @Override
+    public List<Pending> sharingId(TransactionKey key) {
         return byId.getOrDefault(new UseOfId(key), List.of());
     }
 
-    void saved(Pending pending, Answer.Saved answer, NodeId executor) {
+    @Override
+    public void askAll(Pending pending) {
+        watching.askAll(pending.parcel);
+    }
+
+    @Override
+    public void saved(Pending pending, Answer.Saved answer, NodeId executor) {
         Parcel parcel = pending.parcel;
         watching.delivered(parcel, executor);
         if (parcel.openCount() == 1 && parcel.isLaunched()) {
@@ -98,7 +94,8 @@ final class Outbox {
         answer(pending, answer);
     }
 
-    void answer(Pending pending, Answer answer) {
+    @Override
+    public void answer(Pending pending, Answer answer) {
         dismiss(pending, _ -> true).forEach(caller -> caller.answer().accept(answer));
     }
 
@@ -118,7 +115,8 @@ final class Outbox {
     }
 
     /** Sends what waits, oldest first, for as long as there is room. */
-    void send() {
+    @Override
+    public void send() {
         for (Parcel parcel = dispersal.next(); parcel != null; parcel = dispersal.next()) {
             boolean isNew = !parcel.isLaunched();
             if (isNew && (window.isFull() || (lingering && parcel.equals(filling)))) {

@@ -4,7 +4,7 @@ import granary.protocol.state.AccountRow;
 import granary.protocol.state.Seal;
 import java.util.List;
 
-/** Accounts as they stood under a verified seal, in order. One that was asked for and is not here does not exist. */
+/** Rows of the table as they stood under a verified seal, in order. A row may have moved, and an opened account has none: for an account wherever it is kept, see {@link AccountReading}. */
 public record Reading(Seal seal, List<AccountRow> accounts) {
     public long height() {
         return seal.height();

@@ -77,6 +77,10 @@ final class Reads {
         askQueued();
     }
 
+    boolean isIdle() {
+        return asked.isEmpty();
+    }
+
     void reply(NodeId executor, ClientMessage.Reply reply) {
         Open<?, ?> read = asked.get(reply.request());
         if (read == null || !read.asked.contains(executor)) {

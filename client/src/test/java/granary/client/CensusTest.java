@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerklePath;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signatures;
+import granary.protocol.register.Account;
+import granary.protocol.register.Filed;
+import granary.protocol.register.MemberBook;
+import granary.protocol.register.ProvenRecords;
 import granary.protocol.state.AccountRange;
 import granary.protocol.state.AccountRow;
 import granary.protocol.state.Attestation;
@@ -22,31 +27,61 @@ class CensusTest {
     private static final PublicKey KEY = SampleGenesis.signer("farmer").publicKey();
 
     private long reads;
+    private Hash registerRoot = Hash.ZERO;
 
     @Test
     void rangesThatWereReadBeforeTheBalancesMovedAreReadAgain() {
-        Reading all = new Census(range -> CompletableFuture.completedFuture(read(range))).take();
+        WholeState all = new Census(
+                        range -> CompletableFuture.completedFuture(read(range)), _ -> found(List.of(), seal(Hash.ZERO)))
+                .take();
 
         assertThat(all.accounts()).allMatch(account -> account.balance() == 2);
-        assertThat(all.accounts().stream().map(AccountRow::number).toList())
+        assertThat(all.accounts().map(Account::number).toList())
                 .isEqualTo(LongStream.range(0, ACCOUNTS).boxed().toList());
         assertThat(reads).isEqualTo(7 + 3);
     }
 
+    @Test
+    void registerThatChangedAfterTheTableWasReadIsReadAgain() {
+        var changed = new Hash(9, 0, 0, 0);
+        Filed book = MemberBook.empty(0);
+
+        WholeState all = new Census(range -> CompletableFuture.completedFuture(read(range)), _ -> {
+                    registerRoot = changed;
+                    return found(List.of(book), seal(changed));
+                })
+                .take();
+
+        assertThat(all.seal().state().registerRoot()).isEqualTo(changed);
+        assertThat(all.records()).containsExactly(book);
+    }
+
+    private static CompletableFuture<BranchQuestion.Proven> found(List<Filed> records, Seal seal) {
+        return CompletableFuture.completedFuture(
+                new BranchQuestion.Proven(seal, new ProvenRecords(records, MerklePath.EMPTY)));
+    }
+
     /** Every read is at a new height, and every balance moves from 1 to 2 after the third. */
     private Reading read(AccountRange range) {
-        long balance = ++reads <= 3 ? 1 : 2;
-        var state = new StateSummary(ACCOUNTS, new Hash(balance, 0, 0, 0), Hash.ZERO, Hash.ZERO);
+        reads++;
+        return new Reading(
+                seal(registerRoot),
+                LongStream.range(range.first(), range.first() + range.size(ACCOUNTS))
+                        .mapToObj(number -> new AccountRow(number, 0, KEY, balance(), Hash.ZERO))
+                        .toList());
+    }
+
+    private long balance() {
+        return reads <= 3 ? 1 : 2;
+    }
+
+    private Seal seal(Hash register) {
+        var state = new StateSummary(ACCOUNTS, new Hash(balance(), 0, 0, 0), Hash.ZERO, register);
         var unsigned = new Signatures(List.of());
-        var seal = new Seal(
+        return new Seal(
                 new Attestation(reads, Hash.ZERO, 0, state.root(), Hash.ZERO),
                 unsigned,
                 new VoteCertificate(Vote.toFinalize(reads, Hash.ZERO), unsigned),
                 state);
-        return new Reading(
-                seal,
-                LongStream.range(range.first(), range.first() + range.size(ACCOUNTS))
-                        .mapToObj(number -> new AccountRow(number, 0, KEY, balance, Hash.ZERO))
-                        .toList());
     }
 }

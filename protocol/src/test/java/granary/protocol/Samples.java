@@ -13,6 +13,7 @@ import granary.protocol.chain.VoteCertificate;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerklePath;
 import granary.protocol.crypto.MerkleTree;
 import granary.protocol.crypto.Signatures;
 import granary.protocol.crypto.Signer;
@@ -37,6 +38,10 @@ import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.message.Wanted;
 import granary.protocol.port.Identity;
+import granary.protocol.register.Branch;
+import granary.protocol.register.MemberBook;
+import granary.protocol.register.ProvenRecords;
+import granary.protocol.register.RecordKey;
 import granary.protocol.state.Absence;
 import granary.protocol.state.AccountRange;
 import granary.protocol.state.AccountRow;
@@ -179,6 +184,8 @@ public final class Samples {
                 new ClientMessage.NotIndexed(7),
                 new ClientMessage.Read(2, AccountRange.of(3), 2),
                 new ClientMessage.Accounts(2, SEAL, ACCOUNT_3),
+                new ClientMessage.Lookup(3, Branch.of(new RecordKey.OfBook(1)), 2),
+                new ClientMessage.Found(3, SEAL, new ProvenRecords(List.of(MemberBook.empty(1)), MerklePath.EMPTY)),
                 new OperatorMessage.StatusRequest(3),
                 new OperatorMessage.Status(3, NodeStatus.ready(2), new TreeMap<>(Map.of("view", 4L))),
                 new OperatorMessage.RootsRequest(4, 0),

@@ -3,6 +3,8 @@ package granary.protocol.message;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Signed;
+import granary.protocol.register.Branch;
+import granary.protocol.register.ProvenRecords;
 import granary.protocol.state.Absence;
 import granary.protocol.state.AccountRange;
 import granary.protocol.state.ProvenAccounts;
@@ -91,4 +93,9 @@ public sealed interface ClientMessage extends Message {
     }
 
     record Accounts(long request, Seal seal, ProvenAccounts accounts) implements Reply {}
+
+    /** As a {@link Read}, of the register. */
+    record Lookup(long request, Branch branch, long floorHeight) implements ClientMessage {}
+
+    record Found(long request, Seal seal, ProvenRecords records) implements Reply {}
 }

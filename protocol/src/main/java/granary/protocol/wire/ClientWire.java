@@ -18,12 +18,16 @@ import granary.protocol.message.ClientMessage.Dispersed;
 import granary.protocol.message.ClientMessage.Displaced;
 import granary.protocol.message.ClientMessage.Feed;
 import granary.protocol.message.ClientMessage.FeedRequest;
+import granary.protocol.message.ClientMessage.Found;
 import granary.protocol.message.ClientMessage.Invalid;
+import granary.protocol.message.ClientMessage.Lookup;
 import granary.protocol.message.ClientMessage.NotIndexed;
 import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.ClientMessage.Read;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.ClientMessage.Watch;
+import granary.protocol.register.Branch;
+import granary.protocol.register.ProvenRecords;
 import granary.protocol.state.Absence;
 import granary.protocol.state.AccountRange;
 import granary.protocol.state.ProvenAccounts;
@@ -87,6 +91,16 @@ final class ClientWire {
                         .setRequest(request)
                         .setRange(pack(range))
                         .setFloorHeight(floorHeight));
+            case Lookup(var request, var branch, var floorHeight) ->
+                out.setLookup(Client.Lookup.newBuilder()
+                        .setRequest(request)
+                        .setBranch(pack(branch))
+                        .setFloorHeight(floorHeight));
+            case Found(var request, var seal, var records) ->
+                out.setFound(Client.Found.newBuilder()
+                        .setRequest(request)
+                        .setSeal(pack(seal))
+                        .setRecords(pack(records)));
             case Accounts(var request, var seal, var accounts) ->
                 out.setAccounts(Client.Accounts.newBuilder()
                         .setRequest(request)
@@ -134,6 +148,16 @@ final class ClientWire {
                         in.getRead().getRequest(),
                         unpack(in.getRead().getRange(), AccountRange::read),
                         in.getRead().getFloorHeight());
+            case LOOKUP ->
+                new Lookup(
+                        in.getLookup().getRequest(),
+                        unpack(in.getLookup().getBranch(), Branch::read),
+                        in.getLookup().getFloorHeight());
+            case FOUND ->
+                new Found(
+                        in.getFound().getRequest(),
+                        unpack(in.getFound().getSeal(), Seal::read),
+                        unpack(in.getFound().getRecords(), ProvenRecords::read));
             case ACCOUNTS ->
                 new Accounts(
                         in.getAccounts().getRequest(),

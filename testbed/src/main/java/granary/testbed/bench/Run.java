@@ -2,7 +2,7 @@ package granary.testbed.bench;
 
 import granary.client.GranaryClient;
 import granary.client.NodeQueries;
-import granary.client.Reading;
+import granary.client.WholeState;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.verify.Verifier;
@@ -246,7 +246,7 @@ final class Run {
         members.shareFloor();
         GranaryClient reader = members.client(members.share().index());
         try {
-            Reading reading = reader.allAccounts(options.patience()).join();
+            WholeState reading = reader.wholeState(options.patience()).join();
             witness.seeSeal(reading.seal());
             reader.raiseFloor(reading.height());
             return Optional.of(RunRecord.Balances.of(reading));

@@ -1,6 +1,6 @@
 package granary.testbed.bench.drive;
 
-import granary.client.Reading;
+import granary.client.AccountReading;
 import granary.protocol.transaction.Operation;
 import granary.testbed.bench.measure.ReadRecord;
 import granary.testbed.bench.measure.RunClock;
@@ -66,7 +66,7 @@ public final class Readers {
         long account = accountFor(member);
         long sentMicros = clock.micros();
         reads.add(members.client(member)
-                .read(account, TIMEOUT)
+                .account(account, TIMEOUT)
                 .thenApply(reading -> answered(member, account, sentMicros, reading))
                 .exceptionally(_ -> ReadRecord.unanswered(member, account, sentMicros)));
         return true;
@@ -102,11 +102,11 @@ public final class Readers {
         return account >= 0 && account < accounts;
     }
 
-    private ReadRecord answered(int member, long account, long sentMicros, Reading reading) {
+    private ReadRecord answered(int member, long account, long sentMicros, AccountReading reading) {
         long doneMicros = clock.micros();
         witness.seeSeal(reading.seal());
-        if (reading.accounts().size() != 1 || reading.accounts().getFirst().number() != account) {
-            witness.report("member " + member + " read account " + account + " and got " + reading.accounts());
+        if (reading.account().filter(found -> found.number() == account).isEmpty()) {
+            witness.report("member " + member + " read account " + account + " and got " + reading.account());
             return ReadRecord.unanswered(member, account, sentMicros);
         }
         return new ReadRecord(
@@ -115,6 +115,6 @@ public final class Readers {
                 sentMicros,
                 doneMicros,
                 reading.height(),
-                reading.accounts().getFirst().balance());
+                reading.account().orElseThrow().balance());
     }
 }

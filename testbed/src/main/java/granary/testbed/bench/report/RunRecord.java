@@ -1,9 +1,9 @@
 package granary.testbed.bench.report;
 
-import granary.client.Reading;
+import granary.client.WholeState;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.state.AccountRow;
+import granary.protocol.register.Account;
 import granary.protocol.state.Attestation;
 import granary.testbed.bench.fault.ExecutedFault;
 import granary.testbed.bench.measure.ReadRecord;
@@ -28,13 +28,16 @@ public record RunRecord(
         public static final Machines ONE = new Machines(1, 0);
     }
 
-    /** Every account's balance, as proven under the seal of this attestation. */
+    /** Every founding account's balance, as proven under the seal of this attestation. */
     @SuppressWarnings("ArrayRecordComponent") // Millions of balances, never compared as a whole.
     public record Balances(Attestation sealed, long[] byAccount) {
-        public static Balances of(Reading all) {
+        public static Balances of(WholeState all) {
             return new Balances(
                     all.seal().attestation(),
-                    all.accounts().stream().mapToLong(AccountRow::balance).toArray());
+                    all.accounts()
+                            .limit(all.rows().size())
+                            .mapToLong(Account::balance)
+                            .toArray());
         }
 
         public long height() {
