@@ -36,6 +36,9 @@ public final class Appetite {
         /** A heap that is too small for the sum below still has to run something. */
         private static final long LEAST_IDS = 1_000_000;
 
+        /** Earlier states of the register are kept for checkpoints and for learners, who may pin a whole copy. */
+        private static final long MAX_EARLIER_REGISTER_BYTES = 320L << 20;
+
         /** Gives the window what the rest leaves of the heap: a third to fill at any rate, and two thirds at the pace. */
         public static Limits forHeap(long heapBytes, int accounts, Timing timing) {
             long collectorsBytes = heapBytes / 8;
@@ -43,6 +46,17 @@ public final class Appetite {
             long ids = Math.max(LEAST_IDS, spareBytes / BYTES_PER_ID);
             long keptMillis = timing.idWindowMillis() + timing.idSkewMillis();
             return new Limits(ids / 3, Math.max(1, (ids - ids / 3) * 1000 / keptMillis));
+        }
+
+        /** What is left of these limits when the register takes that much of the same heap. */
+        public Limits beside(long registerBytes) {
+            long ids = 3 * crowdedIds;
+            if (ids <= LEAST_IDS) {
+                return this;
+            }
+            long takenIds = (registerBytes + Math.min(registerBytes, MAX_EARLIER_REGISTER_BYTES)) / BYTES_PER_ID;
+            long permille = Math.ceilDiv(1000 * Math.max(LEAST_IDS, ids - takenIds), ids);
+            return new Limits(crowdedIds * permille / 1000, Math.max(1, resultsPerSecond * permille / 1000));
         }
     }
 

@@ -1,5 +1,6 @@
 package granary.execution;
 
+import granary.execution.ledger.Register;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ExecutionMessage.Capacity;
@@ -14,11 +15,12 @@ import java.util.List;
  * can: then at most f are overrun, and liars cannot set the pace below the smallest honest executor's.
  */
 final class Capacities {
-    /** It never changes while a node runs, and is repeated only because a message may be lost. */
+    /** It changes only as slowly as the register grows, and a message may be lost. */
     private static final long REPEAT_MILLIS = 10_000;
 
     private final Host host;
-    private final Appetite.Limits own;
+    private final NodeId self;
+    private final Appetite.Limits wholeHeap;
     private final List<NodeId> peers;
     private final int faults;
 
@@ -26,11 +28,14 @@ final class Capacities {
     private final long[] crowdedIds;
 
     private final long[] resultsPerSecond;
+    private Appetite.Limits own;
     private Appetite.Limits limits;
 
     Capacities(Identity identity, Host host, Appetite.Limits own) {
         this.host = host;
         this.own = own;
+        wholeHeap = own;
+        self = identity.self();
         Committee executors = identity.genesis().execution();
         peers = executors.nodesExcept(identity.self());
         faults = executors.faults();
@@ -38,7 +43,7 @@ final class Capacities {
         Arrays.fill(crowdedIds, Long.MAX_VALUE);
         resultsPerSecond = crowdedIds.clone();
         limits = own;
-        heard(identity.self(), ownCapacity());
+        heard(self, ownCapacity());
     }
 
     void start() {
@@ -47,6 +52,17 @@ final class Capacities {
 
     void greet(NodeId executor) {
         host.network().send(executor, ownCapacity());
+    }
+
+    /** The register and the id window share one heap. */
+    void makeRoomFor(Register register) {
+        host.monitor().gauge("register_records", register.size());
+        host.monitor().gauge("register_bytes", register.heapBytes());
+        Appetite.Limits left = wholeHeap.beside(register.heapBytes());
+        if (!left.equals(own)) {
+            own = left;
+            heard(self, ownCapacity());
+        }
     }
 
     void heard(NodeId executor, Capacity capacity) {

@@ -126,7 +126,8 @@ public final class ExecutionNode implements NodeMachine {
             return new NodeStatus(NodeStatus.State.HALTED, lastHeight, haltedBecause);
         }
         if (replica == null) {
-            return new NodeStatus(NodeStatus.State.CATCHING_UP, lastHeight, "loading its accounts and id window");
+            return new NodeStatus(
+                    NodeStatus.State.CATCHING_UP, lastHeight, "loading its accounts, register and id window");
         }
         long height = replica.height();
         if (!replica.isAtTip()) {
@@ -159,6 +160,8 @@ public final class ExecutionNode implements NodeMachine {
                 withReplica(current -> current.clients().read(client, read));
             case OperatorMessage.RecordsRequest request ->
                 withReplica(current -> current.clients().records(client, request));
+            case ClientMessage.Lookup lookup ->
+                withReplica(current -> current.clients().lookup(client, lookup));
             case OperatorMessage.RootsRequest request -> operators.roots(client, request);
             case OperatorMessage.EvidenceRequest request -> operators.evidence(client, request);
             default -> host.monitor().blame(client, Fault.UNEXPECTED_MESSAGE);

@@ -7,6 +7,7 @@ import granary.execution.catchup.Teacher;
 import granary.execution.ledger.BlockRun;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.RanBlock;
+import granary.execution.ledger.Register;
 import granary.execution.ledger.SealedHead;
 import granary.execution.serve.ClientDesk;
 import granary.execution.supply.BlockSupply;
@@ -47,6 +48,7 @@ final class Replica {
     private final Teacher teacher;
     private final Standing standing;
     private final Appetite appetite;
+    private Register register;
     private @Nullable Running running;
     private int unwrittenBlocks;
     private boolean yielding;
@@ -57,6 +59,7 @@ final class Replica {
         this.node = node;
         host = node.host;
         ledger = restored.ledger();
+        register = ledger.register();
         checkpointer = new Checkpointer(node.archive, host, restored, node.tuning.checkpoints(), this::advance);
         clients = new ClientDesk(node.identity, host, node.archive, restored, node.tuning.recentBlocks());
         teacher = new Teacher(node.identity.genesis(), host, node.archive, ledger);
@@ -94,6 +97,7 @@ final class Replica {
     void tick(boolean pause) {
         paused = pause;
         updateStanding();
+        node.capacities.makeRoomFor(register);
         clients.tick();
         teacher.tick();
         advance();
@@ -149,12 +153,14 @@ final class Replica {
         });
         updateStanding();
         clients.ran(block, source.finalization() != null);
-        teacher.ran(block);
+        long replacedBytes = register.heapBytesNotIn(ledger.register());
+        register = ledger.register();
+        teacher.ran(block, replacedBytes);
         appetite.ran(
                 block.head().timeMillis(),
                 block.record().results(),
                 ledger.window().size());
-        checkpointer.ran(block, source.finalization());
+        checkpointer.ran(block, source.finalization(), replacedBytes);
         host.monitor().count("results", block.record().results());
         if (!source.batches().isEmpty()) {
             host.monitor().time("execute", host.clock().steadyMillis() - source.arrivedMillis());

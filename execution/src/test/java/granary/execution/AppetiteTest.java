@@ -25,6 +25,15 @@ class AppetiteTest {
     }
 
     @Test
+    void theRegisterTakesItsRoomFromTheWindow() {
+        var limits = Appetite.Limits.forHeap(2400 * MIB, ACCOUNTS, Timing.STANDARD);
+
+        assertThat(limits.beside(MIB / 10)).isEqualTo(limits);
+        assertThat(limits.beside(300 * MIB).resultsPerSecond()).isBetween(20_000L, 30_000L);
+        assertThat(limits.beside(3000 * MIB).resultsPerSecond()).isBetween(1000L, 5000L);
+    }
+
+    @Test
     void aHeapThatIsTooSmallStillRunsSomething() {
         var limits = Appetite.Limits.forHeap(500 * MIB, ACCOUNTS, Timing.STANDARD);
 

@@ -164,6 +164,7 @@ public final class Samples {
                 new ExecutionMessage.ChunkRequest(1, new Wanted.Head()),
                 new ExecutionMessage.ChunkRequest(2, new Wanted.Accounts(7, 3)),
                 new ExecutionMessage.ChunkRequest(3, new Wanted.Records(1, 7)),
+                new ExecutionMessage.ChunkRequest(5, new Wanted.Filings(7, Branch.WHOLE)),
                 new ExecutionMessage.ChunkRequest(4, new Wanted.Results(2, 5)),
                 new ExecutionMessage.Chunk(4, 1, 2, Bytes.wrap(new byte[] {1, 2, 3})),
                 ExecutionMessage.Chunk.refusal(3),

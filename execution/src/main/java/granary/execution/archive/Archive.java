@@ -15,7 +15,9 @@ import granary.protocol.port.FirstRecord;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
 import granary.protocol.port.Writes;
+import granary.protocol.register.Filed;
 import granary.protocol.state.Attestation;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -92,9 +94,7 @@ public final class Archive {
 
     /** Clears away earlier attempts, and returns the gap that this snapshot leaves before any of it is filled. */
     public Gap beginSnapshot(long height) {
-        disk.write(
-                new Writes().deleteRange(Table.DELTA.key(checkpointHeight + 1), Table.DELTA.key(Long.MAX_VALUE)),
-                () -> {});
+        disk.write(deleteGenerations(checkpointHeight + 1, Long.MAX_VALUE), () -> {});
         return new Gap(gap.isClosed() ? checkpointHeight : gap.heldThrough(), height + 1);
     }
 
@@ -103,13 +103,16 @@ public final class Archive {
                 new Writes().put(Table.DELTA.key(height, page), states.packed().array()), written);
     }
 
-    /** Makes a snapshot whose pages and id window are stored the checkpoint, in one write. */
+    public void storeSnapshotRecords(long height, List<Filed> records, Runnable written) {
+        disk.write(new StoredRegister(height).putAll(records), written);
+    }
+
+    /** Makes a snapshot whose pages, records and id window are stored the checkpoint, in one write. */
     public void adoptSnapshot(SealedHead snapshot, int pages, Gap left, Runnable durable) {
         var checkpoint =
                 new Checkpoint(snapshot.head(), snapshot.seal().finalization(), Deltas.whole(snapshot.height(), pages));
         gap = left;
-        var writes = new Writes()
-                .deleteRange(Table.DELTA.key(0), Table.DELTA.key(snapshot.height()))
+        var writes = deleteGenerations(0, snapshot.height())
                 .put(Table.CHECKPOINT.key(), checkpoint.encode())
                 .put(Table.GAP.key(), left.encode());
         disk.sync(writes, durable);
@@ -118,8 +121,7 @@ public final class Archive {
     /** Goes back to height 0. */
     public void dropCheckpoint(Runnable durable) {
         gap = Gap.NONE;
-        var writes = new Writes()
-                .deleteRange(Table.DELTA.key(0), Table.DELTA.key(Long.MAX_VALUE))
+        var writes = deleteGenerations(0, Long.MAX_VALUE)
                 .delete(Table.CHECKPOINT.key())
                 .delete(Table.GAP.key());
         disk.sync(writes, durable);
@@ -128,6 +130,12 @@ public final class Archive {
     void commit(Checkpoint checkpoint, Writes contents, Runnable durable) {
         checkpointHeight = checkpoint.head().height();
         disk.sync(contents.put(Table.CHECKPOINT.key(), checkpoint.encode()), durable);
+    }
+
+    private static Writes deleteGenerations(long from, long until) {
+        return new Writes()
+                .deleteRange(Table.DELTA.key(from), Table.DELTA.key(until))
+                .deleteRange(Table.REGISTER.key(from), Table.REGISTER.key(until));
     }
 
     private long indexSeed() {

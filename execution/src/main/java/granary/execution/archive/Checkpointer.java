@@ -5,6 +5,7 @@ import granary.execution.ledger.Head;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.PackedResults;
 import granary.execution.ledger.RanBlock;
+import granary.execution.ledger.Register;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.port.Host;
 import granary.protocol.port.Writes;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes a checkpoint every few seconds of work. Its cost follows that work, not the number of accounts: it stores the
  * accounts that changed, and half as many again from a sweep that goes round all the others. Each time the sweep comes
- * round, everything from before its start is deleted.
+ * round, everything from before its start is deleted. Of the register it stores what differs from the last checkpoint.
  */
 public final class Checkpointer {
     private static final int LEAST_SWEPT = 256;
@@ -25,6 +26,9 @@ public final class Checkpointer {
 
     /** How many checkpoints' worth of work may pile up behind one that is being written. */
     private static final int MOST_OVERDUE = 4;
+
+    /** The last checkpoint's register stays in memory, so one is due too when this much of that has been replaced. */
+    private static final long REPLACED_BYTES = 32 << 20;
 
     /** A checkpoint is due after this many blocks, or this many results, and up to half as many again. */
     public record Period(int blocks, int results) {}
@@ -38,6 +42,8 @@ public final class Checkpointer {
     private final List<PackedResults> unindexed = new ArrayList<>();
     private long unindexedResults;
     private Deltas deltas;
+    private Register storedRegister;
+    private long replacedBytes;
     private @Nullable VoteCertificate finalization;
 
     /** Executors run the same blocks, and with equal periods would all load their disks, and be late, at the same moments. */
@@ -52,11 +58,14 @@ public final class Checkpointer {
         this.period = period;
         this.written = written;
         ledger = from.ledger();
+        storedRegister = ledger.register();
         deltas = from.checkpoint().deltas();
         duePercent = host.random().nextInt(100, 200);
     }
 
-    public void ran(RanBlock block, @Nullable VoteCertificate itsFinalization) {
+    /** The bytes are what the block replaced of the register. */
+    public void ran(RanBlock block, @Nullable VoteCertificate itsFinalization, long itsReplacedBytes) {
+        replacedBytes += itsReplacedBytes;
         AccountStates states = block.undo().states();
         for (int item = 0; item < states.count(); item++) {
             changed.set(states.number(item));
@@ -78,7 +87,9 @@ public final class Checkpointer {
     }
 
     private boolean hasPiledUp(long percent) {
-        return 100L * unindexed.size() >= percent * period.blocks || 100 * unindexedResults >= percent * period.results;
+        return 100L * unindexed.size() >= percent * period.blocks
+                || 100 * unindexedResults >= percent * period.results
+                || 100 * replacedBytes >= percent * REPLACED_BYTES;
     }
 
     private void writeIfDue() {
@@ -95,11 +106,16 @@ public final class Checkpointer {
         List<PackedResults> results = List.copyOf(unindexed);
         unindexed.clear();
         unindexedResults = 0;
+        Register before = storedRegister;
+        Register register = ledger.register();
+        storedRegister = register;
+        replacedBytes = 0;
         IdIndex index = archive.index();
         host.workers()
                 .run(
                         () -> {
                             index.put(writes, results);
+                            new StoredRegister(checkpoint.deltas().generation()).putChanges(writes, before, register);
                             return writes;
                         },
                         contents -> {

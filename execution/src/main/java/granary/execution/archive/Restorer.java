@@ -5,6 +5,7 @@ import granary.execution.ledger.Accounts;
 import granary.execution.ledger.Head;
 import granary.execution.ledger.IdWindow;
 import granary.execution.ledger.Ledger;
+import granary.execution.ledger.Register;
 import granary.execution.ledger.Scatter;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
@@ -14,13 +15,12 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Workers;
 import granary.protocol.state.BlockRecord;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Builds a ledger from the disk, after a restart and after a snapshot alike. Each half takes seconds, so each is a task. */
+/** Builds a ledger from the disk, after a restart and after a snapshot alike. Each part takes seconds, so each is a task. */
 final class Restorer {
     private final Disk disk;
     private final StoredBlocks blocks;
@@ -29,6 +29,7 @@ final class Restorer {
     private final long layoutSeed;
 
     private @Nullable Accounts accounts;
+    private @Nullable Register register;
     private @Nullable IdWindow window;
 
     Restorer(Disk disk, StoredBlocks blocks, Genesis genesis, OpeningAccounts opening, long layoutSeed) {
@@ -49,25 +50,30 @@ final class Restorer {
             return;
         }
         Checkpoint checkpoint = DiskDamagedException.decodeStored(stored, Checkpoint::read);
-        workers.runInBackground(() -> unlessDamaged(() -> window(checkpoint.head())), built -> {
-            window = built;
-            join(checkpoint).ifPresent(done);
-        });
-        workers.runInBackground(() -> unlessDamaged(() -> accounts(checkpoint.deltas())), built -> {
-            accounts = built;
-            join(checkpoint).ifPresent(done);
-        });
+        Runnable joinIfReady = () -> join(workers, checkpoint, done);
+        build(workers, () -> window(checkpoint.head()), built -> window = built, joinIfReady);
+        build(workers, () -> accounts(checkpoint.deltas()), built -> accounts = built, joinIfReady);
+        build(workers, () -> register(checkpoint.deltas()), built -> register = built, joinIfReady);
     }
 
-    private Optional<Archive.Restored> join(Checkpoint checkpoint) {
+    private static <T> void build(Workers workers, Supplier<T> part, Consumer<T> keep, Runnable then) {
+        workers.runInBackground(() -> unlessDamaged(part), keep.andThen(_ -> then.run()));
+    }
+
+    private void join(Workers workers, Checkpoint checkpoint, Consumer<Archive.Restored> done) {
         Accounts builtAccounts = accounts;
+        Register builtRegister = register;
         IdWindow builtWindow = window;
-        if (builtAccounts == null || builtWindow == null) {
-            return Optional.empty();
+        if (builtAccounts != null && builtRegister != null && builtWindow != null) {
+            workers.runInBackground(
+                    () -> unlessDamaged(
+                            () -> new Ledger(genesis, checkpoint.head(), builtAccounts, builtRegister, builtWindow)),
+                    ledger -> done.accept(new Archive.Restored(ledger, checkpoint)));
         }
-        Ledger ledger =
-                unlessDamaged(() -> new Ledger(genesis.timing(), checkpoint.head(), builtAccounts, builtWindow));
-        return Optional.of(new Archive.Restored(ledger, checkpoint));
+    }
+
+    private Register register(Deltas deltas) {
+        return new StoredRegister(deltas.generation()).load(disk);
     }
 
     private static <T> T unlessDamaged(Supplier<T> step) {

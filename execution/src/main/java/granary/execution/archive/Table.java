@@ -2,7 +2,7 @@ package granary.execution.archive;
 
 import java.nio.ByteBuffer;
 
-/** The first byte of each key. The numbers that follow it are never negative, so keys sort as their numbers do. */
+/** The first byte of each key. Heights and counts are never negative, so keys sort as those do. */
 enum Table {
     CHECKPOINT(1),
     GAP(2),
@@ -16,7 +16,9 @@ enum Table {
     /** By last height, then level. */
     SUBTREE(8),
     /** By bin, then the first and last heights that the run covers. */
-    INDEX(9);
+    INDEX(9),
+    /** By generation, then the four words of a slot, which sort as unsigned. */
+    REGISTER(10);
 
     private final byte tag;
 

@@ -1,6 +1,7 @@
 package granary.execution.catchup;
 
-import java.util.Iterator;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 
 /** Works through a list of downloads a few at a time. Each holds its place until it is on disk, which bounds memory. */
@@ -12,23 +13,32 @@ final class Downloads {
         void start(Runnable stored);
     }
 
-    private final Iterator<Download> unstarted;
+    private final Deque<Download> unstarted = new ArrayDeque<>();
     private final Runnable allStored;
     private int running;
 
-    private Downloads(List<Download> downloads, Runnable allStored) {
-        this.unstarted = downloads.iterator();
+    Downloads(Runnable allStored) {
         this.allStored = allStored;
     }
 
     static void run(List<Download> downloads, Runnable allStored) {
-        new Downloads(downloads, allStored).startMore();
+        new Downloads(allStored).start(downloads);
+    }
+
+    void start(List<Download> downloads) {
+        unstarted.addAll(downloads);
+        startMore();
+    }
+
+    /** For a running download that has learned of another, which then goes before all that wait. */
+    void insert(Download download) {
+        unstarted.addFirst(download);
     }
 
     private void startMore() {
-        while (running < AT_ONCE && unstarted.hasNext()) {
+        while (running < AT_ONCE && !unstarted.isEmpty()) {
             running++;
-            unstarted.next().start(() -> {
+            unstarted.remove().start(() -> {
                 running--;
                 startMore();
             });

@@ -11,14 +11,17 @@ import granary.execution.ledger.SealedHead;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Reader;
 import granary.protocol.message.Wanted;
+import granary.protocol.register.Branch;
+import granary.protocol.register.ProvenRecords;
 import granary.protocol.state.AccountRange;
 import granary.protocol.state.ProvenAccounts;
 import granary.protocol.state.Seal;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Brings one sealed height onto the disk: first the accounts, which peers can serve only for a while, then the id window. */
+/** Brings one sealed height onto the disk: first the register and the accounts, which peers can serve only for a while, then the id window. */
 final class SnapshotDownload {
     /** A head whose seal has been checked. */
     record Offer(Verified<Seal> seal, SealedHead sealed) {
@@ -35,6 +38,8 @@ final class SnapshotDownload {
     private final Head head;
     private final int pages;
     private int pagesStored;
+    private int branchesLeft;
+    private long recordsStored;
     private Gap gap;
 
     SnapshotDownload(Verifier verifier, Archive archive, ChunkFetcher fetcher, Offer offer) {
@@ -52,9 +57,11 @@ final class SnapshotDownload {
     }
 
     void start(Runnable complete) {
-        Downloads.run(
-                IntStream.range(0, pages).mapToObj(this::download).toList(),
-                () -> fillWindow(head.history(), complete));
+        var downloads = new Downloads(() -> fillWindow(head.history(), complete));
+        downloads.start(Stream.concat(
+                        Stream.of(download(Branch.WHOLE, downloads)),
+                        IntStream.range(0, pages).mapToObj(this::download))
+                .toList());
     }
 
     /** Makes the complete snapshot the checkpoint. */
@@ -63,8 +70,9 @@ final class SnapshotDownload {
     }
 
     String describe() {
-        return pagesStored < pages
-                ? "taking a snapshot of height %d: %d of %d pages of accounts".formatted(height(), pagesStored, pages)
+        return pagesStored < pages || branchesLeft > 0
+                ? "taking a snapshot of height %d: %d of %d pages of accounts, and %d records"
+                        .formatted(height(), pagesStored, pages, recordsStored)
                 : "taking a snapshot of height %d: the id window, back to height %d"
                         .formatted(height(), gap.heldFrom());
     }
@@ -75,6 +83,26 @@ final class SnapshotDownload {
             pagesStored++;
             archive.storeSnapshotPage(height(), page, states, fetcher.unlessReset(stored));
         });
+    }
+
+    /** Each answer shows which parts of the branch are still to come. */
+    private Downloads.Download download(Branch branch, Downloads downloads) {
+        branchesLeft++;
+        return stored ->
+                fetcher.fetch(new Wanted.Filings(height(), branch), answer -> checkBranch(answer, branch), proven -> {
+                    branchesLeft--;
+                    recordsStored += proven.records().size();
+                    branch.leftOutOf(proven).forEach(rest -> downloads.insert(download(rest, downloads)));
+                    archive.storeSnapshotRecords(height(), proven.records(), fetcher.unlessReset(stored));
+                });
+    }
+
+    /** Runs as a task. */
+    private ProvenRecords checkBranch(byte[] answer, Branch branch) {
+        ProvenRecords proven = Reader.decode(answer, ProvenRecords::read);
+        MalformedException.require(
+                branch.isAnsweredBy(proven, head.state().registerRoot()), "the records are not those of the branch");
+        return proven;
     }
 
     /** Runs as a task. */

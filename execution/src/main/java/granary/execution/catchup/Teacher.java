@@ -5,6 +5,7 @@ import granary.execution.archive.StoredBlocks;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.PageCopy;
 import granary.execution.ledger.RanBlock;
+import granary.execution.ledger.Register;
 import granary.execution.ledger.SealedHead;
 import granary.execution.ledger.Undo;
 import granary.execution.limit.Quota;
@@ -16,6 +17,7 @@ import granary.protocol.message.ExecutionMessage.Chunk;
 import granary.protocol.message.ExecutionMessage.ChunkRequest;
 import granary.protocol.message.Wanted;
 import granary.protocol.port.Host;
+import granary.protocol.register.Branch;
 import granary.protocol.state.BlockRecord;
 import granary.protocol.state.Result;
 import java.nio.ByteBuffer;
@@ -43,6 +45,7 @@ public final class Teacher {
     private final Archive archive;
     private final Ledger ledger;
     private final UndoLog undoLog = new UndoLog();
+    private final EarlierRegisters registers;
     private final Quota queued;
     private final Deque<Queued> queue = new ArrayDeque<>();
     private final PartSender sender;
@@ -55,6 +58,7 @@ public final class Teacher {
         this.host = host;
         this.archive = archive;
         this.ledger = ledger;
+        registers = new EarlierRegisters(ledger.head().height(), ledger.register());
         sender = new PartSender(host, this::serve);
         queued = new Quota(genesis.execution().size(), QUEUED_PER_LEARNER, QUEUED_PER_LEARNER, 0);
     }
@@ -67,7 +71,10 @@ public final class Teacher {
         }
     }
 
-    public void ran(RanBlock block) {
+    /** The bytes are what the block replaced of the register. */
+    public void ran(RanBlock block, long replacedBytes) {
+        registers.ran(
+                block.height(), ledger.register(), replacedBytes, host.clock().steadyMillis());
         undoLog.add(block.undo());
         serve();
     }
@@ -102,7 +109,7 @@ public final class Teacher {
     }
 
     private void start(NodeId learner, ChunkRequest request) {
-        Supplier<byte[]> task = taskFor(request.wanted());
+        Supplier<byte[]> task = taskFor(learner, request.wanted());
         if (task == null) {
             sender.send(learner, List.of(Chunk.refusal(request.request())));
             return;
@@ -119,12 +126,16 @@ public final class Teacher {
     }
 
     /** Null if we do not hold what is wanted. */
-    private @Nullable Supplier<byte[]> taskFor(Wanted wanted) {
+    private @Nullable Supplier<byte[]> taskFor(NodeId learner, Wanted wanted) {
         StoredBlocks blocks = archive.blocks();
         return switch (wanted) {
             case Wanted.Head() -> sealed == null ? null : sealed::encode;
             case Wanted.Accounts(long height, int page) ->
                 windBack(page, ledger.head().height() - height);
+            case Wanted.Filings(long height, Branch branch) -> {
+                Register register = registers.at(height, learner, host.clock().steadyMillis());
+                yield register == null ? null : () -> register.prove(branch).encode();
+            }
             case Wanted.Records(long first, long last) ->
                 holds(first, last)
                         ? () -> new Writer()

@@ -20,11 +20,11 @@ public record AccountStates(Bytes packed) {
         MalformedException.require(packed.length() % ITEM_BYTES == 0, "the accounts' states are cut short");
     }
 
-    /** Leaves out the accounts that have no entries, since they are as they opened. */
+    /** Leaves out the accounts that have no entries and have not moved, since they are as they opened. */
     public static AccountStates of(List<AccountRow> accounts) {
         var out = new Writer(accounts.size() * ITEM_BYTES);
         for (AccountRow account : accounts) {
-            if (!account.entries().equals(Hash.ZERO)) {
+            if (account.hasMoved() || !account.entries().equals(Hash.ZERO)) {
                 out.i32(Math.toIntExact(account.number()))
                         .i64(account.balance())
                         .put(account.entries());

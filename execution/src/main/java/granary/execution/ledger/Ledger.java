@@ -22,15 +22,17 @@ import java.util.List;
 public final class Ledger {
     private final Timing timing;
     private final Accounts accounts;
+    private final Register register;
     private final IdWindow window;
     private Head head;
 
     /** Resumes after a block. The window holds all that it should at that block's time. */
-    public Ledger(Timing timing, Head head, Accounts accounts, IdWindow window) {
+    public Ledger(Genesis genesis, Head head, Accounts accounts, Register register, IdWindow window) {
         MalformedException.require(
                 summary(accounts, head.history()).equals(head.state()),
                 "the accounts and history are not those of the head");
-        this.timing = timing;
+        timing = genesis.timing();
+        this.register = register;
         this.head = head;
         this.accounts = accounts;
         this.window = window;
@@ -45,7 +47,7 @@ public final class Ledger {
         var accounts = new Accounts(opening, Collections.emptyIterator());
         var head = new Head(BlockHeader.first(genesis), summary(accounts, Frontier.EMPTY), Hash.ZERO, Frontier.EMPTY);
         var window = new IdWindow(genesis.timing(), new Scatter(layoutSeed), head.timeMillis());
-        return new Ledger(genesis.timing(), head, accounts, window);
+        return new Ledger(genesis, head, accounts, Register.EMPTY, window);
     }
 
     /** Runs the next block whole, and forgets the ids that have closed. */
@@ -92,6 +94,11 @@ public final class Ledger {
 
     public Accounts accounts() {
         return accounts;
+    }
+
+    /** As of the last block that was finished. */
+    public Register register() {
+        return register;
     }
 
     public IdWindow window() {

@@ -9,10 +9,11 @@ import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Host;
-import granary.protocol.state.ProvenAccounts;
+import granary.protocol.state.Seal;
 import granary.protocol.verify.Fault;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Function;
 
 /**
  * Answers reads: at once under the latest seal, if that is high enough for the reader and close behind the ledger.
@@ -24,19 +25,12 @@ final class Reads {
     private static final int HELD_ACCOUNTS_PER_MEMBER = 4 * Accounts.PAGE_SIZE;
     private static final int ACCOUNTS_PER_MEMBER_PER_TICK = 64 * Accounts.PAGE_SIZE;
 
-    /** A path to the root weighs about as much as this many accounts. */
-    private static final int PATH_WEIGHT = 8;
-
     /** By then the reader has asked somebody else. */
     private static final long PATIENCE_MILLIS = 10_000;
 
-    private record Pending(ClientId client, ClientMessage.Read read, long deadlineMillis) {
-        int weight() {
-            return (1 << read.range().level()) + PATH_WEIGHT;
-        }
-    }
+    private record Pending(ClientId client, Query query, int weight, long deadlineMillis) {}
 
-    private record Held(Pending pending, long height, ProvenAccounts proven) {}
+    private record Held(Pending pending, long height, Function<Seal, ClientMessage> proven) {}
 
     private final Host host;
     private final Vantage vantage;
@@ -58,13 +52,14 @@ final class Reads {
         accountsPerTick = new Allowance(members, ACCOUNTS_PER_MEMBER_PER_TICK);
     }
 
-    void read(ClientId client, ClientMessage.Read read) {
+    void read(ClientId client, Query query) {
         if (!reads.admits(client.member(), 1)) {
             host.monitor().blame(client, Fault.OVER_QUOTA);
             return;
         }
         reads.charge(client.member(), 1);
-        advance(new Pending(client, read, host.clock().steadyMillis() + PATIENCE_MILLIS));
+        advance(new Pending(
+                client, query, query.weight(vantage.ledger()), host.clock().steadyMillis() + PATIENCE_MILLIS));
     }
 
     void sealed(SealedHead sealed) {
@@ -101,13 +96,13 @@ final class Reads {
         SealedHead sealed = vantage.sealed();
         if (sealed != null
                 && reachesFloor(sealed.height(), pending)
-                && vantage.canProveAccounts(sealed, host.clock().steadyMillis())
+                && vantage.canProve(sealed, host.clock().steadyMillis())
                 && takesTurn(pending)) {
-            answer(pending, sealed, vantage.proveAccounts(pending.read.range(), sealed));
+            answer(pending, sealed, pending.query.proveAt(sealed.height(), vantage));
         } else if (canHold(pending) && takesTurn(pending)) {
-            Ledger ledger = vantage.ledger();
+            long height = vantage.ledger().head().height();
             heldAccounts.charge(member, pending.weight());
-            held.add(new Held(pending, ledger.head().height(), ledger.accounts().prove(pending.read.range())));
+            held.add(new Held(pending, height, pending.query.proveAt(height, vantage)));
         } else {
             waiting.add(pending);
         }
@@ -121,7 +116,7 @@ final class Reads {
     }
 
     private static boolean reachesFloor(long height, Pending pending) {
-        return height >= pending.read.floorHeight();
+        return height >= pending.query.floorHeight();
     }
 
     private boolean takesTurn(Pending pending) {
@@ -130,8 +125,8 @@ final class Reads {
                 && accountsPerTick.spend(pending.client.member(), pending.weight());
     }
 
-    private void answer(Pending pending, SealedHead sealed, ProvenAccounts proven) {
+    private void answer(Pending pending, SealedHead sealed, Function<Seal, ClientMessage> proven) {
         reads.charge(pending.client.member(), -1);
-        host.network().send(pending.client, new ClientMessage.Accounts(pending.read.request(), sealed.seal(), proven));
+        host.network().send(pending.client, proven.apply(sealed.seal()));
     }
 }

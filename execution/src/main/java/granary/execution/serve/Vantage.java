@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import granary.execution.ledger.Frontier;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.RanBlock;
+import granary.execution.ledger.Register;
 import granary.execution.ledger.ResultTree;
 import granary.execution.ledger.SealedHead;
 import granary.protocol.crypto.Hash;
@@ -31,7 +32,7 @@ final class Vantage {
     /** And only while the next seal is not overdue, so that an answer is never much older than what we know. */
     private static final long MAX_UNSEALED_MILLIS = 250;
 
-    private record Ran(RanBlock block, long atMillis) {}
+    private record Ran(RanBlock block, Register before, long atMillis) {}
 
     private record Recent(BlockRecord record, ResultTree tree, Frontier before, List<Hash> completed) {}
 
@@ -41,6 +42,7 @@ final class Vantage {
     private final List<Ran> latest = new ArrayList<>();
     private long recentResults;
     private Frontier history;
+    private Register register;
     private boolean sealable;
     private boolean open;
     private @Nullable SealedHead sealed;
@@ -50,6 +52,7 @@ final class Vantage {
         this.sealable = sealable;
         this.maxRecentBlocks = maxRecentBlocks;
         history = ledger.head().history();
+        register = ledger.register();
     }
 
     Ledger ledger() {
@@ -81,7 +84,8 @@ final class Vantage {
 
     void ran(RanBlock block, boolean finalizedItself, long nowMillis) {
         sealable = finalizedItself;
-        latest.add(new Ran(block, nowMillis));
+        latest.add(new Ran(block, register, nowMillis));
+        register = ledger.register();
         if (latest.size() > MAX_UNSEALED_BLOCKS) {
             latest.removeFirst();
         }
@@ -93,18 +97,22 @@ final class Vantage {
         }
     }
 
-    /** Whether the ledger has not yet run too far past this seal for {@link #proveAccounts}. */
-    boolean canProveAccounts(SealedHead under, long nowMillis) {
+    /** Whether the ledger has not yet run too far past this seal for {@link #proveAccounts} and {@link #registerAt}. */
+    boolean canProve(SealedHead under, long nowMillis) {
         return history.size() - under.height() <= latest.size()
-                && ranSince(under).allMatch(ran -> nowMillis - ran.atMillis <= MAX_UNSEALED_MILLIS);
+                && ranSince(under.height()).allMatch(ran -> nowMillis - ran.atMillis <= MAX_UNSEALED_MILLIS);
     }
 
-    ProvenAccounts proveAccounts(AccountRange range, SealedHead under) {
-        return ledger.accounts().proveBefore(ranSince(under).map(Ran::block).toList(), range);
+    ProvenAccounts proveAccounts(AccountRange range, long height) {
+        return ledger.accounts().proveBefore(ranSince(height).map(Ran::block).toList(), range);
     }
 
-    private Stream<Ran> ranSince(SealedHead seal) {
-        return latest.stream().filter(ran -> ran.block.height() > seal.height());
+    Register registerAt(long height) {
+        return ranSince(height).findFirst().map(Ran::before).orElse(register);
+    }
+
+    private Stream<Ran> ranSince(long height) {
+        return latest.stream().filter(ran -> ran.block.height() > height);
     }
 
     /** Blocks from this height on can be proven from memory. */

@@ -4,6 +4,7 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Reader;
 import granary.protocol.codec.Writer;
+import granary.protocol.register.Branch;
 import granary.protocol.state.AccountRange;
 
 /** What a learner may ask of another executor. Each answer can be checked by itself against what came before it. */
@@ -17,6 +18,7 @@ public sealed interface Wanted extends Encodable {
             case 2 -> new Accounts(in.i64(), in.i32());
             case 3 -> new Records(in.i64(), in.i64());
             case 4 -> new Results(in.i64(), in.i64());
+            case 5 -> new Filings(in.i64(), Branch.read(in));
             default -> throw new MalformedException("unknown kind of chunk");
         };
     }
@@ -46,6 +48,14 @@ public sealed interface Wanted extends Encodable {
         @Override
         public void write(Writer out) {
             out.u8(2).i64(height).i32(page);
+        }
+    }
+
+    /** A branch of the register as it was at a recent height, as {@code ProvenRecords}. */
+    record Filings(long height, Branch branch) implements Wanted {
+        @Override
+        public void write(Writer out) {
+            out.u8(5).i64(height).put(branch);
         }
     }
 

@@ -8,6 +8,7 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.message.Message;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WireTest {
@@ -20,9 +21,7 @@ class WireTest {
 
     @Test
     void thereIsASampleOfEveryKind() {
-        List<Class<?>> kinds = Arrays.stream(Message.class.getPermittedSubclasses())
-                .flatMap(family -> Arrays.stream(family.getPermittedSubclasses()))
-                .toList();
+        List<Class<?>> kinds = kindsOf(Message.class).toList();
 
         assertThat(Samples.messages().stream().<Class<?>>map(Message::getClass)).containsAll(kinds);
     }
@@ -36,5 +35,11 @@ class WireTest {
                 assertThatThrownBy(() -> Wire.decode(truncated)).isInstanceOf(MalformedException.class);
             }
         }
+    }
+
+    private static Stream<Class<?>> kindsOf(Class<?> type) {
+        return type.isSealed()
+                ? Arrays.stream(type.getPermittedSubclasses()).flatMap(WireTest::kindsOf)
+                : Stream.of(type);
     }
 }
