@@ -48,6 +48,9 @@ final class BenchCommand implements Callable<Integer> {
             description = "A key for each account, or for each member (default: each).")
     private NetworkPlan.@Nullable Signing signing;
 
+    @Option(names = "--index", description = "Have executors keep the index of entries, as those of 'up' do.")
+    private @Nullable Boolean indexed;
+
     @Option(names = "--rate", paramLabel = "N", description = "Generated transfers a second (default: 1000).")
     private @Nullable Double rate;
 
@@ -148,7 +151,8 @@ final class BenchCommand implements Callable<Integer> {
                 Optional.ofNullable(size),
                 Optional.ofNullable(accounts),
                 Optional.ofNullable(openingBalance),
-                Optional.ofNullable(signing));
+                Optional.ofNullable(signing),
+                Optional.ofNullable(indexed));
         return new BenchOptions(
                 common.dir(),
                 out.toAbsolutePath().normalize(),

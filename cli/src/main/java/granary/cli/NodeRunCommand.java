@@ -1,10 +1,12 @@
 package granary.cli;
 
+import granary.execution.index.Indexing;
 import granary.member.node.NodeConfig;
 import granary.member.node.ProductionNode;
 import granary.runtime.NodeFiles;
 import granary.runtime.SetupException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,13 @@ final class NodeRunCommand implements Callable<Integer> {
     @Nullable
     Path data;
 
+    @Option(
+            names = "--index",
+            paramLabel = "off|keep|rebuild",
+            description = "Without --config: whether an executor keeps the index of entries (default: off).")
+    @Nullable
+    Indexing indexing;
+
     @Override
     public Integer call() throws InterruptedException {
         ProductionNode.run(configuration());
@@ -46,11 +55,15 @@ final class NodeRunCommand implements Callable<Integer> {
     }
 
     private NodeConfig configuration() {
-        if (config != null && genesis == null && key == null && data == null) {
+        if (config != null && genesis == null && key == null && data == null && indexing == null) {
             return NodeConfig.read(config);
         }
         if (config == null && genesis != null && key != null && data != null) {
-            return new NodeConfig(new NodeFiles(genesis, key, data), Optional.empty(), true);
+            return new NodeConfig(
+                    new NodeFiles(genesis, key, data),
+                    Optional.empty(),
+                    true,
+                    Objects.requireNonNullElse(indexing, Indexing.OFF));
         }
         throw new SetupException("give either --config FILE, or all of --genesis, --key and --data");
     }

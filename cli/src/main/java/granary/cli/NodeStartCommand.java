@@ -1,13 +1,17 @@
 package granary.cli;
 
+import granary.execution.index.Indexing;
 import granary.protocol.genesis.NodeId;
+import granary.runtime.SetupException;
 import granary.testbed.local.LocalNetwork;
 import granary.testbed.local.NodeReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "start", description = "Start one stopped node of the local network again.")
@@ -21,10 +25,23 @@ final class NodeStartCommand implements Callable<Integer> {
     @Parameters(paramLabel = "LAYER:INDEX", description = "Such as ordering:3, storage:0 or execution:1.")
     NodeId node;
 
+    @Option(
+            names = "--index",
+            paramLabel = "off|keep|rebuild",
+            description = "Whether this executor keeps the index of entries, from now on. See docs/statements.md.")
+    @Nullable
+    Indexing indexing;
+
     /** Waits until the node answers, but not until it is ready: that may take the return of other nodes. */
     @Override
     public Integer call() {
         try (LocalNetwork network = LocalNetwork.open(common.dir())) {
+            if (indexing != null) {
+                if (network.process(node).isPresent()) {
+                    throw new SetupException(node + " is running. Stop it first, to change --index");
+                }
+                network.setIndexing(node, indexing);
+            }
             boolean started = !network.start(List.of(node), network.launcher()).isEmpty();
             NodeReport report = firstAnswer(network, node);
             common.print(

@@ -57,7 +57,7 @@ final class TrialCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         List<TrialHost> hosts = TrialHost.readAll(hostsFile);
-        var plan = new NetworkPlan(TrialHost.sizeOf(hosts), accounts, openingBalance, signing);
+        var plan = new NetworkPlan(TrialHost.sizeOf(hosts), accounts, openingBalance, signing, false);
         var trial = new Trial(hosts, plan, liars ? Launcher.TESTBED : Launcher.PRODUCTION);
         Genesis genesis;
         try {

@@ -115,7 +115,8 @@ final class UpCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(size, otherwise.size()),
                 Objects.requireNonNullElse(accounts, otherwise.accounts()),
                 Objects.requireNonNullElse(openingBalance, otherwise.openingBalance()),
-                Objects.requireNonNullElse(signing, otherwise.signing()));
+                Objects.requireNonNullElse(signing, otherwise.signing()),
+                otherwise.indexed());
     }
 
     private int report(LocalNetwork network, Answer first) {

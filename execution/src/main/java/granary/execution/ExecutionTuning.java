@@ -2,6 +2,7 @@ package granary.execution;
 
 import granary.execution.archive.Checkpointer;
 import granary.execution.catchup.Learner;
+import granary.execution.index.Indexing;
 import granary.protocol.genesis.Genesis;
 
 /**
@@ -17,27 +18,41 @@ public record ExecutionTuning(
         int tipLagBlocks,
         Checkpointer.Period checkpoints,
         Learner.Limits snapshots,
-        Appetite.Limits appetite) {
+        Appetite.Limits appetite,
+        Indexing indexing) {
     public static final ExecutionTuning STANDARD = new ExecutionTuning(
             4096,
             256,
             128,
             new Checkpointer.Period(64, 180_000),
             new Learner.Limits(512, 15_000),
-            Appetite.Limits.STANDARD);
+            Appetite.Limits.STANDARD,
+            Indexing.KEEP);
 
     /** So small that a simulated minute meets slices, checkpoints, the disk and snapshots. */
     public static final ExecutionTuning BRISK = new ExecutionTuning(
-            3, 4, 16, new Checkpointer.Period(5, 50), new Learner.Limits(20, 4000), Appetite.Limits.STANDARD);
+            3,
+            4,
+            16,
+            new Checkpointer.Period(5, 50),
+            new Learner.Limits(20, 4000),
+            Appetite.Limits.STANDARD,
+            Indexing.KEEP);
 
     /** The standard tuning, with as much appetite as a heap of this size can bear. */
-    public static ExecutionTuning forHeap(long heapBytes, Genesis genesis) {
+    public static ExecutionTuning forHeap(long heapBytes, Genesis genesis, Indexing indexing) {
         return new ExecutionTuning(
                 STANDARD.sliceTransactions,
                 STANDARD.recentBlocks,
                 STANDARD.tipLagBlocks,
                 STANDARD.checkpoints,
                 STANDARD.snapshots,
-                Appetite.Limits.forHeap(heapBytes, genesis.accounts().count(), genesis.timing()));
+                Appetite.Limits.forHeap(heapBytes, genesis.accounts().count(), genesis.timing()),
+                indexing);
+    }
+
+    public ExecutionTuning with(Indexing other) {
+        return new ExecutionTuning(
+                sliceTransactions, recentBlocks, tipLagBlocks, checkpoints, snapshots, appetite, other);
     }
 }

@@ -1,5 +1,6 @@
 package granary.member.ceremony;
 
+import granary.execution.index.Indexing;
 import granary.member.node.NodeConfig;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Genesis;
@@ -33,6 +34,7 @@ public final class NodeFolder {
     private final PublicKey key;
     private final Path dir;
     private final boolean sharedMachine;
+    private final Indexing indexing;
 
     public NodeFolder(MemberFolder owner, NodeId node, Path dir, boolean sharedMachine) {
         this.owner = owner;
@@ -40,6 +42,7 @@ public final class NodeFolder {
         this.dir = dir;
         this.sharedMachine = sharedMachine;
         genesis = owner.genesis();
+        indexing = Indexing.suggestedFor(node, genesis);
         List<NodeId> own = Proposal.nodesOf(genesis, owner.numberIn(genesis));
         if (!own.contains(node)) {
             throw new SetupException(node + " is not yours. Your nodes are " + own);
@@ -94,7 +97,7 @@ public final class NodeFolder {
                             .packed()
                             .array());
         }
-        PublicFiles.write(configFile(), new NodeConfig(FILES, Optional.empty(), sharedMachine).toToml());
+        PublicFiles.write(configFile(), new NodeConfig(FILES, Optional.empty(), sharedMachine, indexing).toToml());
     }
 
     private SetupException alreadyCreated() {

@@ -1,5 +1,6 @@
 package granary.member.node;
 
+import granary.execution.index.Indexing;
 import granary.protocol.genesis.GenesisFile;
 import granary.runtime.NodeFiles;
 import granary.runtime.SetupException;
@@ -14,22 +15,27 @@ import org.tomlj.Toml;
  *
  * @param listen empty for the node's address in genesis
  * @param sharedMachine whether other nodes run beside it, so that it should be frugal
+ * @param indexing whether an executor keeps the index behind statements and feeds
  */
-public record NodeConfig(NodeFiles files, Optional<Address> listen, boolean sharedMachine) {
+public record NodeConfig(NodeFiles files, Optional<Address> listen, boolean sharedMachine, Indexing indexing) {
     private static final Settings.Key GENESIS = new Settings.Key("genesis", "\"genesis.json\"");
     private static final Settings.Key KEY = new Settings.Key("key", "\"node.key\"");
     private static final Settings.Key DATA = new Settings.Key("data", "\"data\"");
     private static final Settings.Key LISTEN = new Settings.Key("listen", "\"0.0.0.0:7100\"");
     private static final Settings.Key SHARED_MACHINE = new Settings.Key("shared_machine", "true");
+    private static final Settings.Key INDEX = new Settings.Key("index", "\"keep\"");
 
     /** Throws a {@link SetupException} that names every mistake, in the file or in what it points to, by its line. */
     public static NodeConfig read(Path file) {
-        var settings = Settings.read(file, List.of(GENESIS, KEY, DATA, LISTEN, SHARED_MACHINE));
+        var settings = Settings.read(file, List.of(GENESIS, KEY, DATA, LISTEN, SHARED_MACHINE, INDEX));
         Optional<Path> genesisFile = settings.path(GENESIS);
         Optional<Path> keyFile = settings.path(KEY);
         Optional<Path> dataDir = settings.path(DATA);
         Optional<Address> listen = settings.text(LISTEN).flatMap(settings.checking(LISTEN, Address::parse));
         boolean sharedMachine = settings.flag(SHARED_MACHINE).orElse(false);
+        Indexing indexing = settings.text(INDEX)
+                .flatMap(settings.checking(INDEX, Indexing::parse))
+                .orElse(Indexing.OFF);
 
         var genesis = genesisFile.flatMap(settings.checking(GENESIS, GenesisFile::readAgreed));
         var signer = keyFile.flatMap(settings.checking(KEY, NodeFiles::signer));
@@ -40,7 +46,8 @@ public record NodeConfig(NodeFiles files, Optional<Address> listen, boolean shar
         return new NodeConfig(
                 new NodeFiles(genesisFile.orElseThrow(), keyFile.orElseThrow(), dataDir.orElseThrow()),
                 listen,
-                sharedMachine);
+                sharedMachine,
+                indexing);
     }
 
     /** The paths are written as they are, so relative ones will be taken from the file's folder. */
@@ -63,12 +70,16 @@ public record NodeConfig(NodeFiles files, Optional<Address> listen, boolean shar
 
                 # Set to true if other nodes run on this machine: the node then takes less memory and compiles less.
                 shared_machine = %s
+
+                # For an executor: "keep" the index that statements and feeds come from, or leave it "off". See docs/statements.md.
+                index = "%s"
                 """.formatted(
                         Toml.tomlEscape(files.genesisFile().toString()),
                         Toml.tomlEscape(files.keyFile().toString()),
                         Toml.tomlEscape(files.dataDir().toString()),
                         listen.map(address -> "listen = \"" + address + "\"").orElse("# " + LISTEN.exampleLine()),
-                        sharedMachine);
+                        sharedMachine,
+                        indexing);
     }
 
     /** A mistyped path or a disk that is not mounted must not pass for a lost disk, which costs a recovery. */

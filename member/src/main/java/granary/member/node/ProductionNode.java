@@ -2,6 +2,7 @@ package granary.member.node;
 
 import granary.execution.ExecutionNode;
 import granary.execution.ExecutionTuning;
+import granary.execution.index.Indexing;
 import granary.ordering.OrderingNode;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.GenesisFile;
@@ -43,16 +44,16 @@ public final class ProductionNode {
         NodeFiles files = config.files();
         Identity identity = files.identity();
         Address listen = config.listen().orElse(Address.of(identity.genesis().seat(identity.self())));
-        NodeProcess.run(identity, files.dataDir(), listen.resolve(), machine(identity, files));
+        NodeProcess.run(identity, files.dataDir(), listen.resolve(), machine(identity, files, config.indexing()));
     }
 
-    public static BiFunction<Host, Disk, NodeMachine> machine(Identity identity, NodeFiles files) {
+    public static BiFunction<Host, Disk, NodeMachine> machine(Identity identity, NodeFiles files, Indexing indexing) {
         return switch (identity.self().layer()) {
             case ORDERING -> (host, disk) -> new OrderingNode(identity, host, disk);
             case STORAGE -> (host, disk) -> new StorageNode(identity, host, disk);
             case EXECUTION -> {
                 OpeningAccounts accounts = GenesisFile.readAccounts(identity.genesis(), files.genesisFile());
-                var tuning = ExecutionTuning.forHeap(Runtime.getRuntime().maxMemory(), identity.genesis());
+                var tuning = ExecutionTuning.forHeap(Runtime.getRuntime().maxMemory(), identity.genesis(), indexing);
                 yield (host, disk) -> new ExecutionNode(identity, host, disk, accounts, tuning);
             }
         };

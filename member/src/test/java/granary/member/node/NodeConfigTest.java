@@ -3,6 +3,7 @@ package granary.member.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import granary.execution.index.Indexing;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Signer;
@@ -55,7 +56,7 @@ class NodeConfigTest {
         var relative = new NodeFiles(Path.of("genesis.json"), Path.of("node.key"), Path.of("data"));
         Optional<Address> listen = Optional.of(new Address("::", 7100));
 
-        NodeConfig config = read(new NodeConfig(relative, listen, true).toToml());
+        NodeConfig config = read(new NodeConfig(relative, listen, true, Indexing.KEEP).toToml());
 
         assertThat(config.files().dataDir()).isEqualTo(folder.resolve("data"));
         assertThat(config.files().identity().self()).isEqualTo(NodeId.storage(2));

@@ -42,14 +42,16 @@ public record BenchOptions(
             Optional<NetworkPlan.Size> size,
             Optional<Integer> accounts,
             Optional<Long> openingBalance,
-            Optional<NetworkPlan.Signing> signing) {
+            Optional<NetworkPlan.Signing> signing,
+            Optional<Boolean> indexed) {
 
         NetworkPlan freshPlan() {
             return new NetworkPlan(
                     size.orElse(NetworkPlan.Size.SMALL),
                     accounts.orElse(2_000_000),
                     openingBalance.orElse(1_000_000_000_000L),
-                    signing.orElse(NetworkPlan.Signing.EACH));
+                    signing.orElse(NetworkPlan.Signing.EACH),
+                    indexed.orElse(false));
         }
 
         void requireMetBy(NetworkPlan running) {
@@ -57,6 +59,7 @@ public record BenchOptions(
             requireSame("--accounts", accounts, running.accounts());
             requireSame("--opening-balance", openingBalance, running.openingBalance());
             requireSame("--signing", signing, running.signing());
+            requireSame("--index", indexed, running.indexed());
         }
 
         private static <T> void requireSame(String option, Optional<T> wished, T actual) {

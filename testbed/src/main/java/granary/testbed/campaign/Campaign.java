@@ -89,7 +89,8 @@ public record Campaign(NetworkPlan.Size size, boolean isShort, List<String> only
                 Optional.of(size),
                 Optional.of(scale.accounts()),
                 Optional.of(OPENING_BALANCE),
-                Optional.of(NetworkPlan.Signing.EACH));
+                Optional.of(NetworkPlan.Signing.EACH),
+                Optional.of(false));
         return new BenchOptions(
                 dir,
                 out.resolve(part.name()),

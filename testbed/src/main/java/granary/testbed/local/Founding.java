@@ -1,5 +1,6 @@
 package granary.testbed.local;
 
+import granary.execution.index.Indexing;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Committee;
@@ -18,6 +19,7 @@ import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -72,6 +74,13 @@ final class Founding {
         try {
             Files.createDirectories(layout.home(node));
             KeyFile.create(files.keyFile(), keys.nodeSeed(node));
+            if (plan.indexed() && node.layer() == Layer.EXECUTION) {
+                Files.writeString(
+                        layout.indexChoice(node),
+                        Indexing.suggestedFor(node, genesis) + "\n",
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.SYNC);
+            }
         } catch (IOException e) {
             throw new SetupException("cannot create " + node + ": " + e, e);
         }

@@ -36,7 +36,7 @@ final class JavaCommand {
         cacheFlags = cache.flags();
     }
 
-    ProcessBuilder of(NodeId node, Launcher launcher) {
+    ProcessBuilder of(NodeId node, Launcher launcher) throws IOException {
         // In a session of its own, the node does not hear the terminal's Ctrl-C or hang-up. A test's nodes end with
         // the test, and stay in its session: Linux shares a busy machine equally between sessions, which would leave
         // all the clients of a benchmark together with the share of one node.
@@ -45,7 +45,10 @@ final class JavaCommand {
         var words = new ArrayList<>(cacheFlags);
         words.addAll(
                 alone ? options.onOwnMachine(node.layer(), accounts) : options.onSharedMachine(node.layer(), accounts));
-        words.addAll(layout.isTrial() ? launcher.program(layout.config(node)) : launcher.program(layout.files(node)));
+        words.addAll(
+                layout.isTrial()
+                        ? launcher.program(layout.config(node))
+                        : launcher.program(layout.files(node), layout.indexing(node)));
         return java(detached ? List.of(SETSID.toString()) : List.of(), words)
                 .directory(layout.home(node).toFile())
                 .redirectOutput(

@@ -1,5 +1,6 @@
 package granary.testbed.local;
 
+import granary.execution.index.Indexing;
 import granary.member.node.NodeConfig;
 import granary.member.node.ProductionNode;
 import granary.runtime.NodeFiles;
@@ -16,18 +17,32 @@ public enum Launcher {
     List<String> program(Path config) {
         return switch (this) {
             case PRODUCTION -> List.of(ProductionNode.class.getName(), config.toString());
-            case TESTBED -> program(NodeConfig.read(config).files());
+            case TESTBED -> {
+                NodeConfig read = NodeConfig.read(config);
+                yield program(read.files(), read.indexing());
+            }
         };
     }
 
-    List<String> program(NodeFiles files) {
+    List<String> program(NodeFiles files, Indexing indexing) {
         String genesis = files.genesisFile().toString();
         String key = files.keyFile().toString();
         String data = files.dataDir().toString();
         return switch (this) {
             case PRODUCTION ->
-                List.of("granary.cli.Granary", "node", "run", "--genesis", genesis, "--key", key, "--data", data);
-            case TESTBED -> List.of(TestbedNode.class.getName(), genesis, key, data);
+                List.of(
+                        "granary.cli.Granary",
+                        "node",
+                        "run",
+                        "--genesis",
+                        genesis,
+                        "--key",
+                        key,
+                        "--data",
+                        data,
+                        "--index",
+                        indexing.toString());
+            case TESTBED -> List.of(TestbedNode.class.getName(), genesis, key, data, indexing.toString());
         };
     }
 }

@@ -1,5 +1,6 @@
 package granary.testbed.local;
 
+import granary.execution.index.Indexing;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.NodeFiles;
 import granary.runtime.SetupException;
@@ -69,6 +70,17 @@ record Layout(Path dir) {
 
     Path pid(NodeId node) {
         return home(node).resolve("pid");
+    }
+
+    /** Outside the data, so that it outlives a wipe. A trial's nodes have theirs in their {@link #config}. */
+    Path indexChoice(NodeId node) {
+        return home(node).resolve("index");
+    }
+
+    Indexing indexing(NodeId node) throws IOException {
+        return Files.exists(indexChoice(node))
+                ? Indexing.parse(Files.readString(indexChoice(node)).strip())
+                : Indexing.OFF;
     }
 
     NodeFiles files(NodeId node) {

@@ -2,6 +2,7 @@ package granary.testbed.local;
 
 import granary.client.KeyFolder;
 import granary.client.Wallet;
+import granary.execution.index.Indexing;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
@@ -189,6 +190,18 @@ public final class LocalNetwork implements AutoCloseable {
         if (isElsewhere(node)) {
             throw new SetupException(node + " runs on " + genesis.seat(node).host() + ", from another folder");
         }
+    }
+
+    /** For an executor, from its next start on. */
+    public void setIndexing(NodeId node, Indexing indexing) {
+        requireHosted(node);
+        if (node.layer() != Layer.EXECUTION) {
+            throw new SetupException("only an executor can keep the index, and " + node + " is not one");
+        }
+        if (isTrial()) {
+            throw new SetupException("set 'index' in " + layout.config(node) + " instead");
+        }
+        var _ = layout.exclusively(() -> Files.writeString(layout.indexChoice(node), indexing + "\n"));
     }
 
     public Path dataDir(NodeId node) {

@@ -4,8 +4,12 @@ import granary.protocol.genesis.Layer;
 import granary.runtime.SetupException;
 import java.util.Locale;
 
-/** What kind of local network to create. Every account opens with the same balance. */
-public record NetworkPlan(Size size, int accounts, long openingBalance, Signing signing) {
+/**
+ * What kind of local network to create. Every account opens with the same balance.
+ *
+ * @param indexed whether executors keep the index behind statements and feeds
+ */
+public record NetworkPlan(Size size, int accounts, long openingBalance, Signing signing, boolean indexed) {
     /** 40 cooperatives, 4 banks and the exchange. */
     public static final int MEMBERS = 45;
 
@@ -57,5 +61,9 @@ public record NetworkPlan(Size size, int accounts, long openingBalance, Signing 
         if (openingBalance < 0) {
             throw new SetupException("the opening balance cannot be negative");
         }
+    }
+
+    public NetworkPlan(Size size, int accounts, long openingBalance, Signing signing) {
+        this(size, accounts, openingBalance, signing, true);
     }
 }

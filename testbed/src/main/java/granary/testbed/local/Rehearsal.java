@@ -3,6 +3,7 @@ package granary.testbed.local;
 import granary.client.GranaryClient;
 import granary.client.Signing;
 import granary.client.SigningQueue;
+import granary.execution.index.Indexing;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Signer;
@@ -57,7 +58,7 @@ final class Rehearsal {
         return NodeHost.start(
                 identity,
                 files.dataDir(),
-                TestbedNode.machine(identity, files),
+                TestbedNode.machine(identity, files, Indexing.OFF),
                 _ -> Runtime.getRuntime().halt(1));
     }
 

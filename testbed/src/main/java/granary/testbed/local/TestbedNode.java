@@ -1,5 +1,6 @@
 package granary.testbed.local;
 
+import granary.execution.index.Indexing;
 import granary.member.node.GivingWay;
 import granary.member.node.ProductionNode;
 import granary.protocol.codec.MalformedException;
@@ -22,21 +23,21 @@ public final class TestbedNode {
 
     private TestbedNode() {}
 
-    /** Takes the genesis file, the key file and the data folder. */
+    /** Takes the genesis file, the key file, the data folder, and what to do about the index. */
     public static void main(String[] args) throws InterruptedException {
         GivingWay.whileCold();
         var files = new NodeFiles(Path.of(args[0]), Path.of(args[1]), Path.of(args[2]));
         try {
             Identity identity = files.identity();
-            NodeProcess.run(identity, files.dataDir(), machine(identity, files));
+            NodeProcess.run(identity, files.dataDir(), machine(identity, files, Indexing.parse(args[3])));
         } catch (SetupException | MalformedException e) {
             System.err.println("granary: " + e.getMessage());
             System.exit(CANNOT_START);
         }
     }
 
-    static BiFunction<Host, Disk, NodeMachine> machine(Identity identity, NodeFiles files) {
-        BiFunction<Host, Disk, NodeMachine> honest = ProductionNode.machine(identity, files);
+    static BiFunction<Host, Disk, NodeMachine> machine(Identity identity, NodeFiles files, Indexing indexing) {
+        BiFunction<Host, Disk, NodeMachine> honest = ProductionNode.machine(identity, files, indexing);
         var plots = new PlotFile(files.dataDir());
         return (host, disk) -> new Turncoat(identity, host, plots, Vigour.REAL, tapped -> honest.apply(tapped, disk));
     }

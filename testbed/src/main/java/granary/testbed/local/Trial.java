@@ -1,6 +1,7 @@
 package granary.testbed.local;
 
 import granary.client.GranaryClient;
+import granary.execution.index.Indexing;
 import granary.member.node.NodeConfig;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.Committee;
@@ -161,7 +162,8 @@ public final class Trial {
                 home.relativize(files.genesisFile()),
                 home.relativize(files.keyFile()),
                 home.relativize(files.dataDir()));
-        Files.writeString(layout.config(node), new NodeConfig(relative, Optional.empty(), sharedMachine).toToml());
+        Files.writeString(
+                layout.config(node), new NodeConfig(relative, Optional.empty(), sharedMachine, Indexing.OFF).toToml());
     }
 
     private TrialHost hostOf(NodeId node) {

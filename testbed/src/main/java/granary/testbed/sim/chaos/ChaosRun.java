@@ -5,6 +5,7 @@ import granary.execution.Appetite;
 import granary.execution.ExecutionTuning;
 import granary.execution.archive.Checkpointer;
 import granary.execution.catchup.Learner;
+import granary.execution.index.Indexing;
 import granary.protocol.genesis.Layer;
 import granary.protocol.state.AccountRange;
 import granary.testbed.sim.SimNode;
@@ -31,7 +32,13 @@ public final class ChaosRun {
             ExecutionTuning.STANDARD,
             ExecutionTuning.BRISK,
             new ExecutionTuning(
-                    3, 2, 8, new Checkpointer.Period(2, 10), new Learner.Limits(6, 2_000), Appetite.Limits.STANDARD));
+                    3,
+                    2,
+                    8,
+                    new Checkpointer.Period(2, 10),
+                    new Learner.Limits(6, 2_000),
+                    Appetite.Limits.STANDARD,
+                    Indexing.KEEP));
 
     private final long seed;
     private final Sizes sizes;

@@ -87,7 +87,8 @@ class GreedyMemberTest {
                     usual.tipLagBlocks(),
                     usual.checkpoints(),
                     usual.snapshots(),
-                    limits[node.id().index()]);
+                    limits[node.id().index()],
+                    usual.indexing());
             node.wrap(_ -> (identity, host, disk) -> new ExecutionNode(
                     identity, host, disk, ledger.world().keys().accounts(), tuning));
         }
