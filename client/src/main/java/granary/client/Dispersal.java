@@ -205,14 +205,16 @@ final class Dispersal {
         }
     }
 
-    /** All the parcels that were at a disperser when it failed make one strike. Returns whether this was it. */
-    boolean strike(Offer offer, String reason) {
-        boolean fair =
-                offer.disperser.struckMillis() < offer.sentMillis && wasTimely(offer.parcel.open(), offer.sentMillis);
-        if (fair) {
+    /** All the parcels that were at a disperser when it failed make one strike. */
+    void strike(Offer offer, String reason) {
+        if (offer.disperser.struckMillis() < offer.sentMillis && wasTimely(offer)) {
             leave(offer.disperser, reason);
         }
-        return fair;
+    }
+
+    /** Whether the disperser had no reason to turn the parcel down. */
+    boolean wasTimely(Offer offer) {
+        return wasTimely(offer.parcel.open(), offer.sentMillis);
     }
 
     /**

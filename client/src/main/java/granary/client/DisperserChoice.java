@@ -140,7 +140,12 @@ final class DisperserChoice {
 
     void served(Standing disperser, long sentMillis, boolean trial) {
         boolean searching = home() == null;
+        boolean wasTrusted = disperser.isTrusted();
         disperser.served(sentMillis, trial);
+        // Those behind it get no trials, so a strike from some bad moment long ago would keep them last.
+        if (!searching && !wasTrusted && disperser.equals(home())) {
+            order.subList(order.indexOf(disperser), order.size()).forEach(Standing::pardon);
+        }
         if (searching && disperser.isTrusted()) {
             foundMillis = clock.steadyMillis();
             // When so many fail, it is mostly the ledger that did. Members would otherwise stay scattered.

@@ -153,10 +153,12 @@ final class Oversight {
         }
     }
 
+    /** The disperser may have been left already, for silence. Its word on the parcels that it took is void all the same. */
     private void convict(Journey journey) {
         for (Offer offer : journey.offers) {
-            if (offer.isLive() && offer.sentMillis == journey.sentMillis && dispersal.strike(offer, "passed_over")) {
-                offer.disperser.passedOver(now());
+            if (offer.isLive() && offer.sentMillis == journey.sentMillis && dispersal.wasTimely(offer)) {
+                dispersal.strike(offer, "passed_over");
+                offer.disperser.passedOver();
                 convictedMillis = journey.trial == null ? now() : convictedMillis;
             }
             offer.become(State.GIVEN_UP);

@@ -112,13 +112,18 @@ final class Standing {
         benchedUntilMillis = LedgerClock.NEVER;
     }
 
+    /** It takes its usual place in the next search. */
+    void pardon() {
+        left = false;
+    }
+
     long struckMillis() {
         return struckMillis;
     }
 
-    /** The ledger went on without a parcel that it had taken, so its word on all the others is worthless too. */
-    void passedOver(long nowMillis) {
-        passedOverMillis = nowMillis;
+    /** The ledger went on without a parcel that it had taken, so its word on all that it took before its strike is worthless too. */
+    void passedOver() {
+        passedOverMillis = struckMillis;
     }
 
     long passedOverMillis() {

@@ -103,6 +103,38 @@ class FailOverTest {
         assertThat(stage.puppet(OWN_EXECUTOR).received(Watch.class)).isNotEmpty();
     }
 
+    /** No search succeeds here, or that would move the parcels instead. */
+    @Test
+    void censorThatWasAlreadyLeftForSilenceLosesAllItsParcelsAtOnce() {
+        stage.load(1000);
+        IntStream.range(1, 60).forEach(rank -> stage.disperserDelaysCertificates(stage.ranked(rank), 10_000));
+        stage.disperserOnlySays(stage.ranked(0), _ -> new Dispersed(-1));
+        stage.load(20);
+        failDisperser(stage.ranked(0), Failure.CENSOR);
+
+        List<Call> calls = stage.load(250);
+        stage.world.runFor(1500);
+
+        assertThat(figure("left.silent")).isPositive();
+        assertThat(figure("resent")).isGreaterThanOrEqualTo(calls.size());
+    }
+
+    @Test
+    void standInsThatFailedOnlyWhenEverybodyDidAreTheFirstChoiceAgainLater() {
+        stage.load(1000);
+        IntStream.range(0, 60).forEach(rank -> failDisperser(stage.ranked(rank), Failure.CENSOR));
+        stage.load(4000);
+        IntStream.range(0, 60).forEach(rank -> stage.disperserDelaysCertificates(stage.ranked(rank), 0));
+        stage.load(60_000);
+
+        stage.offered.clear();
+        failDisperser(stage.ranked(0), Failure.CENSOR);
+
+        assertSettledWithin(2000, stage.load(3000));
+        assertThat(stage.offered)
+                .containsKeys(stage.genesis.fallBackDispersers().subList(0, 4).toArray(NodeId[]::new));
+    }
+
     @Test
     void leavesADisperserAndAnExecutorThatSlowDownTooGraduallyForAnyTimer() {
         for (long delayMillis = 0; delayMillis <= 2000; delayMillis += 50) {
