@@ -1,5 +1,8 @@
 package granary.testbed.local;
 
+import granary.client.KeyFolder;
+import granary.client.Wallet;
+import granary.execution.index.Indexing;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
@@ -14,7 +17,6 @@ import granary.runtime.NodeFiles;
 import granary.runtime.Operator;
 import granary.runtime.SetupException;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -103,6 +105,7 @@ public final class LocalNetwork implements AutoCloseable {
 
     /** Stops whatever runs from the folder, even if its genesis file is broken, and returns the nodes that did. */
     public static List<NodeId> stopAll(Path dir) {
+        new LocalGateway(dir).stop();
         var processes = new Processes(new Layout(dir));
         List<NodeId> running = processes.running(processes.nodes());
         processes.stop(running);
@@ -128,6 +131,10 @@ public final class LocalNetwork implements AutoCloseable {
     public DemoKeys keys() {
         return keys.orElseThrow(() -> new SetupException(
                 "this host only runs nodes. The accounts' keys are in the folders of the load hosts"));
+    }
+
+    public Wallet wallet() {
+        return new DemoWallet(keys(), new KeyFolder(dir()));
     }
 
     public boolean isTrial() {
@@ -183,6 +190,18 @@ public final class LocalNetwork implements AutoCloseable {
         if (isElsewhere(node)) {
             throw new SetupException(node + " runs on " + genesis.seat(node).host() + ", from another folder");
         }
+    }
+
+    /** For an executor, from its next start on. */
+    public void setIndexing(NodeId node, Indexing indexing) {
+        requireHosted(node);
+        if (node.layer() != Layer.EXECUTION) {
+            throw new SetupException("only an executor can keep the index, and " + node + " is not one");
+        }
+        if (isTrial()) {
+            throw new SetupException("set 'index' in " + layout.config(node) + " instead");
+        }
+        var _ = layout.exclusively(() -> Files.writeString(layout.indexChoice(node), indexing + "\n"));
     }
 
     public Path dataDir(NodeId node) {
@@ -242,16 +261,9 @@ public final class LocalNetwork implements AutoCloseable {
         return reports.stream().map(CompletableFuture::join).toList();
     }
 
-    /** The last line of a node's log that is not part of a stack trace: why it ended, if it has. */
+    /** Why a node ended, if it has. */
     public String lastWords(NodeId node) {
-        try (Stream<String> lines = Files.lines(layout.log(node), StandardCharsets.ISO_8859_1)) {
-            return lines.filter(line -> !line.isBlank() && !line.startsWith("\t"))
-                    .reduce((_, later) -> later)
-                    .map(line -> line.replaceFirst("^granary: ", ""))
-                    .orElse("its log is empty");
-        } catch (IOException e) {
-            return "it has no log";
-        }
+        return Processes.lastWords(layout.log(node));
     }
 
     /** Connected as the exchange, or as the owner of a trial's host, and closed with this network. */
