@@ -1,4 +1,3 @@
-// With a network up: npm --prefix clients/typescript ci && npm --prefix clients/typescript run -s example -- "$PWD/.granary"
 import { GranaryClient, sign } from 'granary-ledger';
 import { openDemo } from 'granary-ledger/node';
 

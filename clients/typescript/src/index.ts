@@ -13,6 +13,7 @@ export {
 } from './errors.ts';
 export type { Finding } from './files/proof-file.ts';
 export { type ReceiptFile, verifyReceiptFile, writeReceiptFile } from './files/receipt-file.ts';
+export { type StatementFile, verifyStatementFile, writeStatementFile } from './files/statement-file.ts';
 export type { Answer } from './gateway/answer.ts';
 export { type CallOptions, type ClientOptions, GranaryClient } from './gateway/client.ts';
 export type { FloorStore } from './gateway/floor.ts';

@@ -54,12 +54,12 @@ export async function openDemo(dir = '.granary'): Promise<DemoNetwork> {
   const genesis = await readGenesis(join(dir, 'genesis.json'));
   const secret = await readSecret(join(dir, 'secret'));
   const plan = parseJson(await readFile(join(dir, 'plan.json'), 'utf8'));
-  const address = (await readFile(join(dir, 'gateway', 'address'), 'utf8')).trim();
+  const port = Number(await readFile(join(dir, 'gateway', 'port'), 'utf8'));
   const key = (purpose: string, number: bigint) =>
     signerFromSeed(sha256(encode(DemoSeed, { secret, purpose, number })));
   return {
     genesis,
-    gateway: address.includes('://') ? address : `http://${address}`,
+    gateway: `http://127.0.0.1:${port}`,
     accountKey: (account) =>
       textIn(plan, 'signing').toLowerCase() === 'shared'
         ? key('member', BigInt(account) % BigInt(genesis.members.length))

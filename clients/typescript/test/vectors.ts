@@ -15,11 +15,18 @@ export function rowsOf(path: string): string[][] {
 
 export const GENESIS_JSON = repositoryFile('docs/vectors/genesis.json');
 export const GENESIS = Genesis.inspect(GENESIS_JSON).genesis;
-export const VECTORS = new Map(rowsOf('docs/vectors/layouts.csv').map(([name = '', hex = '']) => [name, hex]));
+const VECTORS = new Map(rowsOf('docs/vectors/layouts.csv').map(([name = '', hex = '']) => [name, hex]));
 
 export function vector(name: string): Uint8Array {
   const hex = VECTORS.get(name);
   assert.ok(hex !== undefined, `there is no vector ${name}`);
+  return fromHex(hex);
+}
+
+/** The first of that layout whose name starts so. */
+export function tradeVector(layout: string, name: string): Uint8Array {
+  const hex = rowsOf('docs/vectors/trade.csv').find((row) => row[0] === layout && row[1]?.startsWith(name))?.[3];
+  assert.ok(hex !== undefined, `there is no vector of ${layout} ${name}`);
   return fromHex(hex);
 }
 

@@ -3943,6 +3943,111 @@ function before(entry) {
   return { balance: entry.balance - entry.amount, held: entry.held - entry.heldAmount };
 }
 
+// src/files/statement-file.ts
+var FORMAT3 = "granary-statement-1";
+var CSV_HEADER = "row,account,asset,time,sequence,kind,counterparty,amount,held_amount,balance,held,height,position,origin,id,body_hash,step,proof";
+var COLUMNS = CSV_HEADER.split(",");
+function verifyStatementFile(genesis, text2) {
+  return find((trail) => {
+    const lines = /^\uFEFF?row,/.test(text2) ? text2.trim().split(/\r\n|\r|\n/) : void 0;
+    const shown = lines ?? openFile(genesis, FORMAT3, text2);
+    const proof = Array.isArray(shown) ? proofInCsv(shown) : proofInJson(shown);
+    const statement = checkStatement(genesis, proof, trail);
+    if (Array.isArray(shown)) checkCsv(shown, csvLines(statement, proof));
+    else checkShown(shown, jsonFields(genesis, statement, proof));
+    trail("every field of the file says what the proof shows");
+    return { ...statement, height: proof.account.seal.attestation.height };
+  });
+}
+function writeStatementFile(genesis, proof, format) {
+  const decoded = decode(StatementProof, proof);
+  const statement = checkStatement(genesis, decoded);
+  return format === "csv" ? `${csvLines(statement, decoded).join("\r\n")}\r
+` : `${printJson(jsonFields(genesis, statement, decoded))}
+`;
+}
+function proofInJson(file) {
+  return decode(StatementProof, fromHex(textIn(objectIn(file, "proof"), "statement")));
+}
+function jsonFields(genesis, statement, proof) {
+  const { account, scale: scale2 } = statement;
+  return {
+    format: FORMAT3,
+    network: genesis.network,
+    account: account.number,
+    member: BigInt(account.member),
+    asset: account.asset,
+    scale: BigInt(scale2),
+    from: instant(statement.fromMillis),
+    to: instant(statement.toMillis),
+    sealed_height: BigInt(proof.account.seal.attestation.height),
+    opening: positionFields(statement.opening, scale2),
+    closing: positionFields(statement.closing, scale2),
+    entries: statement.entries.map((entry) => entryFields(entry, scale2)),
+    proof: { statement: toHex(encode(StatementProof, proof)) }
+  };
+}
+function proofInCsv(lines) {
+  const cells = lines.slice(1).map((line) => line.slice(line.lastIndexOf(",") + 1)).filter((cell) => cell !== "");
+  const read = (layout, cell = "") => {
+    wellFormed(cell.startsWith("0x"), "a proof is missing, or does not begin with 0x");
+    return decode(layout, fromHex(cell.slice(2)));
+  };
+  return { ...read(StatementProof, cells.pop()), chain: cells.map((cell) => read(Entry, cell)) };
+}
+function csvLines(statement, proof) {
+  const { account, scale: scale2, entries } = statement;
+  const cell = (layout, value) => `0x${toHex(encode(layout, value))}`;
+  const line = (row, fields2) => {
+    const all = { row, account: account.number, asset: account.asset, ...fields2 };
+    return COLUMNS.map((column) => all[column] ?? "").join(",");
+  };
+  const boundary = (millis, position) => ({
+    time: instant(millis),
+    ...positionFields(position, scale2)
+  });
+  const earlier = proof.chain.length > entries.length ? proof.chain[0] : void 0;
+  return [
+    CSV_HEADER,
+    line("opening", {
+      ...boundary(statement.fromMillis, statement.opening),
+      proof: earlier ? cell(Entry, earlier) : ""
+    }),
+    ...entries.map((entry) => line("entry", { ...entryFields(entry, scale2), proof: cell(Entry, entry) })),
+    line("closing", {
+      ...boundary(statement.toMillis, statement.closing),
+      proof: cell(StatementProof, { ...proof, chain: [] })
+    })
+  ];
+}
+function checkCsv(shown, proven) {
+  const row = (line = "") => Object.fromEntries(line.split(",").map((cell, at) => [COLUMNS[at] ?? at + 1, cell]));
+  holds(shown.length === proven.length, "misreported", "its rows are not those that the proof shows");
+  shown.forEach((line, at) => {
+    if (line !== proven[at]) checkShown(row(line), row(proven[at]), `line ${at + 1}`);
+  });
+}
+function positionFields({ balance, held }, scale2) {
+  return { balance: formatAmount(balance, scale2), held: formatAmount(held, scale2) };
+}
+function entryFields(entry, scale2) {
+  return {
+    time: instant(entry.timeMillis),
+    sequence: BigInt(entry.sequence),
+    kind: entry.kind,
+    counterparty: entry.counterparty === -1n ? null : entry.counterparty,
+    amount: formatAmount(entry.amount, scale2),
+    held_amount: formatAmount(entry.heldAmount, scale2),
+    ...positionFields(entry, scale2),
+    height: BigInt(entry.height),
+    position: entry.position === -1 ? null : BigInt(entry.position),
+    origin: entry.transaction.origin.toString(),
+    id: entry.transaction.id,
+    body_hash: entry.transaction.bodyHash,
+    step: BigInt(entry.step)
+  };
+}
+
 // src/proof/offline.ts
 function verifyAccount(genesis, number, proof) {
   const bytes2 = bytesOf(proof);
@@ -4447,8 +4552,10 @@ export {
   verifyRecord,
   verifySignature,
   verifyStatement,
+  verifyStatementFile,
   windowOf,
-  writeReceiptFile
+  writeReceiptFile,
+  writeStatementFile
 };
 /* This file includes @noble/curves.
 

@@ -1,0 +1,133 @@
+import { fromHex, toHex } from '../codec/bytes.ts';
+import { instant } from '../codec/instant.ts';
+import { type JsonObject, objectIn, printJson, textIn } from '../codec/json.ts';
+import { decode, encode, type Layout } from '../codec/layout.ts';
+import { holds, wellFormed } from '../errors.ts';
+import { formatAmount } from '../ledger/asset.ts';
+import { Entry } from '../ledger/entry.ts';
+import type { Genesis } from '../ledger/genesis.ts';
+import { checkStatement, type Position, type Statement, StatementProof } from '../proof/statement.ts';
+import { checkShown, type Finding, find, openFile } from './proof-file.ts';
+
+const FORMAT = 'granary-statement-1';
+const CSV_HEADER =
+  'row,account,asset,time,sequence,kind,counterparty,amount,held_amount,balance,held,height,position,origin,id,body_hash,step,proof';
+const COLUMNS = CSV_HEADER.split(',');
+
+/** What a statement file proves, and the height of the seal under which it does. */
+export type StatementFile = Statement & { readonly height: number };
+
+/** Checks the text of a statement file, JSON or CSV, as `granary verify` does, with no network. */
+export function verifyStatementFile(genesis: Genesis, text: string): Finding<StatementFile> {
+  return find((trail) => {
+    const lines = /^\uFEFF?row,/.test(text) ? text.trim().split(/\r\n|\r|\n/) : undefined;
+    const shown = lines ?? openFile(genesis, FORMAT, text);
+    const proof = Array.isArray(shown) ? proofInCsv(shown) : proofInJson(shown);
+    const statement = checkStatement(genesis, proof, trail);
+    if (Array.isArray(shown)) checkCsv(shown, csvLines(statement, proof));
+    else checkShown(shown, jsonFields(genesis, statement, proof));
+    trail('every field of the file says what the proof shows');
+    return { ...statement, height: proof.account.seal.attestation.height };
+  });
+}
+
+/** The text of a statement file, which `granary verify` and the console can check. */
+export function writeStatementFile(genesis: Genesis, proof: Uint8Array, format: 'json' | 'csv'): string {
+  const decoded = decode(StatementProof, proof);
+  const statement = checkStatement(genesis, decoded);
+  return format === 'csv'
+    ? `${csvLines(statement, decoded).join('\r\n')}\r\n`
+    : `${printJson(jsonFields(genesis, statement, decoded))}\n`;
+}
+
+function proofInJson(file: JsonObject): StatementProof {
+  return decode(StatementProof, fromHex(textIn(objectIn(file, 'proof'), 'statement')));
+}
+
+function jsonFields(genesis: Genesis, statement: Statement, proof: StatementProof): JsonObject {
+  const { account, scale } = statement;
+  return {
+    format: FORMAT,
+    network: genesis.network,
+    account: account.number,
+    member: BigInt(account.member),
+    asset: account.asset,
+    scale: BigInt(scale),
+    from: instant(statement.fromMillis),
+    to: instant(statement.toMillis),
+    sealed_height: BigInt(proof.account.seal.attestation.height),
+    opening: positionFields(statement.opening, scale),
+    closing: positionFields(statement.closing, scale),
+    entries: statement.entries.map((entry) => entryFields(entry, scale)),
+    proof: { statement: toHex(encode(StatementProof, proof)) },
+  };
+}
+
+/** The proof is spread down the last column: an entry in each row that has one, and all the rest in the closing row. */
+function proofInCsv(lines: readonly string[]): StatementProof {
+  const cells = lines
+    .slice(1)
+    .map((line) => line.slice(line.lastIndexOf(',') + 1))
+    .filter((cell) => cell !== '');
+  const read = <T>(layout: Layout<T>, cell = '') => {
+    wellFormed(cell.startsWith('0x'), 'a proof is missing, or does not begin with 0x');
+    return decode(layout, fromHex(cell.slice(2)));
+  };
+  return { ...read(StatementProof, cells.pop()), chain: cells.map((cell) => read(Entry, cell)) };
+}
+
+function csvLines(statement: Statement, proof: StatementProof): string[] {
+  const { account, scale, entries } = statement;
+  const cell = <T>(layout: Layout<T>, value: T) => `0x${toHex(encode(layout, value))}`;
+  const line = (row: string, fields: JsonObject) => {
+    const all: JsonObject = { row, account: account.number, asset: account.asset, ...fields };
+    return COLUMNS.map((column) => all[column] ?? '').join(',');
+  };
+  const boundary = (millis: number, position: Position) => ({
+    time: instant(millis),
+    ...positionFields(position, scale),
+  });
+  const earlier = proof.chain.length > entries.length ? proof.chain[0] : undefined;
+  return [
+    CSV_HEADER,
+    line('opening', {
+      ...boundary(statement.fromMillis, statement.opening),
+      proof: earlier ? cell(Entry, earlier) : '',
+    }),
+    ...entries.map((entry) => line('entry', { ...entryFields(entry, scale), proof: cell(Entry, entry) })),
+    line('closing', {
+      ...boundary(statement.toMillis, statement.closing),
+      proof: cell(StatementProof, { ...proof, chain: [] }),
+    }),
+  ];
+}
+
+function checkCsv(shown: readonly string[], proven: readonly string[]): void {
+  const row = (line = '') => Object.fromEntries(line.split(',').map((cell, at) => [COLUMNS[at] ?? at + 1, cell]));
+  holds(shown.length === proven.length, 'misreported', 'its rows are not those that the proof shows');
+  shown.forEach((line, at) => {
+    if (line !== proven[at]) checkShown(row(line), row(proven[at]), `line ${at + 1}`);
+  });
+}
+
+function positionFields({ balance, held }: Position, scale: number): JsonObject {
+  return { balance: formatAmount(balance, scale), held: formatAmount(held, scale) };
+}
+
+function entryFields(entry: Entry, scale: number): JsonObject {
+  return {
+    time: instant(entry.timeMillis),
+    sequence: BigInt(entry.sequence),
+    kind: entry.kind,
+    counterparty: entry.counterparty === -1n ? null : entry.counterparty,
+    amount: formatAmount(entry.amount, scale),
+    held_amount: formatAmount(entry.heldAmount, scale),
+    ...positionFields(entry, scale),
+    height: BigInt(entry.height),
+    position: entry.position === -1 ? null : BigInt(entry.position),
+    origin: entry.transaction.origin.toString(),
+    id: entry.transaction.id,
+    body_hash: entry.transaction.bodyHash,
+    step: BigInt(entry.step),
+  };
+}

@@ -1,0 +1,89 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { decode, encode, hash } from '../src/codec/layout.ts';
+import {
+  fromHex,
+  newBody,
+  ProofError,
+  signAll,
+  Transaction,
+  toHex,
+  verifyFeedPage,
+  verifyStatement,
+} from '../src/index.ts';
+import { TransactionKey } from '../src/ledger/id.ts';
+import { Body, keyOf } from '../src/ledger/transaction.ts';
+import { FeedProof } from '../src/proof/feed.ts';
+import { checkReceipt, Receipt } from '../src/proof/receipt.ts';
+import { Attestation, checkSeal, Seal, Vote } from '../src/proof/seal.ts';
+import { GENESIS, rowsOf, sampleKey, vector } from './vectors.ts';
+
+function sampleBody(serial: number, from: bigint): Body {
+  return newBody(GENESIS, {
+    id: `01a3185c-5000-7000-8000-00000000000${serial}`,
+    origin: from,
+    signers: [sampleKey(`account:${from}`).publicKey],
+    operations: [{ type: 'transfer', from, to: 4n, amount: 250n * BigInt(serial) }],
+    memo: 'wheat',
+  });
+}
+
+const BODY = sampleBody(1, 0n);
+const KEY = keyOf(BODY);
+
+test('genesis hashes to the published network', () => {
+  assert.equal(GENESIS.network, toHex(vector('network')));
+});
+
+test('a transfer is built and signed to the published bytes', async () => {
+  const [alone] = await signAll(GENESIS, [BODY], [sampleKey('account:0')]);
+
+  assert.deepEqual(encode(Body, BODY), vector('body'));
+  assert.equal(KEY.bodyHash, toHex(vector('body-hash')));
+  assert.deepEqual(alone?.bytes, vector('transaction-alone'));
+});
+
+test('so is one that shares its signature', async () => {
+  const bodies = [2, 3, 4].map((serial) => sampleBody(serial, 1n));
+  const shared = await signAll(GENESIS, bodies, [sampleKey('account:1')]);
+
+  assert.deepEqual(shared[1]?.bytes, vector('transaction-shared'));
+  Transaction.parse(vector('transaction-shared')).verify(GENESIS);
+});
+
+test('what is signed is what is published', () => {
+  const seal = decode(Seal, vector('seal'));
+
+  assert.deepEqual(GENESIS.bytesToSign('transactions', hash, KEY.bodyHash), vector('to-sign-transactions'));
+  assert.deepEqual(GENESIS.bytesToSign('absence', TransactionKey, KEY), vector('to-sign-absence'));
+  assert.deepEqual(GENESIS.bytesToSign('attestation', Attestation, seal.attestation), vector('to-sign-attestation'));
+  assert.deepEqual(GENESIS.bytesToSign('vote', Vote, seal.vote), vector('to-sign-vote'));
+});
+
+test('the published seal and receipt hold', () => {
+  checkSeal(GENESIS, decode(Seal, vector('seal')));
+  assert.equal(checkReceipt(GENESIS, KEY, decode(Receipt, vector('receipt'))), 'settled');
+});
+
+test('every published feed and statement, true or false, gets the same verdict as in Java', () => {
+  const cases = rowsOf('docs/vectors/statements.csv');
+  assert.ok(cases.length >= 25);
+  for (const [name = '', verdict, hex = ''] of cases) {
+    assert.equal(verdictOn(name, fromHex(hex)), verdict, name);
+  }
+});
+
+function verdictOn(name: string, proof: Uint8Array): string {
+  try {
+    if (name.startsWith('feed-')) {
+      const { member, cursor } = decode(FeedProof, proof);
+      verifyFeedPage(GENESIS, member, cursor, proof);
+    } else {
+      verifyStatement(GENESIS, proof);
+    }
+    return 'valid';
+  } catch (error) {
+    if (error instanceof ProofError) return error.fault;
+    throw error;
+  }
+}

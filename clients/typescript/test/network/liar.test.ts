@@ -1,0 +1,156 @@
+import assert from 'node:assert/strict';
+import { after, test } from 'node:test';
+import { decode, encode, type Layout } from '../../src/codec/layout.ts';
+import {
+  type Fault,
+  fromBase64,
+  fromHex,
+  GatewayLiedError,
+  newTransactionId,
+  toBase64,
+  toHex,
+} from '../../src/index.ts';
+import { AccountProof } from '../../src/proof/account.ts';
+import { FeedProof } from '../../src/proof/feed.ts';
+import { Receipt } from '../../src/proof/receipt.ts';
+import { Signatures } from '../../src/proof/seal.ts';
+import { StatementProof } from '../../src/proof/statement.ts';
+import { type Fields, type Lie, startLyingProxy, truthAt } from './lying-proxy.ts';
+import { genesis, newClient, outcomeOf, PATIENTLY, payment, settle } from './network.ts';
+
+const [PAYER, PAYEE] = [200n, 201n];
+const MEMBER = Number(PAYEE) % genesis.members.length;
+
+const honest = newClient();
+const beforeAnyPayment = await truthAt(`/v1/accounts/${PAYEE}`);
+const earlier = await settle(honest, await payment(PAYER, PAYEE, 1n));
+await settle(honest, await payment(PAYER, PAYEE, 2n));
+await settle(honest, await payment(PAYER, PAYEE, 3n));
+
+let lie: Lie = (truth) => truth;
+const proxy = await startLyingProxy((truth) => lie(truth));
+after(proxy.close);
+
+function toldBy(next: Lie) {
+  lie = next;
+  return newClient(proxy.url);
+}
+
+function altering<T>(layout: Layout<T>, alter: (proof: T) => T): Lie {
+  return (truth) => ({
+    ...truth,
+    proof: toBase64(encode(layout, alter(decode(layout, fromBase64(truth.proof as string))))),
+  });
+}
+
+function caught(fault: Fault) {
+  return { name: 'GatewayLiedError', fault };
+}
+
+/** Whatever the proxy says, the payment is made. The client must not call it failed, and can learn the truth elsewhere. */
+async function assertOutcomeUnknown(told: Lie, fault: Fault): Promise<void> {
+  const transaction = await payment(PAYER, PAYEE, 10n);
+  const answer = await toldBy(told).submit(transaction, PATIENTLY);
+
+  assert.ok(answer.status === 'unknown' && answer.cause instanceof GatewayLiedError, outcomeOf(answer));
+  assert.equal(answer.cause.fault, fault);
+  assert.equal(outcomeOf(await honest.outcome(transaction.key, PATIENTLY)), 'settled');
+}
+
+test('a balance that is altered beside its proof is not even read', async () => {
+  const read = await toldBy((truth) => ({ ...truth, balance: '5' })).account(PAYEE, PATIENTLY);
+  assert.equal(read.value?.balance, 1_000_006n);
+});
+
+test('a balance that is altered in its proof is caught', async () => {
+  const richer = altering(AccountProof, (proof) => {
+    assert.ok(proof.type === 'table');
+    const rows = proof.proven.rows.map((row) => ({ ...row, balance: row.balance + 1n }));
+    return { ...proof, proven: { ...proof.proven, rows } };
+  });
+  await assert.rejects(toldBy(richer).account(PAYEE, PATIENTLY), caught('bad-proof'));
+});
+
+test('a genuine balance from before a payment that the client saw is caught', async () => {
+  const client = toldBy((truth) => ('balance' in truth ? beforeAnyPayment : truth));
+  await settle(client, await payment(PAYER, PAYEE, 4n));
+  await assert.rejects(client.account(PAYEE, PATIENTLY), caught('stale-read'));
+});
+
+test("another account's proof is caught, also as proof of absence", async () => {
+  for (const other of [await truthAt(`/v1/accounts/${PAYER}`), await truthAt('/v1/accounts/999999999')]) {
+    await assert.rejects(toldBy(() => other).account(PAYEE, PATIENTLY), caught('wrong-subject'));
+  }
+});
+
+test('a seal with too few signers is caught', async () => {
+  const fewer = altering(AccountProof, (proof) => ({
+    ...proof,
+    seal: { ...proof.seal, executors: proof.seal.executors.slice(0, 1) },
+  }));
+  await assert.rejects(toldBy(fewer).account(PAYEE, PATIENTLY), caught('too-few-signatures'));
+});
+
+test("another transaction's receipt is caught", () =>
+  assertOutcomeUnknown((truth) => ({ ...truth, proof: toBase64(encode(Receipt, earlier.receipt)) }), 'wrong-subject'));
+
+test('a payment that is passed off as refused is caught', () =>
+  assertOutcomeUnknown(
+    altering(Receipt, (receipt) => {
+      const result = { ...receipt.proven.result, outcome: 'insufficient-funds' } as const;
+      return { ...receipt, proven: { ...receipt.proven, result } };
+    }),
+    'bad-proof',
+  ));
+
+test("an expiry is proven, and cannot be passed off as another transaction's", async () => {
+  const longAgo = newTransactionId(Date.now() - 2 * genesis.timing.idWindowMillis);
+  const expired = await honest.submit(await payment(PAYER, PAYEE, 10n, longAgo), PATIENTLY);
+
+  assert.ok(expired.status === 'expired', outcomeOf(expired));
+  await assertOutcomeUnknown(
+    () => ({ outcome: 'expired', absence: toBase64(encode(Signatures, expired.executors)) }),
+    'bad-signature',
+  );
+});
+
+test('a payment whose replies are lost is sent again as it was, and paid once', async () => {
+  const before = (await honest.account(PAYEE, PATIENTLY)).value?.balance ?? 0n;
+  const transaction = await payment(PAYER, PAYEE, 100n);
+  proxy.bodies.length = 0;
+  const client = toldBy((truth) => (proxy.bodies.length < 3 ? undefined : truth));
+  await settle(client, transaction);
+
+  assert.deepEqual(new Set(proxy.bodies), new Set([JSON.stringify({ transaction: toBase64(transaction.bytes) })]));
+  assert.equal((await client.account(PAYEE, PATIENTLY)).value?.balance, before + 100n);
+});
+
+test('a feed with a gap, or without its tail, is caught', async () => {
+  const without = (at: number) => altering(FeedProof, (page) => ({ ...page, blocks: page.blocks.toSpliced(at, 1) }));
+
+  await assert.rejects(toldBy(without(1)).feed(MEMBER, 0, PATIENTLY), caught('false-entries'));
+  await assert.rejects(toldBy(without(-1)).feed(MEMBER, 0, PATIENTLY), caught('withheld-entries'));
+});
+
+test('a statement that drops an entry, or is of a shorter period, is caught', async () => {
+  const statementOf = (alter: (proof: StatementProof) => StatementProof) =>
+    toldBy((truth) => {
+      const proof = decode(StatementProof, fromHex((truth.proof as Fields).statement as string));
+      return { ...truth, proof: { statement: toHex(encode(StatementProof, alter(proof))) } };
+    }).statement(PAYEE, {}, PATIENTLY);
+
+  await assert.rejects(
+    statementOf((proof) => ({ ...proof, chain: proof.chain.toSpliced(1, 1) })),
+    caught('false-entries'),
+  );
+  await assert.rejects(
+    statementOf((proof) => ({ ...proof, chain: proof.chain.slice(1) })),
+    caught('withheld-entries'),
+  );
+  const lastMoment = (proof: StatementProof) => ({
+    ...proof,
+    fromMillis: proof.toMillis,
+    chain: proof.chain.slice(-1),
+  });
+  await assert.rejects(statementOf(lastMoment), caught('wrong-subject'));
+});

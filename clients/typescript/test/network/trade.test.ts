@@ -1,0 +1,231 @@
+/** One story, in order: every operation is built and signed here, and Java's ledger and tools must agree with it all. */
+import assert from 'node:assert/strict';
+import { randomBytes } from 'node:crypto';
+import { test } from 'node:test';
+import { objectIn, parseJson, printJson } from '../../src/codec/json.ts';
+import {
+  Draft,
+  holdId,
+  newBody,
+  newTransactionId,
+  nextAccount,
+  type Operation,
+  originOfMember,
+  plainWords,
+  type Signer,
+  sign,
+  signAll,
+  signerFromSeed,
+  type Transaction,
+  toBase64,
+  verifyReceiptFile,
+  verifyStatementFile,
+  writeReceiptFile,
+  writeStatementFile,
+} from '../../src/index.ts';
+import {
+  accountKey,
+  fileWith,
+  GENESIS_FILE,
+  gateway,
+  genesis,
+  granary,
+  memberKey,
+  newClient,
+  outcomeOf,
+  PATIENTLY,
+  settle,
+} from './network.ts';
+
+const MEMBER = 10;
+const ISSUER = 100n;
+const [WHEAT, USD] = [`WHEAT@${MEMBER}`, `USD@${MEMBER}`];
+
+const client = newClient();
+const [member, issuer] = [memberKey(MEMBER), accountKey(ISSUER)];
+const newKey = () => signerFromSeed(randomBytes(32));
+const [farmer, buyer, treasurer, auditor] = [newKey(), newKey(), newKey(), newKey()];
+const first = nextAccount(genesis, (await client.book(MEMBER, PATIENTLY)).value);
+const numbered = (at: number) => first + BigInt(at * genesis.members.length);
+const [farmerWheat, farmerCash, buyerWheat, buyerCash] = [numbered(0), numbered(1), numbered(2), numbered(3)];
+const keyring = (threshold: number, ...signers: Signer[]) => ({ threshold, keys: signers.map((key) => key.publicKey) });
+
+async function post(path: string, body: string) {
+  const reply = await fetch(gateway + path, { method: 'POST', body, headers: { 'Content-Type': 'application/json' } });
+  return reply.text();
+}
+
+/** Also checks that Java tells it in the same words, and writes its receipt with the same fields. */
+async function run(origin: bigint, operations: Operation[], ...signers: Signer[]): Promise<Transaction> {
+  const transaction = await sign(genesis, { origin, operations }, ...signers);
+  const draft = await Draft.of(client, transaction.body, PATIENTLY);
+  const explained = await post('/v1/drafts/explain', `{"draft": ${draft.toFile()}}`);
+  const ours = plainWords(draft);
+  for (const line of [...ours.operations, ...ours.assets, ...ours.signers, ours.window, ...ours.cautions]) {
+    assert.ok(explained.includes(line), `Java does not say "${line}", but ${explained}`);
+  }
+  await settle(client, transaction);
+  const again = await post('/v1/transactions', JSON.stringify({ transaction: toBase64(transaction.bytes) }));
+  const finding = verifyReceiptFile(genesis, printJson(objectIn(parseJson(again), 'receipt')));
+  assert.equal(finding.genuine || finding.reason, true);
+  return transaction;
+}
+
+async function balances(...accounts: bigint[]) {
+  const readings = await Promise.all(accounts.map((account) => client.account(account, PATIENTLY)));
+  return readings.map(({ value }) => value && [value.balance, value.held]);
+}
+
+test('what does not exist yet is proven missing', async () => {
+  assert.deepEqual(await balances(farmerWheat), [undefined]);
+  assert.equal((await client.asset(WHEAT, PATIENTLY)).value, undefined);
+  assert.equal((await client.hold(holdId({ origin: 1n, id: newTransactionId() }, 0), PATIENTLY)).value, undefined);
+  assert.equal((await client.statement(farmerWheat, {}, PATIENTLY)).value, undefined);
+});
+
+test('a member defines assets, opens accounts and issues', async () => {
+  const wheat = {
+    type: 'grain',
+    commodity: 'Hard red wheat',
+    grade: 'No. 2',
+    cropYear: 2026,
+    measure: 'bushels',
+    scale: 3,
+  } as const;
+  const operations: Operation[] = [
+    { type: 'define-asset', asset: WHEAT, goods: wheat, issuer: ISSUER },
+    { type: 'define-asset', asset: USD, goods: { type: 'currency', name: 'US dollars', scale: 2 }, issuer: ISSUER },
+    { type: 'open-account', account: farmerWheat, asset: WHEAT, keys: keyring(1, farmer) },
+    { type: 'open-account', account: farmerCash, asset: USD, keys: keyring(1, farmer) },
+    { type: 'open-account', account: buyerWheat, asset: WHEAT, keys: keyring(1, buyer) },
+    { type: 'open-account', account: buyerCash, asset: USD, keys: keyring(2, buyer, treasurer, auditor) },
+    { type: 'issue', asset: WHEAT, to: farmerWheat, amount: 5_000_000n },
+    { type: 'issue', asset: USD, to: buyerCash, amount: 2n ** 60n + 1n },
+  ];
+  await run(originOfMember(MEMBER), operations, member, issuer);
+
+  const issued = { type: 'asset', id: WHEAT, goods: wheat, issuer: ISSUER, issued: 5_000_000n };
+  assert.deepEqual((await client.asset(WHEAT, PATIENTLY)).value, issued);
+  assert.equal((await client.account(ISSUER, PATIENTLY)).value?.issuer, true);
+});
+
+test('one key of two is refused, with a receipt', async () => {
+  const operations: Operation[] = [{ type: 'transfer', from: buyerCash, to: farmerCash, amount: 1n }];
+  const alone = await sign(genesis, { origin: buyerWheat, operations }, buyer);
+  assert.equal(outcomeOf(await client.submit(alone, PATIENTLY)), 'missing-signer');
+});
+
+test("a trade is signed by passing a file, and Java's command accepts its receipt", async () => {
+  const operations: Operation[] = [
+    { type: 'transfer', from: farmerWheat, to: buyerWheat, amount: 1_000_000n },
+    { type: 'transfer', from: buyerCash, to: farmerCash, amount: 612_500n },
+  ];
+  const parties = [farmer, buyer, auditor];
+  const body = newBody(genesis, { origin: farmerWheat, signers: parties.map((key) => key.publicKey), operations });
+  let file = (await Draft.of(client, body, PATIENTLY)).toFile();
+  for (const party of parties) file = (await Draft.parse(genesis, file).signedBy(party)).toFile();
+  const trade = Draft.parse(genesis, file).transaction();
+  const { receipt } = await settle(client, trade);
+
+  assert.deepEqual(await balances(buyerWheat, farmerCash), [
+    [1_000_000n, 0n],
+    [612_500n, 0n],
+  ]);
+  const receiptFile = await fileWith('trade-receipt.json', writeReceiptFile(genesis, trade, receipt));
+  assert.match(await granary('verify', receiptFile, '--genesis', GENESIS_FILE), /^Genuine/);
+});
+
+test('a draft that Java made is signed here', async () => {
+  const operations = [
+    { type: 'transfer', from: Number(farmerCash), to: Number(buyerCash), amount: '25.00', asset: USD },
+  ];
+  const made = JSON.parse(await post('/v1/drafts', JSON.stringify({ operations })));
+  const draft = await Draft.parse(genesis, JSON.stringify(made.draft)).signedBy(farmer);
+
+  assert.match(plainWords(draft).operations.join(), /^Pay 25.00 USD@10 from account/);
+  assert.match(await post('/v1/drafts/explain', `{"draft": ${draft.toFile()}}`), /"complete" ?: ?true/);
+  await settle(client, draft.transaction());
+});
+
+test('a hold is placed, posted in part and released', async () => {
+  const terms = { from: farmerCash, to: buyerCash, poster: buyerWheat, releaser: farmerWheat };
+  const expiresMillis = BigInt(Date.now() + 3_600_000);
+  const placing = await run(farmerCash, [{ type: 'place-hold', ...terms, amount: 10_000n, expiresMillis }], farmer);
+  const hold = holdId(placing.key, 0);
+  await run(buyerWheat, [{ type: 'post-hold', hold, amount: 4_000n }], buyer);
+
+  assert.deepEqual(await balances(farmerCash), [[600_000n, 6_000n]]);
+  assert.equal((await client.hold(hold, PATIENTLY)).value?.remaining, 6_000n);
+  await run(farmerWheat, [{ type: 'release-hold', hold }], farmer);
+  assert.equal((await client.hold(hold, PATIENTLY)).value?.state, 'released');
+});
+
+test('grain is redeemed, and an account is frozen and given new keys', async () => {
+  const operations: Operation[] = [
+    { type: 'redeem', asset: WHEAT, from: buyerWheat, amount: 1_000_000n },
+    { type: 'set-status', account: buyerWheat, status: 'frozen' },
+    { type: 'rekey', account: buyerWheat, keys: keyring(2, treasurer, auditor) },
+  ];
+  await run(buyerWheat, operations, buyer, issuer, member);
+
+  const { status, keys, balance } = (await client.account(buyerWheat, PATIENTLY)).value ?? {};
+  assert.deepEqual({ status, keys, balance }, { status: 'frozen', keys: keyring(2, treasurer, auditor), balance: 0n });
+});
+
+test('transfers that share a signature each settle alone', async () => {
+  const bodies = [1n, 2n, 3n, 4n, 5n].map((amount) => {
+    const operations: Operation[] = [{ type: 'transfer', from: farmerCash, to: buyerCash, amount }];
+    return newBody(genesis, { origin: farmerCash, signers: [farmer.publicKey], operations });
+  });
+  const transfers = await signAll(genesis, bodies, [farmer]);
+  await Promise.all(transfers.map((transfer) => settle(client, transfer)));
+
+  assert.equal(new Set(transfers.map((transfer) => transfer.authorisations[0]?.signature)).size, 1);
+  assert.deepEqual(await balances(farmerCash), [[605_985n, 0n]]);
+});
+
+test("the feed resumes with no gap, and gives a payee its payment's receipt", async () => {
+  const whole = (await client.feed(MEMBER, 0, PATIENTLY)).value.entries;
+  const resumed = [];
+  for await (const entry of client.follow(MEMBER, 5, PATIENTLY)) {
+    if (resumed.push(entry) === whole.length - 5) break;
+  }
+  const paid = whole.find((entry) => entry.account === farmerCash && entry.amount === 612_500n);
+
+  assert.deepEqual(resumed, whole.slice(5));
+  assert.ok(paid);
+  assert.equal(outcomeOf(await newClient().outcome(paid.transaction, PATIENTLY)), 'settled');
+});
+
+test('a statement has every entry of its period', async () => {
+  const whole = (await client.statement(farmerCash, {}, PATIENTLY)).value;
+  const [, , , held, , released] = whole?.entries ?? [];
+  assert.ok(held && released);
+  const period = { fromMillis: held.timeMillis, toMillis: released.timeMillis };
+  const part = (await client.statement(farmerCash, period, PATIENTLY)).value;
+
+  assert.deepEqual(whole?.closing, { balance: 605_985n, held: 0n });
+  assert.deepEqual(
+    part?.entries.map((entry) => entry.kind),
+    ['hold', 'post'],
+  );
+  assert.deepEqual(
+    [part?.opening, part?.closing],
+    [
+      { balance: 610_000n, held: 0n },
+      { balance: 600_000n, held: 6_000n },
+    ],
+  );
+});
+
+test("Java's statement files hold here, and ours hold there", async () => {
+  const { proof } = await client.statement(farmerCash, {}, PATIENTLY);
+  for (const format of ['json', 'csv'] as const) {
+    const javas = await (await fetch(`${gateway}/v1/accounts/${farmerCash}/statement?format=${format}`)).text();
+    const finding = verifyStatementFile(genesis, javas);
+    const ours = await fileWith(`statement.${format}`, writeStatementFile(genesis, proof, format));
+
+    assert.deepEqual(finding.genuine ? finding.value.closing : finding.reason, { balance: 605_985n, held: 0n });
+    assert.match(await granary('verify', ours, '--genesis', GENESIS_FILE), /^Genuine/);
+  }
+});

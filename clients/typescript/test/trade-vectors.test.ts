@@ -1,0 +1,75 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { decode, encode, type Layout } from '../src/codec/layout.ts';
+import { hashOf } from '../src/crypto/hash.ts';
+import { fromHex, MalformedError, ProofError, Transaction, toHex } from '../src/index.ts';
+import { Entry, entryHash } from '../src/ledger/entry.ts';
+import { Operation } from '../src/ledger/operation.ts';
+import { Filed, RecordKey } from '../src/ledger/records.ts';
+import { AccountProof, checkAccount, subjectOf } from '../src/proof/account.ts';
+import { checkReceipt, Receipt } from '../src/proof/receipt.ts';
+import { checkRecord, ProvenRecords, RecordProof, recordUnder } from '../src/proof/register.ts';
+import { BlockRecord, checkSeal, Seal } from '../src/proof/seal.ts';
+import { GENESIS, rowsOf, tradeVector } from './vectors.ts';
+
+const ROWS = rowsOf('docs/vectors/trade.csv');
+
+/** Reads the bytes, and makes sure that writing gives them back. */
+function read<T>(layout: Layout<T>, bytes: Uint8Array): T {
+  const value = decode(layout, bytes);
+  assert.deepEqual(encode(layout, value), bytes);
+  return value;
+}
+
+/** Throws unless the bytes hold. A published hash follows what it is the hash of, and so some of these return it. */
+const CHECKS: Record<string, (bytes: Uint8Array) => unknown> = {
+  operation: (bytes) => read(Operation, bytes),
+  'block-record': (bytes) => read(BlockRecord, bytes),
+  entry: (bytes) => entryHash(read(Entry, bytes)),
+  record: (bytes) => hashOf('recordKey', RecordKey, read(Filed, bytes)),
+  seal: (bytes) => checkSeal(GENESIS, read(Seal, bytes)),
+  transaction(bytes) {
+    const transaction = Transaction.parse(bytes);
+    transaction.verify(GENESIS);
+    assert.deepEqual(Transaction.of(transaction.body, transaction.authorisations).bytes, bytes);
+    return transaction.key.bodyHash;
+  },
+  receipt(bytes) {
+    const receipt = read(Receipt, bytes);
+    checkReceipt(GENESIS, receipt.proven.result.key, receipt);
+  },
+  'record-proof'(bytes) {
+    const proof = read(RecordProof, bytes);
+    checkRecord(GENESIS, proof.key, proof);
+  },
+  'account-proof'(bytes) {
+    const proof = read(AccountProof, bytes);
+    checkAccount(GENESIS, subjectOf(proof), proof);
+  },
+  'proven-records'(bytes) {
+    const whole = read(ProvenRecords, bytes);
+    const seal = decode(Seal, tradeVector('seal', 'last'));
+    for (const record of whole.records) assert.equal(recordUnder(seal, record, whole), record);
+  },
+};
+
+test('every vector of the trade, true or false, gets the same verdict and the same hash as in Java', () => {
+  assert.ok(ROWS.length > 100);
+  let lastHash: unknown;
+  for (const [layout = '', name, verdict, hex = ''] of ROWS) {
+    const check =
+      layout === 'hash' ? (bytes: Uint8Array) => assert.equal(lastHash, toHex(bytes), name) : CHECKS[layout];
+    assert.ok(check, `nothing checks a ${layout}`);
+    if (verdict === 'valid') lastHash = check(fromHex(hex));
+    else
+      assert.throws(
+        () => check(fromHex(hex)),
+        (error) => faultOf(error) === verdict,
+        `${layout} ${name}`,
+      );
+  }
+});
+
+function faultOf(error: unknown): unknown {
+  return error instanceof ProofError ? error.fault : error instanceof MalformedError && 'malformed';
+}
