@@ -144,6 +144,11 @@ public final class GranaryClient implements AutoCloseable {
         return lookup(new RecordKey.OfCatalogue(member), Catalogue.class, timeout);
     }
 
+    /** Whichever of those the key names. */
+    public CompletableFuture<RecordReading<Filed>> record(RecordKey key, Duration timeout) {
+        return lookup(key, Filed.class, timeout);
+    }
+
     /** Every row and record, under one seal. That takes many reads, so it times out unless the ledger is quiet meanwhile. */
     public CompletableFuture<WholeState> wholeState(Duration timeout) {
         return Errand.start(

@@ -1,5 +1,6 @@
 package granary.client.trade;
 
+import granary.client.GranaryClient;
 import granary.client.trade.TradeException.Reason;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.register.Account;
@@ -11,11 +12,15 @@ import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
 
 /**
  * What one request needs to know of the ledger, each thing with its proof. It looks a thing up when first asked, which
@@ -37,6 +42,21 @@ public final class Dossier {
     public Dossier(Genesis genesis, Source source) {
         this.genesis = genesis;
         this.source = source;
+    }
+
+    /** Each look-up may take as long as the timeout. */
+    public static Dossier from(Genesis genesis, GranaryClient client, Duration timeout) {
+        return new Dossier(genesis, new Source() {
+            @Override
+            public AccountProof account(long number) {
+                return await(client.account(number, timeout)).proof();
+            }
+
+            @Override
+            public RecordProof record(RecordKey key) {
+                return await(client.record(key, timeout)).proof();
+            }
+        });
     }
 
     /** One that knows these verified proofs and no more. */
@@ -134,5 +154,16 @@ public final class Dossier {
 
     Collection<RecordProof> recordProofs() {
         return Collections.unmodifiableCollection(records.values());
+    }
+
+    private static <T> T await(CompletableFuture<T> answer) {
+        try {
+            return answer.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof TimeoutException) {
+                throw Reason.UNANSWERED.because("no executor proved a fresh answer in time");
+            }
+            throw e;
+        }
     }
 }
