@@ -12,6 +12,7 @@ import granary.protocol.register.Branch;
 import granary.protocol.register.Filed;
 import granary.protocol.register.RecordKey;
 import granary.protocol.state.AccountRange;
+import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
@@ -48,6 +49,9 @@ public final class ClientMachine implements Machine {
     private final Lookout lookout;
     private final Judge<Lookout.Watched> lookoutsJudge;
     private final Lookups lookups;
+    private final Keepers keepers;
+    private final Feeds feeds;
+    private final Statements statements;
     private final Reads reads;
 
     public ClientMachine(Verifier verifier, int member, Host host) {
@@ -71,6 +75,9 @@ public final class ClientMachine implements Machine {
         lookoutsJudge = new Judge<>(verifier, checks, links, ledger, floor, lookout);
         reads = new Reads(verifier, host, checks, links, floor, new ExecutorChoice(genesis, member, links, now));
         lookups = new Lookups(genesis, host.clock(), reads);
+        keepers = new Keepers(genesis, member, host, links);
+        feeds = new Feeds(verifier, host, checks, floor, keepers);
+        statements = new Statements(verifier, host.clock(), checks, keepers, lookups);
     }
 
     /** A transaction that is already pending or done gets the same outcome, in the same place. */
@@ -98,6 +105,18 @@ public final class ClientMachine implements Machine {
     public <T extends Filed> void lookup(
             RecordKey key, Class<T> type, long timeoutMillis, Consumer<Optional<RecordReading<T>>> answer) {
         lookups.record(key, type, bounded(timeoutMillis), answer);
+    }
+
+    /** As {@link GranaryClient#feed}. The answer is empty if no executor proved a page in time. */
+    public void feed(
+            int member, long cursor, long waitMillis, long timeoutMillis, Consumer<Optional<FeedPage>> answer) {
+        feeds.page(member, cursor, waitMillis, bounded(timeoutMillis), answer);
+    }
+
+    /** As {@link GranaryClient#statement}. */
+    public void statement(
+            long account, long fromMillis, long toMillis, long timeoutMillis, Consumer<StatementAnswer> answer) {
+        statements.fetch(account, fromMillis, toMillis, bounded(timeoutMillis), answer);
     }
 
     void branch(Branch branch, long timeoutMillis, Consumer<Optional<BranchQuestion.Proven>> answer) {
@@ -146,6 +165,7 @@ public final class ClientMachine implements Machine {
             outbox.launched().forEach(parcel -> watching.connected(parcel, node));
             lookout.connected(node);
             reads.connected(node);
+            keepers.connected(node);
         }
     }
 
@@ -159,6 +179,7 @@ public final class ClientMachine implements Machine {
             } else {
                 outbox.launched().forEach(parcel -> watching.disconnected(parcel, node));
                 reads.disconnected(node);
+                keepers.disconnected(node);
             }
         }
     }
@@ -179,6 +200,7 @@ public final class ClientMachine implements Machine {
             case ClientMessage.Absent(var absence) -> eachJudge(one -> one.absent(executor, absence));
             case ClientMessage.Displaced(var key) -> eachJudge(one -> one.displaced(executor, key));
             case ClientMessage.Reply reply -> reads.reply(executor, reply);
+            case ClientMessage.IndexReply reply -> keepers.reply(executor, reply);
             default -> links.caught(executor, Fault.UNEXPECTED_MESSAGE);
         }
     }

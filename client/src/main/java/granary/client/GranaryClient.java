@@ -12,6 +12,8 @@ import granary.protocol.register.Hold;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
 import granary.protocol.state.AccountRange;
+import granary.protocol.statement.AccountStatement;
+import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Transaction;
@@ -156,6 +158,51 @@ public final class GranaryClient implements AutoCloseable {
                 errand -> new Census(
                                 range -> read(range, errand.remaining()), branch -> branch(branch, errand.remaining()))
                         .take());
+    }
+
+    /** As {@link #feed(int, long, Duration, Duration)}, waiting a second for news. */
+    public CompletableFuture<FeedPage> feed(int member, long cursor, Duration timeout) {
+        return feed(member, cursor, Duration.ofSeconds(1), timeout);
+    }
+
+    /**
+     * The next page of all the entries of a member's accounts, under a seal at or above the {@link #floor}. Start from
+     * cursor 0, and go on from each page's {@link FeedPage#nextCursor}: nothing is skipped or repeated. If there is nothing
+     * new within the wait, which is cut to two seconds, the page is empty. It times out as a read does, and also if no
+     * executor keeps an index of those entries.
+     */
+    public CompletableFuture<FeedPage> feed(int member, long cursor, Duration wait, Duration timeout) {
+        if (member >>> 16 != 0 || cursor < 0) {
+            throw new IllegalArgumentException("there is no cursor " + cursor + " in a feed of member " + member);
+        }
+        long waitMillis = TimeUnit.MILLISECONDS.convert(wait);
+        return proven(timeout, (machine, millis, answer) -> machine.feed(member, cursor, waitMillis, millis, answer));
+    }
+
+    /**
+     * Every entry of an account from one ledger time until just before another, or empty if there is no such account. A
+     * period that the ledger has not reached the end of is cut there, at or above the {@link #floor}, and the statement says
+     * so; {@code Long.MAX_VALUE} means until now. It times out as {@link #feed} does.
+     */
+    public CompletableFuture<Optional<AccountStatement>> statement(
+            long account, long fromMillis, long toMillis, Duration timeout) {
+        if (fromMillis < 0 || fromMillis > toMillis) {
+            throw new IllegalArgumentException("there is no period from " + fromMillis + " to " + toMillis);
+        }
+        return proven(
+                timeout,
+                (machine, millis, answer) -> machine.statement(
+                        account,
+                        fromMillis,
+                        toMillis,
+                        millis,
+                        found -> answer.accept(
+                                switch (found) {
+                                    case StatementAnswer.Proven(AccountStatement statement) ->
+                                        Optional.of(Optional.of(statement));
+                                    case StatementAnswer.NoSuchAccount _ -> Optional.of(Optional.empty());
+                                    case StatementAnswer.Unanswered _ -> Optional.empty();
+                                })));
     }
 
     /** The highest height that this client has seen saved or read. */

@@ -7,7 +7,9 @@ import java.util.LinkedHashSet;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -18,7 +20,12 @@ import tools.jackson.databind.node.ObjectNode;
  * people: they are written again from the proof, and must come out the same, so none can mislead.
  */
 final class ProofJson {
-    private static final JsonMapper JSON = JsonMapper.builder()
+    /** A statement's proof is one string, as long as the statement. */
+    private static final StreamReadConstraints ANY_LENGTH =
+            StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build();
+
+    private static final JsonMapper JSON = JsonMapper.builder(
+                    JsonFactory.builder().streamReadConstraints(ANY_LENGTH).build())
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
@@ -58,12 +65,22 @@ final class ProofJson {
             String field = "\"" + prefix + name + "\"";
             MalformedException.require(shown.has(name), field + " is missing");
             MalformedException.require(proven.has(name), field + " is not something that the proof shows");
-            if (proven.get(name).isObject() && shown.get(name).isObject()) {
-                compare(name + ".", shown.get(name), proven.get(name));
-            } else if (!shown.get(name).equals(proven.get(name))) {
-                throw new MalformedException(
-                        field + " is " + shown.get(name) + ", but the proof shows " + proven.get(name));
+            compareValues(prefix + name, shown.get(name), proven.get(name));
+        }
+    }
+
+    private static void compareValues(String name, JsonNode shown, JsonNode proven) {
+        if (proven.isObject() && shown.isObject()) {
+            compare(name + ".", shown, proven);
+        } else if (proven.isArray() && shown.isArray()) {
+            MalformedException.require(
+                    shown.size() == proven.size(),
+                    "\"%s\" has %d items, but the proof shows %d".formatted(name, shown.size(), proven.size()));
+            for (int item = 0; item < proven.size(); item++) {
+                compareValues(name + "[" + item + "]", shown.get(item), proven.get(item));
             }
+        } else if (!shown.equals(proven)) {
+            throw new MalformedException("\"%s\" is %.200s, but the proof shows %.200s".formatted(name, shown, proven));
         }
     }
 

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 /** Verified reads. Each goes to one executor, and to more while it has no answer that is proven and fresh. */
 final class Reads {
     /** Wide enough for a clock that is somewhat off. What the reader has seen saved is guarded by the floor instead. */
-    private static final long MAX_SEAL_AGE_MILLIS = 30_000;
+    static final long MAX_SEAL_AGE_MILLIS = 30_000;
 
     private static final int MAX_ASKED_AT_ONCE = 64;
     private static final long SLOW_MILLIS = 200;

@@ -58,12 +58,23 @@ public sealed interface ClientMessage extends Message {
      */
     record Displaced(TransactionKey key) implements ClientMessage {}
 
+    /** What only an executor that keeps the index of entries can answer. */
+    sealed interface IndexRequest extends ClientMessage {
+        long request();
+
+        long floorHeight();
+    }
+
+    sealed interface IndexReply extends ClientMessage {
+        long request();
+    }
+
     /**
      * To an executor that keeps the index. It answers under a seal at or above the floor, as soon as the member has an
      * entry at the cursor, or with an empty page after the wait.
      */
     record FeedRequest(long request, int member, long cursor, long floorHeight, int waitMillis)
-            implements ClientMessage {
+            implements IndexRequest {
         public static final int MAX_WAIT_MILLIS = 2000;
 
         public FeedRequest {
@@ -72,15 +83,15 @@ public sealed interface ClientMessage extends Message {
         }
     }
 
-    record Feed(long request, FeedPage page) implements ClientMessage {}
+    record Feed(long request, FeedPage page) implements IndexReply {}
 
     /** To an executor that keeps the index. The floor is the height at which the query's head was read. */
-    record ChainRequest(long request, ChainQuery query, long floorHeight) implements ClientMessage {}
+    record ChainRequest(long request, ChainQuery query, long floorHeight) implements IndexRequest {}
 
-    record Chain(long request, ChainPage page) implements ClientMessage {}
+    record Chain(long request, ChainPage page) implements IndexReply {}
 
     /** The executor keeps no index, or lacks some of the entries that were asked for. */
-    record NotIndexed(long request) implements ClientMessage {}
+    record NotIndexed(long request) implements IndexReply {}
 
     /** To an executor, which answers once it has a seal at or above the floor. */
     record Read(long request, AccountRange range, long floorHeight) implements ClientMessage {}

@@ -1,0 +1,14 @@
+package granary.client;
+
+import granary.protocol.register.AccountProof;
+import granary.protocol.statement.AccountStatement;
+
+/** What came of asking for a statement. */
+public sealed interface StatementAnswer {
+    record Proven(AccountStatement statement) implements StatementAnswer {}
+
+    record NoSuchAccount(AccountProof proof) implements StatementAnswer {}
+
+    /** No executor served some part of it in time. */
+    record Unanswered() implements StatementAnswer {}
+}

@@ -1,0 +1,152 @@
+package granary.client;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.state.Entry;
+import granary.protocol.statement.AccountStatement;
+import granary.protocol.statement.ChainPage;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A statement as one plain table: a row for the opening balance, one for each entry, and one for the closing balance.
+ * The proof is spread down the last column, so no cell outgrows a spreadsheet. Each entry's row has that entry, the opening
+ * row has the last entry before the period, and the closing row has the statement's layout with no entries in it.
+ *
+ * <p>No cell can hold a comma, a quote or a formula, so nothing is ever quoted.
+ */
+final class StatementCsv {
+    private static final String HEADER =
+            "row,account,asset,time,sequence,kind,counterparty,amount,held_amount,balance,held,"
+                    + "height,position,origin,id,body_hash,step,proof";
+    private static final List<String> COLUMNS = List.of(HEADER.split(",", -1));
+
+    /** Without it, a spreadsheet may take digits for a number. */
+    private static final String HEX_MARK = "0x";
+
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+    private StatementCsv() {}
+
+    static boolean isOne(String text) {
+        return text.startsWith("row,") || text.startsWith(BYTE_ORDER_MARK + "row,");
+    }
+
+    static String write(AccountStatement statement) {
+        var csv = new StringBuilder(HEADER).append("\r\n");
+        ObjectNode opening = boundary("opening", statement, statement.fromMillis(), statement.opening());
+        statement.earlier().ifPresent(entry -> opening.put("proof", hex(entry)));
+        append(csv, opening);
+        for (Entry entry : statement.entries()) {
+            append(
+                    csv,
+                    EntryJson.putInto(row("entry", statement), entry, statement.scale())
+                            .put("proof", hex(entry)));
+        }
+        append(
+                csv,
+                boundary("closing", statement, statement.toMillis(), statement.closing())
+                        .put("proof", hex(with(List.of(), statement))));
+        return csv.toString();
+    }
+
+    /** Reads the last column alone, and checks nothing. */
+    static AccountStatement proofIn(String text) {
+        List<String> cells = lines(text).stream()
+                .skip(1)
+                .map(line -> line.substring(line.lastIndexOf(',') + 1))
+                .filter(cell -> !cell.isEmpty())
+                .toList();
+        MalformedException.require(!cells.isEmpty(), "it has no proof");
+        List<Entry> entries = cells.subList(0, cells.size() - 1).stream()
+                .map(cell -> decode(cell, Entry::read))
+                .toList();
+        return with(entries, decode(cells.getLast(), AccountStatement::read));
+    }
+
+    /** Line endings may differ, and nothing else. */
+    static void compare(String text, String provenText) {
+        List<String> shown = lines(text);
+        List<String> proven = lines(provenText);
+        for (int line = 0; line < Math.min(shown.size(), proven.size()); line++) {
+            if (!shown.get(line).equals(proven.get(line))) {
+                throw new MalformedException(
+                        "in line " + (line + 1) + ", " + difference(shown.get(line), proven.get(line)));
+            }
+        }
+        MalformedException.require(shown.size() == proven.size(), "it has rows that the proof does not show");
+    }
+
+    static ObjectNode putPosition(ObjectNode json, AccountStatement.Position position, int scale) {
+        return json.put("balance", EntryJson.amount(position.balance(), scale))
+                .put("held", EntryJson.amount(position.held(), scale));
+    }
+
+    private static String difference(String shownLine, String provenLine) {
+        String[] shown = shownLine.split(",", -1);
+        String[] proven = provenLine.split(",", -1);
+        int column = Arrays.mismatch(shown, proven);
+        return shown.length != proven.length
+                ? "there are %d cells, not %d".formatted(shown.length, proven.length)
+                : "%s is \"%.80s\", but the proof shows \"%.80s\""
+                        .formatted(COLUMNS.get(column), shown[column], proven[column]);
+    }
+
+    private static ObjectNode row(String kind, AccountStatement statement) {
+        return JsonNodeFactory.instance
+                .objectNode()
+                .put("row", kind)
+                .put("account", statement.number())
+                .put("asset", statement.assetId().toString());
+    }
+
+    private static ObjectNode boundary(
+            String kind, AccountStatement statement, long millis, AccountStatement.Position position) {
+        return putPosition(row(kind, statement), position, statement.scale())
+                .put("time", Instant.ofEpochMilli(millis).toString());
+    }
+
+    private static void append(StringBuilder csv, ObjectNode row) {
+        csv.append(COLUMNS.stream()
+                .map(column -> row.hasNonNull(column) ? row.get(column).asString() : "")
+                .collect(Collectors.joining(",", "", "\r\n")));
+    }
+
+    private static AccountStatement with(List<Entry> entries, AccountStatement rest) {
+        return new AccountStatement(
+                rest.fromMillis(),
+                rest.toMillis(),
+                rest.accountProof(),
+                rest.assetProof(),
+                new ChainPage(entries, rest.chain().later()));
+    }
+
+    private static List<String> lines(String text) {
+        return text.substring(text.startsWith(BYTE_ORDER_MARK) ? 1 : 0)
+                .stripTrailing()
+                .lines()
+                .toList();
+    }
+
+    private static String hex(Encodable value) {
+        return HEX_MARK + HexFormat.of().formatHex(value.encode());
+    }
+
+    private static <T> T decode(String cell, Function<Reader, T> read) {
+        MalformedException.require(cell.startsWith(HEX_MARK), "a proof does not begin with " + HEX_MARK);
+        byte[] bytes;
+        try {
+            bytes = HexFormat.of().parseHex(cell, HEX_MARK.length(), cell.length());
+        } catch (IllegalArgumentException e) {
+            throw new MalformedException("a proof is not hexadecimal");
+        }
+        return Reader.decode(bytes, read);
+    }
+}
