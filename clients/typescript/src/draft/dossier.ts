@@ -9,6 +9,7 @@ import { checkRecord, RecordProof } from '../proof/register.ts';
 
 /** A hold names four accounts, no operation names more, and a transaction has 32 of them at most. */
 const MAX_PROOFS = 4 * 32;
+const TOO_MANY = 'it has more proofs than a transaction can need';
 
 export type Subject = { type: 'account'; id: bigint } | { type: 'asset' | 'hold'; id: string };
 
@@ -20,34 +21,34 @@ export class UnprovenError extends MalformedError {
 
 /** What a draft's proofs show of the ledger. Of two proofs of one thing, the first counts. */
 export class Dossier {
-  /** The time of the oldest proof of an account, whose keys may have changed since. */
-  readonly oldestMillis: number | undefined;
+  readonly accountProofs: Uint8Array[] = [];
+  readonly recordProofs: Uint8Array[] = [];
+  readonly #accountTimesMillis: number[] = [];
   readonly #known = new Map<string, Filed | undefined>();
 
-  /** Verifies every proof. */
-  constructor(
-    readonly genesis: Genesis,
-    readonly accountProofs: readonly Uint8Array[],
-    readonly recordProofs: readonly Uint8Array[],
-  ) {
-    const most = Math.max(accountProofs.length, recordProofs.length);
-    wellFormed(most <= MAX_PROOFS, 'it has more proofs than a transaction can need');
-    const accounts = accountProofs.map((bytes) => decode(AccountProof, bytes));
-    for (const proof of accounts) {
-      this.#learn({ type: 'account', id: subjectOf(proof) }, checkAccount(genesis, subjectOf(proof), proof));
-    }
-    for (const proof of recordProofs.map((bytes) => decode(RecordProof, bytes))) {
-      const record = checkRecord(genesis, proof.key, proof);
-      if (proof.key.type === 'asset' || proof.key.type === 'hold') this.#learn(proof.key, record);
-    }
-    const times = accounts.map((proof) => proof.seal.attestation.timeMillis);
-    this.oldestMillis = times.length === 0 ? undefined : Math.min(...times);
+  constructor(readonly genesis: Genesis) {}
+
+  /** The time of the oldest proof of an account, whose keys may have changed since. */
+  get oldestMillis(): number | undefined {
+    return this.#accountTimesMillis.length === 0 ? undefined : Math.min(...this.#accountTimesMillis);
   }
 
-  with(subject: Subject, proof: Uint8Array): Dossier {
-    return subject.type === 'account'
-      ? new Dossier(this.genesis, [...this.accountProofs, proof], this.recordProofs)
-      : new Dossier(this.genesis, this.accountProofs, [...this.recordProofs, proof]);
+  /** Throws unless the proof holds. */
+  addAccount(bytes: Uint8Array): void {
+    wellFormed(this.accountProofs.length < MAX_PROOFS, TOO_MANY);
+    const proof = decode(AccountProof, bytes);
+    this.#learn({ type: 'account', id: subjectOf(proof) }, checkAccount(this.genesis, subjectOf(proof), proof));
+    this.accountProofs.push(bytes);
+    this.#accountTimesMillis.push(proof.seal.attestation.timeMillis);
+  }
+
+  /** Throws unless the proof holds. */
+  addRecord(bytes: Uint8Array): void {
+    wellFormed(this.recordProofs.length < MAX_PROOFS, TOO_MANY);
+    const proof = decode(RecordProof, bytes);
+    const record = checkRecord(this.genesis, proof.key, proof);
+    if (proof.key.type === 'asset' || proof.key.type === 'hold') this.#learn(proof.key, record);
+    this.recordProofs.push(bytes);
   }
 
   account(id: bigint): Account {

@@ -7,7 +7,7 @@ import { openFile } from '../files/proof-file.ts';
 import type { CallOptions, GranaryClient } from '../gateway/client.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { type Authorisation, authorise, authorises, Body, keyOf, Transaction } from '../ledger/transaction.ts';
-import { Dossier, type Subject, UnprovenError } from './dossier.ts';
+import { Dossier, UnprovenError } from './dossier.ts';
 import { Subjects } from './subjects.ts';
 
 const FORMAT = 'granary-draft-1';
@@ -39,14 +39,15 @@ export class Draft {
 
   /** Fetches the proof of everything that a body names, so that the other parties need no network. It signs nothing. */
   static async of(client: GranaryClient, body: Body, options?: CallOptions): Promise<Draft> {
-    const read = (subject: Subject) =>
-      subject.type === 'account' ? client.account(subject.id, options) : client[subject.type](subject.id, options);
-    for (let dossier = new Dossier(client.genesis, [], []); ; ) {
+    const dossier = new Dossier(client.genesis);
+    for (;;) {
       try {
         return new Draft(body, dossier, new Map());
       } catch (error) {
         if (!(error instanceof UnprovenError)) throw error;
-        dossier = dossier.with(error.subject, (await read(error.subject)).proof);
+        const { type, id } = error.subject;
+        if (type === 'account') dossier.addAccount((await client.account(id, options)).proof);
+        else dossier.addRecord((await client[type](id, options)).proof);
       }
     }
   }
@@ -66,8 +67,9 @@ export class Draft {
       wellFormed(signature.length === 64 && !signatures.has(key), 'a signature is broken, or is given twice');
       signatures.set(key, toHex(signature));
     }
-    const bytesIn = (name: string) => textsIn(proofs, name).map(fromBase64);
-    const dossier = new Dossier(genesis, bytesIn('accounts'), bytesIn('records'));
+    const dossier = new Dossier(genesis);
+    for (const proof of textsIn(proofs, 'accounts')) dossier.addAccount(fromBase64(proof));
+    for (const proof of textsIn(proofs, 'records')) dossier.addRecord(fromBase64(proof));
     return new Draft(decode(Body, fromBase64(textIn(file, 'body'))), dossier, signatures);
   }
 

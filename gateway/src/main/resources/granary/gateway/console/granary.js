@@ -3274,6 +3274,7 @@ function rowUnder({ state }, { index, rows: [row], path }) {
 
 // src/draft/dossier.ts
 var MAX_PROOFS = 4 * 32;
+var TOO_MANY = "it has more proofs than a transaction can need";
 var UnprovenError = class extends MalformedError {
   constructor(subject) {
     super(`it has no proof of ${subject.type} ${subject.id}`);
@@ -3281,33 +3282,34 @@ var UnprovenError = class extends MalformedError {
   }
   subject;
 };
-var Dossier = class _Dossier {
-  /** Verifies every proof. */
-  constructor(genesis, accountProofs, recordProofs) {
+var Dossier = class {
+  constructor(genesis) {
     this.genesis = genesis;
-    this.accountProofs = accountProofs;
-    this.recordProofs = recordProofs;
-    const most = Math.max(accountProofs.length, recordProofs.length);
-    wellFormed(most <= MAX_PROOFS, "it has more proofs than a transaction can need");
-    const accounts = accountProofs.map((bytes2) => decode(AccountProof, bytes2));
-    for (const proof of accounts) {
-      this.#learn({ type: "account", id: subjectOf(proof) }, checkAccount(genesis, subjectOf(proof), proof));
-    }
-    for (const proof of recordProofs.map((bytes2) => decode(RecordProof, bytes2))) {
-      const record = checkRecord(genesis, proof.key, proof);
-      if (proof.key.type === "asset" || proof.key.type === "hold") this.#learn(proof.key, record);
-    }
-    const times = accounts.map((proof) => proof.seal.attestation.timeMillis);
-    this.oldestMillis = times.length === 0 ? void 0 : Math.min(...times);
   }
   genesis;
-  accountProofs;
-  recordProofs;
-  /** The time of the oldest proof of an account, whose keys may have changed since. */
-  oldestMillis;
+  accountProofs = [];
+  recordProofs = [];
+  #accountTimesMillis = [];
   #known = /* @__PURE__ */ new Map();
-  with(subject, proof) {
-    return subject.type === "account" ? new _Dossier(this.genesis, [...this.accountProofs, proof], this.recordProofs) : new _Dossier(this.genesis, this.accountProofs, [...this.recordProofs, proof]);
+  /** The time of the oldest proof of an account, whose keys may have changed since. */
+  get oldestMillis() {
+    return this.#accountTimesMillis.length === 0 ? void 0 : Math.min(...this.#accountTimesMillis);
+  }
+  /** Throws unless the proof holds. */
+  addAccount(bytes2) {
+    wellFormed(this.accountProofs.length < MAX_PROOFS, TOO_MANY);
+    const proof = decode(AccountProof, bytes2);
+    this.#learn({ type: "account", id: subjectOf(proof) }, checkAccount(this.genesis, subjectOf(proof), proof));
+    this.accountProofs.push(bytes2);
+    this.#accountTimesMillis.push(proof.seal.attestation.timeMillis);
+  }
+  /** Throws unless the proof holds. */
+  addRecord(bytes2) {
+    wellFormed(this.recordProofs.length < MAX_PROOFS, TOO_MANY);
+    const proof = decode(RecordProof, bytes2);
+    const record = checkRecord(this.genesis, proof.key, proof);
+    if (proof.key.type === "asset" || proof.key.type === "hold") this.#learn(proof.key, record);
+    this.recordProofs.push(bytes2);
   }
   account(id) {
     return this.#recall({ type: "account", id });
@@ -3452,13 +3454,15 @@ var Draft = class _Draft {
   subjects;
   /** Fetches the proof of everything that a body names, so that the other parties need no network. It signs nothing. */
   static async of(client, body, options) {
-    const read = (subject) => subject.type === "account" ? client.account(subject.id, options) : client[subject.type](subject.id, options);
-    for (let dossier = new Dossier(client.genesis, [], []); ; ) {
+    const dossier = new Dossier(client.genesis);
+    for (; ; ) {
       try {
         return new _Draft(body, dossier, /* @__PURE__ */ new Map());
       } catch (error) {
         if (!(error instanceof UnprovenError)) throw error;
-        dossier = dossier.with(error.subject, (await read(error.subject)).proof);
+        const { type, id } = error.subject;
+        if (type === "account") dossier.addAccount((await client.account(id, options)).proof);
+        else dossier.addRecord((await client[type](id, options)).proof);
       }
     }
   }
@@ -3476,8 +3480,9 @@ var Draft = class _Draft {
       wellFormed(signature2.length === 64 && !signatures.has(key), "a signature is broken, or is given twice");
       signatures.set(key, toHex(signature2));
     }
-    const bytesIn = (name) => textsIn(proofs, name).map(fromBase64);
-    const dossier = new Dossier(genesis, bytesIn("accounts"), bytesIn("records"));
+    const dossier = new Dossier(genesis);
+    for (const proof of textsIn(proofs, "accounts")) dossier.addAccount(fromBase64(proof));
+    for (const proof of textsIn(proofs, "records")) dossier.addRecord(fromBase64(proof));
     return new _Draft(decode(Body, fromBase64(textIn(file, "body"))), dossier, signatures);
   }
   /** The keys that have yet to sign. */
