@@ -39,3 +39,10 @@ Java, but it would make every verifier asynchronous for a gain that no user of t
 - **Pages, not server-sent events.** `follow` asks for one proven page after another. A stream can go quiet without proving
   that nothing happened; an empty page comes with a fresh seal.
 - **The bundle is committed**, so that running a ledger needs no Node. It is not minified, and a test rebuilds it and compares.
+
+## What the tests missed at first
+
+Changing every byte of every proof found nothing, and says less than it seems to: a hash catches all such changes, whatever
+else is left unchecked. So checks were removed by hand, one at a time, 19 in all. The offline tests missed seven. Six needed
+a proof that is *genuine but about something else*, such as another member's entry in a feed, or a true statement of a shorter
+period, and now have tests. The seventh, that a subtree's records lie on the way to the key, is implied by the hashes.

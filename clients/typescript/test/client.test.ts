@@ -13,10 +13,12 @@ import {
   NoAnswerError,
   Transaction,
   toBase64,
+  toHex,
+  verifyStatement,
 } from '../src/index.ts';
 import { folderFloor } from '../src/node.ts';
 import { absenceReply, NOW_MILLIS, receiptOf, receiptReply, rowReply, transfer } from './sample-ledger.ts';
-import { GENESIS } from './vectors.ts';
+import { GENESIS, historyVector } from './vectors.ts';
 
 type Scripted = object | Error | Promise<object>;
 
@@ -209,4 +211,21 @@ describe('a read', () => {
   test("of a misspelt asset is the caller's mistake, not the gateway's", async () => {
     await assert.rejects(clientOf([{}]).client.asset('usd'), MalformedError);
   });
+});
+
+describe('a statement', () => {
+  const proof = historyVector('statement-past');
+  const { account, fromMillis, toMillis } = verifyStatement(GENESIS, proof).value;
+  const { client } = clientOf([{ proof: { statement: toHex(proof) } }]);
+  const wrongSubject = { name: 'GatewayLiedError', fault: 'wrong-subject' };
+
+  test('is of the account and the period that were asked for', async () => {
+    assert.deepEqual((await client.statement(account.number, { fromMillis, toMillis })).value?.account, account);
+    await assert.rejects(client.statement(account.number + 1n, { fromMillis, toMillis }), wrongSubject);
+    await assert.rejects(client.statement(account.number, { toMillis }), wrongSubject);
+    await assert.rejects(client.statement(account.number, { fromMillis }), wrongSubject);
+  });
+
+  test('is not denied to an account that exists', () =>
+    assert.rejects(clientOf([rowReply(3, 5n)]).client.statement(2), wrongSubject));
 });

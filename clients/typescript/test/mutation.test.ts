@@ -4,7 +4,6 @@ import { decode } from '../src/codec/layout.ts';
 import { isVerdict } from '../src/errors.ts';
 import {
   fromBase64,
-  fromHex,
   Transaction,
   verifyAccount,
   verifyFeedPage,
@@ -18,10 +17,9 @@ import { checkExpiry, checkReceipt, Receipt } from '../src/proof/receipt.ts';
 import { checkRecord, RecordProof } from '../src/proof/register.ts';
 import { Signatures } from '../src/proof/seal.ts';
 import { absenceReply, rowReply } from './sample-ledger.ts';
-import { GENESIS, rowsOf, tradeVector, vector } from './vectors.ts';
+import { GENESIS, historyVector, tradeVector, vector } from './vectors.ts';
 
 const ALONE = Transaction.parse(vector('transaction-alone'));
-const HISTORIES = new Map(rowsOf('docs/vectors/statements.csv').map(([name, , hex = '']) => [name, fromHex(hex)]));
 
 /** The proof holds as it is. With any one byte changed, cut short or lengthened, it gets a verdict and never a crash. */
 function assertEveryByteCounts(proof: Uint8Array, verify: (bytes: Uint8Array) => unknown): void {
@@ -68,13 +66,13 @@ test("every byte of a hold's and of an asset's proof counts", () => {
 });
 
 test('every byte of a page of a feed counts', () => {
-  const page = HISTORIES.get('feed-resumed') as Uint8Array;
+  const page = historyVector('feed-resumed');
   const { member, cursor } = decode(FeedProof, page);
   assertEveryByteCounts(page, (bytes) => verifyFeedPage(GENESIS, member, cursor, bytes));
 });
 
 test('every byte of a statement counts, but for its period: the same entries can be all those of another', () => {
-  const statement = HISTORIES.get('statement-past') as Uint8Array;
+  const statement = historyVector('statement-past');
   const period = statement.subarray(0, 16);
   assertEveryByteCounts(statement.subarray(16), (bytes) =>
     verifyStatement(GENESIS, Uint8Array.of(...period, ...bytes)),

@@ -1,16 +1,26 @@
 /** Proofs that are consistent with themselves, and so get past the hashes, but prove nothing. */
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { encode } from '../src/codec/layout.ts';
-import { hashOf, join } from '../src/crypto/hash.ts';
+import { decode, encode } from '../src/codec/layout.ts';
+import { hashOf, join, ZERO_HASH } from '../src/crypto/hash.ts';
 import { MerkleTree, rootFrom } from '../src/crypto/merkle.ts';
-import { MalformedError, verifyAccount, verifyRecord } from '../src/index.ts';
+import {
+  MalformedError,
+  signAll,
+  Transaction,
+  verifyAccount,
+  verifyReceiptFile,
+  verifyRecord,
+  writeReceiptFile,
+} from '../src/index.ts';
+import { entryHash } from '../src/ledger/entry.ts';
 import { emptyBook, Filed, RecordKey } from '../src/ledger/records.ts';
 import { AccountProof } from '../src/proof/account.ts';
+import { checkFeed, FeedProof } from '../src/proof/feed.ts';
 import { type ProvenRecords, RecordProof } from '../src/proof/register.ts';
-import { checkSeal, Signatures, Vote } from '../src/proof/seal.ts';
-import { rowReply, sealOf, signedBy } from './sample-ledger.ts';
-import { GENESIS } from './vectors.ts';
+import { BlockRecord, checkSeal, Signatures, Vote } from '../src/proof/seal.ts';
+import { NOW_MILLIS, receiptOf, rowReply, sealOf, signedBy, transfer } from './sample-ledger.ts';
+import { GENESIS, historyVector, sampleKey } from './vectors.ts';
 
 const SEAL = sealOf(3, {});
 
@@ -79,4 +89,35 @@ test('a path proves its leaf at one index only, in trees of every shape', () => 
       }
     });
   }
+});
+
+test("a feed cannot hold another member's entry, however genuine", () => {
+  const sample = decode(FeedProof, historyVector('feed-whole')).blocks[0]?.entries[0]?.entry;
+  assert.ok(sample);
+  const pageWithEntryOf = (member: number): FeedProof => {
+    const entry = { ...sample, member };
+    const book = { ...emptyBook(0), entries: 1 };
+    const empty = { block: ZERO_HASH, results: 0, resultsRoot: ZERO_HASH };
+    const record = { ...empty, height: 1, timeMillis: NOW_MILLIS, entries: 1, entriesRoot: entryHash(entry) };
+    const seal = sealOf(1, {
+      historyRoot: hashOf('leaf', BlockRecord, record),
+      registerRoot: hashOf('leaf', Filed, book),
+    });
+    const blocks = [{ block: { record, path: [] }, entries: [{ entry, index: 0, path: [] }] }];
+    return { member: 0, cursor: 0, blocks, book: { key: book, proven: { records: [book], path: [] }, seal } };
+  };
+
+  assert.equal(checkFeed(GENESIS, 0, 0, pageWithEntryOf(0)).nextCursor, 1);
+  assert.throws(() => checkFeed(GENESIS, 0, 0, pageWithEntryOf(1)), { fault: 'false-entries' });
+});
+
+test('a receipt file must hold a transaction that is truly signed, for this network', async () => {
+  const [payment, other] = [await transfer(1n), await transfer(2n)];
+  const [foreign] = await signAll(GENESIS, [{ ...payment.body, networkTag: '00000000' }], [sampleKey('account:1')]);
+  const isGenuine = (shown: Transaction) =>
+    verifyReceiptFile(GENESIS, writeReceiptFile(GENESIS, shown, receiptOf(shown.key, 'settled', 2))).genuine;
+
+  assert.equal(isGenuine(payment), true);
+  assert.equal(isGenuine(Transaction.of(payment.body, other.authorisations)), false);
+  assert.equal(isGenuine(foreign as Transaction), false);
 });

@@ -1,13 +1,20 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { fromHex, verifyStatementFile, writeStatementFile } from '../src/index.ts';
-import { GENESIS, rowsOf } from './vectors.ts';
+import { GENESIS, repositoryFile, rowsOf } from './vectors.ts';
 
 const PROOFS = rowsOf('docs/vectors/statements.csv')
   .filter(([name, verdict]) => name?.startsWith('statement-') && verdict === 'valid')
   .map(([, , hex = '']) => fromHex(hex));
 
 const isGenuine = (text: string) => verifyStatementFile(GENESIS, text).genuine;
+
+test('the published files, which Java wrote, hold and say the same', () => {
+  const json = verifyStatementFile(GENESIS, repositoryFile('docs/vectors/statement-file.json'));
+
+  assert.equal(json.genuine || json.reason, true);
+  assert.deepEqual(verifyStatementFile(GENESIS, repositoryFile('docs/vectors/statement-file.csv')), json);
+});
 
 test('a statement says the same as JSON and as CSV, also after a spreadsheet has saved it', () => {
   assert.ok(PROOFS.length >= 6);

@@ -30,6 +30,13 @@ export function tradeVector(layout: string, name: string): Uint8Array {
   return fromHex(hex);
 }
 
+/** A feed's or a statement's proof. */
+export function historyVector(name: string): Uint8Array {
+  const hex = rowsOf('docs/vectors/statements.csv').find((row) => row[0] === name)?.[2];
+  assert.ok(hex !== undefined, `there is no vector ${name}`);
+  return fromHex(hex);
+}
+
 /** The private key is the name, padded with zeros. */
 export function sampleKey(name: string): Signer {
   return signerFromSeed(toUtf8(name.padEnd(32, '\0')));
