@@ -79,7 +79,8 @@ final class GatewayCommand {
         private Credentials credentials() {
             try (Ledger ledger = Ledger.open(common.dir())) {
                 int member = ledger.auditor();
-                return new Credentials(ledger.genesis(), ledger.genesisFile(), member, ledger.clientKey(member));
+                return new Credentials(
+                        ledger.genesis(), ledger.genesisFile(), member, ledger.clientKey(member), ledger.wallet());
             }
         }
     }

@@ -3,8 +3,13 @@ package granary.gateway;
 import granary.client.GranaryClient;
 import granary.client.journal.Journal;
 import granary.gateway.api.AboutRoutes;
+import granary.gateway.api.DraftRoutes;
+import granary.gateway.api.HistoryRoutes;
+import granary.gateway.api.PayingRoutes;
 import granary.gateway.api.Reads;
+import granary.gateway.api.Scales;
 import granary.gateway.api.Services;
+import granary.gateway.api.StateRoutes;
 import granary.gateway.api.TransactionRoutes;
 import granary.gateway.http.Door;
 import granary.gateway.http.Failures;
@@ -103,7 +108,14 @@ public final class Gateway implements AutoCloseable {
     }
 
     private static List<Routes> routes(Services services, Credentials credentials) {
-        return List.of(new AboutRoutes(services, credentials.genesisFile()), new TransactionRoutes(services));
+        var scales = new Scales(services);
+        return List.of(
+                new AboutRoutes(services, credentials.genesisFile()),
+                new PayingRoutes(services, credentials.wallet(), scales),
+                new DraftRoutes(services, credentials.wallet()),
+                new TransactionRoutes(services),
+                new StateRoutes(services, scales),
+                new HistoryRoutes(services, scales));
     }
 
     private static void configure(JavalinConfig javalin) {

@@ -10,6 +10,8 @@ import granary.gateway.http.ProblemException;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
+import java.util.List;
+import java.util.function.Function;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What became of a transaction, as callers see it. */
@@ -28,6 +30,21 @@ final class OutcomeJson {
             json.put("height", saved.height()).put("position", saved.position());
         }
         return json;
+    }
+
+    static ObjectNode totals(List<Answer> answers) {
+        Function<Class<?>, Long> count =
+                kind -> answers.stream().filter(kind::isInstance).count();
+        long height = answers.stream()
+                .mapToLong(answer -> answer instanceof Answer.Saved saved ? saved.height() : 0)
+                .max()
+                .orElse(0);
+        return Json.object()
+                .put("settled", count.apply(Answer.Settled.class))
+                .put("refused", count.apply(Answer.Refused.class))
+                .put("expired", count.apply(Answer.Expired.class))
+                .put("unknown", count.apply(Answer.Unknown.class))
+                .put("height", height);
     }
 
     static ObjectNode proven(Answer answer) {

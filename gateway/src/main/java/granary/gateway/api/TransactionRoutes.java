@@ -8,28 +8,62 @@ import granary.gateway.http.Problem;
 import granary.gateway.http.Routes;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Hash;
 import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import granary.protocol.transaction.TransactionKey;
 import io.javalin.config.RoutesConfig;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Transactions that somebody else has signed. They bring their own ids, so the journal need not hold them. */
 public record TransactionRoutes(Services services) implements Routes {
     @Override
     public void addTo(RoutesConfig routes, Door door) {
         routes.post("/v1/transactions", door.admit(Lane.CARRYING, this::submit, "wait"));
+        routes.get(
+                "/v1/transactions/{origin}/{id}/{bodyHash}", door.admit(Lane.READING, this::outcome, "floor", "wait"));
     }
 
     private void submit(Call call) {
         Transaction transaction = verified(call.body(List.of("transaction")).text("transaction"));
-        Answer answer = services.journal()
-                .answer(transaction.key())
-                .orElseGet(() ->
-                        services.client().submit(transaction, call.timeLeft()).join());
+        Answer answer = ask(transaction.key(), () -> services.client().submit(transaction, call.timeLeft()));
+        OutcomeJson.report(call, answer, transaction, services.genesis());
+    }
+
+    /** An outcome is final, so it is as true at the caller's floor as at any other height. */
+    private void outcome(Call call) {
+        TransactionKey key = keyIn(call);
+        Answer answer = ask(key, () -> services.client().outcome(key, call.timeLeft()));
+        if (answer instanceof Answer.Unknown) {
+            call.answerUnknown(OutcomeJson.brief(answer));
+        } else {
+            call.answer(OutcomeJson.proven(answer));
+        }
+    }
+
+    /** The answer is not filed, or a caller with no token could fill the disk. */
+    private Answer ask(TransactionKey key, Supplier<CompletableFuture<Answer>> question) {
+        Answer answer =
+                services.journal().answer(key).orElseGet(() -> question.get().join());
         if (answer instanceof Answer.Saved saved) {
             services.reads().shown(saved.receipt().seal().height());
         }
-        OutcomeJson.report(call, answer, transaction, services.genesis());
+        return answer;
+    }
+
+    /** From a path with {@code origin}, {@code id} and {@code bodyHash}. */
+    public static TransactionKey keyIn(Call call) {
+        try {
+            return new TransactionKey(
+                    Long.parseLong(call.path("origin")),
+                    TransactionId.parse(call.path("id")),
+                    Hash.at(Call.hex32("bodyHash", call.path("bodyHash")), 0));
+        } catch (NumberFormatException e) {
+            throw Problem.BAD_REQUEST.because("'origin' must be a whole number");
+        }
     }
 
     /** A forgery is stopped here, since dispersers hold it against the member whose gateway sent it. */

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -46,6 +47,15 @@ public final class Call {
 
     public Optional<Long> queryNumber(String name) {
         return query(name).map(text -> number(name, text));
+    }
+
+    /** One of these words, and the first if none is given. */
+    public String choice(String name, String... words) {
+        String word = query(name).orElse(words[0]);
+        if (!List.of(words).contains(word)) {
+            throw Problem.BAD_REQUEST.because("'" + name + "' must be " + String.join(" or ", words));
+        }
+        return word;
     }
 
     public String path(String name) {
@@ -101,6 +111,13 @@ public final class Call {
             throw Problem.BAD_REQUEST.because("'" + name + "' must be a whole number that is not negative");
         }
         return Long.parseLong(text);
+    }
+
+    public static byte[] hex32(String name, String text) {
+        if (!text.matches("\\p{XDigit}{64}")) {
+            throw Problem.BAD_REQUEST.because("'" + name + "' takes 64 hexadecimal digits");
+        }
+        return HexFormat.of().parseHex(text);
     }
 
     public static long millis(String name, String text) {

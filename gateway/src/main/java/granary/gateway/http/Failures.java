@@ -1,6 +1,7 @@
 package granary.gateway.http;
 
 import granary.client.journal.KeyReusedException;
+import granary.client.trade.TradeException;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.port.DiskDamagedException;
 import granary.runtime.disk.DiskFailedException;
@@ -9,6 +10,7 @@ import io.javalin.http.HttpResponseException;
 import io.javalin.http.MethodNotAllowedResponse;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,16 +40,40 @@ public final class Failures {
         config.jetty.modifyServer(server -> server.setErrorHandler(Failures::notEvenHttp));
     }
 
-    private ProblemException problem(Throwable failure) {
+    /** Empty for what is neither the caller's mistake nor the ledger's silence. */
+    public static Optional<ProblemException> foreseen(Throwable failure) {
         String detail = String.valueOf(failure.getMessage());
         return switch (failure) {
-            case ProblemException problem -> problem;
-            case CompletionException wrapped when wrapped.getCause() != null -> problem(wrapped.getCause());
-            case KeyReusedException _ -> Problem.KEY_REUSED.because(detail);
-            case MalformedException _ -> Problem.BAD_REQUEST.because(detail);
-            case TimeoutException _ -> Problem.UNANSWERED.because(detail);
-            case DiskFailedException _, DiskDamagedException _ -> logged(Problem.JOURNAL_FAILED, failure);
-            default -> logged(Problem.INTERNAL, failure);
+            case ProblemException problem -> Optional.of(problem);
+            case CompletionException wrapped ->
+                Optional.ofNullable(wrapped.getCause()).flatMap(Failures::foreseen);
+            case TradeException trade -> Optional.of(of(trade.reason()).because(detail));
+            case KeyReusedException _ -> Optional.of(Problem.KEY_REUSED.because(detail));
+            case MalformedException _ -> Optional.of(Problem.BAD_REQUEST.because(detail));
+            case TimeoutException _ -> Optional.of(Problem.UNANSWERED.because(detail));
+            default -> Optional.empty();
+        };
+    }
+
+    private ProblemException problem(Throwable failure) {
+        boolean ofDisk = failure instanceof DiskFailedException || failure instanceof DiskDamagedException;
+        return foreseen(failure).orElseGet(() -> logged(ofDisk ? Problem.JOURNAL_FAILED : Problem.INTERNAL, failure));
+    }
+
+    private static Problem of(TradeException.Reason reason) {
+        return switch (reason) {
+            case MALFORMED -> Problem.BAD_REQUEST;
+            case BAD_AMOUNT -> Problem.BAD_AMOUNT;
+            case WRONG_SCALE -> Problem.WRONG_SCALE;
+            case WRONG_ASSET -> Problem.WRONG_ASSET;
+            case UNKNOWN_ACCOUNT -> Problem.UNKNOWN_ACCOUNT;
+            case UNKNOWN_ASSET -> Problem.UNKNOWN_ASSET;
+            case UNKNOWN_HOLD -> Problem.UNKNOWN_HOLD;
+            case MISSING_SIGNER -> Problem.MISSING_SIGNER;
+            case NOT_A_SIGNER -> Problem.NOT_A_SIGNER;
+            case BAD_DRAFT -> Problem.BAD_DRAFT;
+            case TOO_LARGE -> Problem.TOO_LARGE;
+            case UNANSWERED -> Problem.UNANSWERED;
         };
     }
 

@@ -69,7 +69,10 @@ public final class Json {
             }
             return json;
         } catch (JacksonException e) {
-            throw Problem.BAD_JSON.because(String.valueOf(e.getOriginalMessage()));
+            String why =
+                    String.valueOf(e.getOriginalMessage()).replaceFirst(" \\((start marker|for \\w+ starting).*", "");
+            throw Problem.BAD_JSON.because(
+                    e.getLocation() == null ? why : why + " (" + e.getLocation().offsetDescription() + ")");
         }
     }
 }

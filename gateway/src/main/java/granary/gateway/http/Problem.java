@@ -23,6 +23,7 @@ public enum Problem {
     UNKNOWN_HOLD(422, Retry.CORRECTED, "The request names a hold that is not on file"),
     WRONG_ASSET(422, Retry.CORRECTED, "An account holds another asset than the one named"),
     MISSING_SIGNER(422, Retry.CORRECTED, "The gateway does not hold a key that must sign"),
+    NOT_A_SIGNER(422, Retry.CORRECTED, "The draft has no use for that key"),
     EXPIRED(422, Retry.NEW_KEY, "The transaction did not run within its window, and never will"),
     BUSY(429, Retry.SAME, "Too many requests of this kind are in progress"),
     INTERNAL(500, Retry.SAME, "The gateway has a fault, and the outcome is unknown"),

@@ -1,0 +1,457 @@
+package granary.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.cli.GatewayCaller.Reply;
+import granary.client.Finding;
+import granary.client.GranaryClient;
+import granary.client.ReceiptFile;
+import granary.client.StatementFile;
+import granary.client.journal.Journal;
+import granary.gateway.Credentials;
+import granary.gateway.Gateway;
+import granary.gateway.GatewayConfig;
+import granary.member.node.Address;
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.Reader;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.GenesisFile;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.register.AccountProof;
+import granary.protocol.state.Outcome;
+import granary.protocol.state.Receipt;
+import granary.protocol.statement.FeedPage;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import granary.protocol.verify.Verifier;
+import granary.runtime.ClientRuntime;
+import granary.testbed.local.LocalGateway;
+import granary.testbed.local.LocalNetwork;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The gateway that {@code up} starts, on one small network. Each test has accounts of its own. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(600)
+class GatewayIT {
+    private static final Duration PATIENCE = Duration.ofSeconds(120);
+    private static final long OPENING = 1_000_000;
+    private static final String TRANSFERS = "/v1/transfers";
+    private static final String BULK = "/v1/transfers/bulk";
+
+    private LocalNetwork network;
+    private Verifier verifier;
+    private LocalGateway process;
+    private GatewayCaller gateway;
+    private ClientRuntime runtime;
+    private GranaryClient client;
+
+    @BeforeAll
+    void up(@TempDir Path dir) {
+        JsonNode status = granary(dir, "up", "--accounts", "1000");
+        network = LocalNetwork.open(dir);
+        verifier = new Verifier(network.genesis(), Ed25519.SCHEME);
+        process = new LocalGateway(dir);
+        gateway = callerFor(status);
+        runtime = new ClientRuntime(1);
+        client = GranaryClient.connect(runtime, verifier, 0, network.keys().memberClient(0));
+    }
+
+    @AfterAll
+    void down() {
+        granary(network.dir(), "down");
+        gateway.close();
+        runtime.close();
+        network.close();
+        assertThat(process.process()).isEmpty();
+    }
+
+    @Test
+    void itSaysWhichNetworkItServes() {
+        assertThat(GenesisFile.parse(gateway.get("/v1/genesis").text().getBytes(StandardCharsets.UTF_8))
+                        .network()
+                        .toString())
+                .isEqualTo(network.genesis().network().toString())
+                .isEqualTo(gateway.get("/health").ok().get("network").stringValue());
+        assertThat(gateway.get("/v1/errors").ok().get("errors")).isNotEmpty();
+    }
+
+    @Test
+    void aKeyPaysOnceHoweverOftenAndHoweverAtOnceItIsSent() {
+        List<CompletableFuture<Reply>> copies = IntStream.range(0, 20)
+                .mapToObj(_ -> gateway.signed(TRANSFERS, "invoice 1", transfer(10, 11, "500")))
+                .toList();
+        JsonNode paid = copies.getFirst().join().ok();
+
+        assertThat(copies).allSatisfy(copy -> assertThat(gist(copy.join().ok())).isEqualTo(gist(paid)));
+        assertThat(gist(gateway.signed(TRANSFERS, "\"invoice 1\"", "{'amount':'500','to':11,'from':10}")
+                        .join()
+                        .ok()))
+                .isEqualTo(gist(paid));
+        gateway.signed(TRANSFERS, "invoice 1", transfer(10, 11, "501")).join().problem("key-reused");
+        assertThat(gateway.balance(11)).isEqualTo("1000500");
+        assertThat(ReceiptFile.check(paid.get("receipt").toString(), verifier)).isInstanceOf(Finding.Genuine.class);
+    }
+
+    @Test
+    void aPayeeFindsItsReceiptThroughItsFeedAndTheStatementVerifies() {
+        long cursor = gateway.get("/v1/members/21").ok().get("entries").longValue();
+        gateway.signed(TRANSFERS, transfer(20, 21, "70")).ok();
+
+        JsonNode page = gateway.get("/v1/members/21/entries?cursor=" + cursor).ok();
+        JsonNode entry = page.get("entries").get(0);
+        Receipt receipt = proofIn(gateway.get(pathOf(entry)).ok(), Receipt::read);
+
+        assertThat(entry.get("amount").stringValue()).isEqualTo("70");
+        verifier.statements().feed(proofIn(page, FeedPage::read)).orThrow();
+        assertThat(verifier.execution().receipt(receipt).orThrow().value().outcome())
+                .isEqualTo(Outcome.SETTLED);
+        for (String format : List.of("json", "csv")) {
+            String statement =
+                    gateway.get("/v1/accounts/21/statement?format=" + format).text();
+            assertThat(StatementFile.check(statement, verifier)).isInstanceOf(Finding.Genuine.class);
+            assertThat(statement).contains("1000070");
+        }
+    }
+
+    @Test
+    void theStreamResumesAcrossAKillWithNoGapAndNoRepeat() {
+        long start = gateway.get("/v1/members/31").ok().get("entries").longValue();
+        var sequences = new ArrayList<Long>();
+        try (Stream<JsonNode> pages =
+                gateway.follow("/v1/members/31/feed?cursor=" + start, "Accept", "text/event-stream")) {
+            gateway.signed(BULK, bulk(1500, _ -> transfer(30, 31, "1"))).ok();
+            sequences.addAll(sequencesIn(pages.findFirst().orElseThrow()).toList());
+        }
+        killAndStartAgain();
+        gateway.signed(TRANSFERS, transfer(30, 31, "1")).ok();
+        try (Stream<JsonNode> pages =
+                gateway.follow("/v1/members/31/feed?cursor=0", "Last-Event-ID", "" + (sequences.getLast() + 1))) {
+            sequences.addAll(pages.flatMap(GatewayIT::sequencesIn)
+                    .limit(1501 - sequences.size())
+                    .toList());
+        }
+
+        assertThat(sequences)
+                .isEqualTo(LongStream.range(start, start + 1501).boxed().toList());
+    }
+
+    @Test
+    void aTradeIsDraftedSignedAndSentAndItsHoldIsSpentOnlyOnce() {
+        long buyer = issue("USD@41", 2, 41, "100.00");
+        long seller = open("USD@41", 1);
+        JsonNode drafted =
+                gateway.post("/v1/drafts", """
+                        {'memo': 'lot 7', 'operations': [
+                          {'type': 'transfer', 'from': 50, 'to': 51, 'amount': '9', 'asset': 'UNIT'},
+                          {'type': 'place-hold', 'from': %d, 'to': %d, 'amount': '12.50', 'asset': 'USD@41', 'poster': 50, 'releaser': 51}]}
+                        """.formatted(buyer, seller)).ok();
+        Map<String, JsonNode> draft = Map.of("draft", drafted.get("draft"));
+        assertThat(gateway.post("/v1/drafts/explain", draft).ok().get("text").stringValue())
+                .contains("12.50", "lot 7");
+        assertThat(drafted.get("missing")).hasSize(2);
+        gateway.post("/v1/drafts/sign", draft).problem("no-token");
+
+        var signed = Map.of(
+                "transaction", gateway.signed("/v1/drafts/sign", draft).ok().get("transaction"));
+        JsonNode settled = gateway.post("/v1/transactions", signed).ok();
+
+        assertThat(gist(gateway.post("/v1/transactions", signed).ok())).isEqualTo(gist(settled));
+        String hold =
+                settled.get("origin").stringValue() + "." + settled.get("id").stringValue() + ".1";
+        assertThat(gateway.get("/v1/holds/" + hold).ok().get("remaining").stringValue())
+                .isEqualTo("12.50");
+        String post = "{'type': 'post-hold', 'hold': '%s', 'amount': '12.50', 'asset': 'USD@41'}".formatted(hold);
+        gateway.operate(post).ok();
+        gateway.operate(post).problem("refused:hold-spent");
+        assertThat(Stream.of(buyer, seller, 51L).map(gateway::balance)).containsExactly("87.50", "12.50", "1000009");
+        assertThat(gateway.get("/v1/holds/" + hold).ok().get("state").stringValue())
+                .isEqualTo("posted");
+        assertThat(gateway.get("/v1/assets/USD@41").ok().get("issued").stringValue())
+                .isEqualTo("100.00");
+        assertThat(gateway.get("/v1/assets").ok().get("assets").toString()).contains("USD@41");
+        assertThat(gateway.get("/v1/members/1/entries").ok().findValuesAsString("amount"))
+                .contains("12.50");
+    }
+
+    @Test
+    void badInputGetsAClearErrorAndChangesNothing() {
+        long euros = issue("EUR@42", 2, 42, "10.00");
+        gateway.operate("{'type': 'set-status', 'account': 62, 'status': 'frozen'}")
+                .ok();
+        gateway.operate("{'type': 'rekey', 'account': 63, 'keys': ['%s']}".formatted(keyOf(5000)))
+                .ok();
+        String good = transfer(60, 61, "5");
+        Map<String, String> mistakes = Map.ofEntries(
+                Map.entry("{'from': 60, 'to': 61", "bad-json"),
+                Map.entry(good + good, "bad-json"),
+                Map.entry("{'from': 60, 'to': 61, 'to': 62, 'amount': '5'}", "bad-json"),
+                Map.entry("{'from': 60, 'to': 61, 'amount': 5}", "bad-request"),
+                Map.entry("{'from': 60.0, 'to': 61, 'amount': '5'}", "bad-request"),
+                Map.entry("{'from': 60, 'to': 61, 'amount': '5', 'assett': 'UNIT'}", "bad-request"),
+                Map.entry("{'from': 60, 'to': 61, 'amount': '5', 'asset': 'EUR@42'}", "wrong-asset"),
+                Map.entry("{'from': 60, 'to': 61, 'amount': '5'" + " ".repeat(70_000) + "}", "too-large"),
+                Map.entry(transfer(60, 61, "-5"), "bad-amount"),
+                Map.entry(transfer(60, 61, "5e2"), "bad-amount"),
+                Map.entry(transfer(euros, 61, "1.005"), "wrong-scale"),
+                Map.entry(transfer(777_777, 61, "5"), "unknown-account"),
+                Map.entry(transfer(63, 61, "5"), "missing-signer"),
+                Map.entry(transfer(60, euros, "5"), "refused:wrong-asset"),
+                Map.entry(transfer(60, 62, "5"), "refused:account-frozen"),
+                Map.entry(transfer(60, 61, "1000001"), "refused:insufficient-funds"));
+
+        mistakes.forEach((body, code) -> gateway.signed(TRANSFERS, body).problem(code));
+        gateway.post(TRANSFERS, good).problem("no-token");
+        gateway.signed(TRANSFERS, "", good).join().problem("bad-idempotency-key");
+        assertThat(gateway.signed(BULK, bulk(3, index -> index < 2 ? good : transfer(60, 61, "0.5")))
+                        .problem("wrong-scale")
+                        .toString())
+                .contains("transfers[2]");
+        gateway.signed(BULK, bulk(10_001, _ -> good)).problem("too-large");
+        gateway.operate("{'type': 'transfer', 'from': 63, 'to': 61, 'amount': '5', 'asset': 'UNIT'}")
+                .problem("missing-signer");
+        gateway.operate(
+                        "{'type': 'place-hold', 'from': 60, 'to': 61, 'amount': '5', 'asset': 'UNIT', 'poster': 60, 'releaser': 60, 'expires': '2020-01-01T00:00:00Z'}")
+                .problem("refused:hold-expired");
+        gateway.post("/v1/drafts/explain", "{'draft': {}}").problem("bad-draft");
+        gateway.post("/v1/transactions", Map.of("transaction", forged())).problem("bad-transaction");
+        gateway.get("/v1/accounts/60?flor=1").problem("bad-request");
+        assertThat(proofIn(gateway.get("/v1/accounts/777777").problem("not-found"), AccountProof::read)
+                        .account())
+                .isEmpty();
+
+        assertThat(Stream.of(60L, 61L, 62L, 63L).map(gateway::balance)).containsOnly("1000000");
+        assertThat(gateway.balance(euros)).isEqualTo("10.00");
+    }
+
+    @Test
+    void eachTransferInBulkHasItsOwnOutcomeAndProof() {
+        JsonNode answer = gateway.signed(
+                        BULK + "?proofs=true", bulk(300, index -> transfer(70, index == 7 ? 70 : 71, "2")))
+                .ok();
+
+        assertThat(answer.get("settled").intValue()).isEqualTo(299);
+        assertThat(answer.at("/results/7/outcome").stringValue()).isEqualTo("refused:same-account");
+        verifier.execution()
+                .receipt(proofIn(answer.at("/results/299"), Receipt::read))
+                .orThrow();
+        assertThat(gateway.balance(71)).isEqualTo("1000598");
+    }
+
+    @Test
+    void anExpiredTransferIsReportedSoAndNeverSignedAgain() {
+        String late = "{'from': 80, 'to': 81, 'amount': '5', 'id': '%s'}"
+                .formatted(TransactionId.at(System.currentTimeMillis() - 400_000, new SplittableRandom(1)));
+
+        JsonNode first =
+                gateway.signed(TRANSFERS + "?wait=120", "late", late).join().problem("expired");
+
+        assertThat(gateway.signed(TRANSFERS, "late", late).join().json()).isEqualTo(first);
+        assertThat(gateway.balance(81)).isEqualTo("1000000");
+    }
+
+    @Test
+    void aBulkThatRanWhileTheGatewayWasDeadIsNotPaidAgain() {
+        String request = bulk(4000, index -> transfer(100 + index % 400, 90, "1"));
+        List<NodeId> quorumBreakers = List.of(NodeId.ordering(0), NodeId.ordering(1));
+        CompletableFuture<Reply> cutOff;
+        network.pause(quorumBreakers);
+        try {
+            cutOff = gateway.signed(BULK + "?wait=120", "harvest", request);
+            Reply unknown =
+                    gateway.signed(BULK + "?wait=10", "harvest", request).join();
+            assertThat(unknown.status()).as(unknown.text()).isEqualTo(202);
+            assertThat(unknown.json().get("unknown").intValue()).isEqualTo(4000);
+            process.kill();
+        } finally {
+            network.resume(quorumBreakers);
+        }
+        assertThat(cutOff).failsWithin(PATIENCE);
+        awaitAPaymentTo(90);
+
+        paysExactlyOnceAfterARestart("harvest", request, 90, 4000);
+    }
+
+    @Test
+    void aBulkThatIsKilledAsItsFirstPaymentLandsIsPaidExactlyOnce() {
+        String request = bulk(10_000, index -> transfer(500 + index % 400, 91, "1"));
+        var _ = gateway.signed(BULK, "payroll", request);
+        awaitAPaymentTo(91);
+
+        paysExactlyOnceAfterARestart("payroll", request, 91, 10_000);
+    }
+
+    @Test
+    void whatWasShownIsOnDiskWhenTheGatewayIsKilled() {
+        JsonNode paid =
+                gateway.signed(TRANSFERS, "shown", transfer(92, 93, "5")).join().ok();
+        assertThat(floorAfterAKill()).isGreaterThanOrEqualTo(paid.get("height").longValue());
+        assertThat(gateway.balance(93)).isEqualTo("1000005");
+        assertThat(gateway.signed(TRANSFERS, "shown", transfer(92, 93, "5"))
+                        .join()
+                        .ok())
+                .isEqualTo(paid);
+
+        long later = gateway.get("/health").ok().get("height").longValue() + 1;
+        long read = gateway.get("/v1/accounts/93?wait=120&floor=" + later)
+                .ok()
+                .get("height")
+                .longValue();
+        assertThat(floorAfterAKill()).isGreaterThanOrEqualTo(read).isGreaterThanOrEqualTo(later);
+    }
+
+    @Test
+    void theFloorOnDiskBindsEveryReadButACallersFloorBindsOnlyItsOwn(@TempDir Path other) {
+        gateway.get("/v1/accounts/1?wait=3&floor=999999999").problem("below-floor");
+        gateway.get("/v1/accounts/1").ok();
+
+        GatewayConfig config = GatewayConfig.of(other).listeningAt(new Address("127.0.0.1", 0));
+        try (Journal journal = Journal.open(config.data().resolve("journal"), network.genesis())) {
+            journal.raiseFloor(999_999_999);
+        }
+        var credentials = new Credentials(
+                network.genesis(), network.genesisFile(), 1, network.keys().memberClient(1), network.wallet());
+        try (Gateway ahead = Gateway.start(config, credentials);
+                var caller = new GatewayCaller("http://127.0.0.1:" + ahead.port(), config.tokenFile())) {
+            caller.get("/v1/accounts/1?wait=6").problem("unanswered");
+        }
+    }
+
+    private void paysExactlyOnceAfterARestart(String key, String request, long payee, int transfers) {
+        killAndStartAgain();
+        JsonNode answer =
+                gateway.signed(BULK + "?wait=120", key, request).join().ok();
+
+        assertThat(answer.get("settled").intValue()).isEqualTo(transfers);
+        assertThat(gateway.signed(BULK, key, request).join().ok()).isEqualTo(answer);
+        assertThat(gateway.balance(payee)).isEqualTo(Long.toString(OPENING + transfers));
+    }
+
+    private void awaitAPaymentTo(long payee) {
+        while (client.account(payee, PATIENCE).join().account().orElseThrow().balance() == OPENING) {
+            LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+        }
+    }
+
+    private long floorAfterAKill() {
+        process.kill();
+        try (Journal journal = Journal.open(network.dir().resolve("gateway/journal"), network.genesis())) {
+            return journal.floor();
+        } finally {
+            killAndStartAgain();
+        }
+    }
+
+    private void killAndStartAgain() {
+        process.kill();
+        gateway.close();
+        gateway = callerFor(granary(network.dir(), "gateway", "start"));
+    }
+
+    /** Returns a new account that holds all of it. */
+    private long issue(String asset, int scale, long issuer, String amount) {
+        gateway.operate("{'type': 'define-asset', 'asset': '%s', 'currency': 'money', 'scale': %d, 'issuer': %d}"
+                        .formatted(asset, scale, issuer))
+                .ok();
+        long holder = open(asset, 2);
+        gateway.operate("{'type': 'issue', 'asset': '%s', 'to': %d, 'amount': '%s'}".formatted(asset, holder, amount))
+                .ok();
+        return holder;
+    }
+
+    private long open(String asset, int member) {
+        long number =
+                gateway.get("/v1/members/" + member).ok().get("next_account").longValue();
+        gateway.operate("{'type': 'open-account', 'account': %d, 'asset': '%s', 'keys': ['%s']}"
+                        .formatted(number, asset, keyOf(number)))
+                .ok();
+        return number;
+    }
+
+    private PublicKey keyOf(long account) {
+        return network.keys().account(account).publicKey();
+    }
+
+    private String forged() {
+        var id = TransactionId.at(System.currentTimeMillis(), new SplittableRandom(2));
+        var body = Body.transfer(network.genesis(), id, keyOf(60), new Operation.Transfer(60, 61, 5), Bytes.EMPTY);
+        return Base64.getEncoder()
+                .encodeToString(Transaction.signAlone(
+                                network.genesis(), body, network.keys().account(61))
+                        .bytes()
+                        .array());
+    }
+
+    private static String transfer(long from, long to, String amount) {
+        return "{'from': %d, 'to': %d, 'amount': '%s'}".formatted(from, to, amount);
+    }
+
+    private static String bulk(int transfers, IntFunction<String> transfer) {
+        return IntStream.range(0, transfers)
+                .mapToObj(transfer)
+                .collect(Collectors.joining(", ", "{'transfers': [", "]}"));
+    }
+
+    private static String pathOf(JsonNode key) {
+        return Stream.of("origin", "id", "body_hash")
+                .map(name -> key.get(name).stringValue())
+                .collect(Collectors.joining("/", "/v1/transactions/", ""));
+    }
+
+    /** All that is the same in every proof of one result. */
+    private static String gist(JsonNode outcome) {
+        return pathOf(outcome) + outcome.get("outcome") + outcome.get("height") + ":" + outcome.get("position");
+    }
+
+    private static Stream<Long> sequencesIn(JsonNode page) {
+        return page.get("entries")
+                .valueStream()
+                .map(entry -> entry.get("sequence").longValue());
+    }
+
+    private static <T> T proofIn(JsonNode answer, Function<Reader, T> read) {
+        return Reader.decode(Base64.getDecoder().decode(answer.get("proof").stringValue()), read);
+    }
+
+    private static GatewayCaller callerFor(JsonNode status) {
+        return new GatewayCaller(
+                status.get("gateway").stringValue(),
+                Path.of(status.get("gateway_token_file").stringValue()));
+    }
+
+    private static JsonNode granary(Path dir, String... words) {
+        var out = new StringWriter();
+        String[] all = Stream.concat(Stream.of(words), Stream.of("--json", "--dir", dir.toString()))
+                .toArray(String[]::new);
+        assertThat(Granary.commandLine().setOut(new PrintWriter(out)).execute(all))
+                .isZero();
+        return JsonMapper.shared().readTree(out.toString());
+    }
+}

@@ -1,0 +1,177 @@
+package granary.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.client.journal.Journal;
+import granary.client.journal.KeyReusedException;
+import granary.protocol.crypto.Signatures;
+import granary.protocol.crypto.Signer;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionKey;
+import granary.runtime.SetupException;
+import granary.runtime.disk.DiskFailedException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JournalTest {
+    private static final byte[] REQUEST = "pay 5".getBytes(UTF_8);
+    private static final Signer PAYER = SampleGenesis.signer("payer");
+
+    @TempDir
+    Path dir;
+
+    private final AtomicInteger signings = new AtomicInteger();
+
+    @Test
+    void aKeyIsSignedForOnceInAllTheJournalsLives() {
+        List<Transaction> first;
+        try (Journal journal = open(dir)) {
+            first = journal.signOnce("key", REQUEST, this::sign);
+            assertThat(journal.signOnce("key", REQUEST, this::sign)).isEqualTo(first);
+        }
+        try (Journal journal = open(dir)) {
+            assertThat(journal.signOnce("key", REQUEST, this::sign)).isEqualTo(first);
+            assertThatThrownBy(() -> journal.signOnce("key", "pay 6".getBytes(UTF_8), this::sign))
+                    .isInstanceOf(KeyReusedException.class);
+            assertThat(signings).hasValue(1);
+            assertThat(journal.signOnce("another", REQUEST, this::sign)).isNotEqualTo(first);
+        }
+    }
+
+    @Test
+    void callersThatRaceWithOneKeyAllGetTheSameTransactions() throws Exception {
+        try (Journal journal = open(dir);
+                var threads = Executors.newFixedThreadPool(16)) {
+            List<Callable<List<Transaction>>> callers = IntStream.range(0, 320)
+                    .<Callable<List<Transaction>>>mapToObj(
+                            caller -> () -> journal.signOnce("key " + caller / 16, REQUEST, this::sign))
+                    .toList();
+
+            assertThat(threads.invokeAll(callers).stream()
+                            .map(Future::resultNow)
+                            .distinct())
+                    .hasSize(20);
+            assertThat(signings).hasValue(20);
+        }
+    }
+
+    @Test
+    void aRequestThatCouldNotBeSignedLeavesItsKeyUnused() {
+        try (Journal journal = open(dir)) {
+            assertThatThrownBy(() -> journal.signOnce("key", new byte[0], () -> {
+                        throw new IllegalArgumentException("no such account");
+                    }))
+                    .hasMessage("no such account");
+
+            assertThat(journal.signed("key")).isEmpty();
+            assertThat(journal.signOnce("key", REQUEST, this::sign)).hasSize(1);
+        }
+    }
+
+    @Test
+    void onlyFinalAnswersAreFiledAndAnExpiredTransactionIsNotSignedAgain() {
+        try (Journal journal = open(dir)) {
+            List<Transaction> signed = journal.signOnce("key", REQUEST, this::sign);
+            TransactionKey key = signed.getFirst().key();
+            journal.remember(List.of(new Answer.Unknown(key)));
+            assertThat(journal.answer(key)).isEmpty();
+
+            var expired = new Answer.Expired(key, Signatures.of(new TreeMap<>(Map.of(1, PAYER.sign(REQUEST)))));
+            journal.remember(List.of(expired));
+
+            assertThat(journal.answer(key)).contains(expired);
+            assertThat(journal.signOnce("key", REQUEST, this::sign)).isEqualTo(signed);
+        }
+    }
+
+    @Test
+    void theFloorOnlyRisesAndOutlivesTheProcess() {
+        try (Journal journal = open(dir)) {
+            LongStream.rangeClosed(1, 200).parallel().forEach(journal::raiseFloor);
+            journal.raiseFloor(7);
+        }
+        try (Journal journal = open(dir)) {
+            assertThat(journal.floor()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void aWriteTornByAPowerCutIsForgottenAndEarlierOnesAreKept(@TempDir Path crashed) throws IOException {
+        List<Transaction> kept;
+        try (Journal journal = open(dir)) {
+            kept = journal.signOnce("kept", REQUEST, this::sign);
+            byte[] markBefore = Files.readAllBytes(dir.resolve("db/SYNCED"));
+            journal.signOnce("torn", REQUEST, this::sign);
+            copyWithATornLog(crashed);
+            Files.write(crashed.resolve("db/SYNCED"), markBefore);
+        }
+        try (Journal journal = open(crashed)) {
+            assertThat(journal.signed("kept")).contains(kept);
+            assertThat(journal.signed("torn")).isEmpty();
+        }
+    }
+
+    @Test
+    void aJournalThatHasLostWhatItConfirmedIsRefused(@TempDir Path damaged) throws IOException {
+        try (Journal journal = open(dir)) {
+            journal.signOnce("confirmed", REQUEST, this::sign);
+            copyWithATornLog(damaged);
+        }
+
+        assertThatThrownBy(() -> open(damaged))
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining("missing");
+    }
+
+    @Test
+    void aJournalHasOneUserAtATimeAndSignsNothingOnceClosed() {
+        Journal journal = open(dir);
+        assertThatThrownBy(() -> open(dir)).hasMessageContaining("in use by another process");
+
+        journal.close();
+
+        assertThatThrownBy(() -> journal.signOnce("key", REQUEST, this::sign)).isInstanceOf(DiskFailedException.class);
+        assertThat(signings).hasValue(0);
+    }
+
+    private void copyWithATornLog(Path copy) throws IOException {
+        Path database = Files.createDirectory(copy.resolve("db"));
+        try (Stream<Path> files = Files.list(dir.resolve("db"))) {
+            for (Path file : files.toList()) {
+                Path copied = Files.copy(file, database.resolve(file.getFileName()));
+                if (file.toString().endsWith(".log")) {
+                    try (var log = FileChannel.open(copied, StandardOpenOption.WRITE)) {
+                        log.truncate(log.size() - 20);
+                    }
+                }
+            }
+        }
+    }
+
+    private static Journal open(Path folder) {
+        return Journal.open(folder, SampleGenesis.GENESIS);
+    }
+
+    private List<Transaction> sign() {
+        Body body = SampleGenesis.transfer(signings.incrementAndGet(), List.of(PAYER));
+        return List.of(Transaction.signAlone(SampleGenesis.GENESIS, body, PAYER));
+    }
+}

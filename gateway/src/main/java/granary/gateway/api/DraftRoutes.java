@@ -1,0 +1,91 @@
+package granary.gateway.api;
+
+import granary.client.Wallet;
+import granary.client.trade.Dossier;
+import granary.client.trade.Draft;
+import granary.client.trade.OperationJson;
+import granary.client.trade.PlainWords;
+import granary.gateway.http.Call;
+import granary.gateway.http.Door;
+import granary.gateway.http.Fields;
+import granary.gateway.http.Json;
+import granary.gateway.http.Lane;
+import granary.gateway.http.Problem;
+import granary.gateway.http.Routes;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signer;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.TransactionId;
+import io.javalin.config.RoutesConfig;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Transactions that several parties sign in turn. The gateway keeps no draft: each travels with its request. */
+public record DraftRoutes(Services services, Wallet wallet) implements Routes {
+    private static final List<String> ONE_DRAFT = List.of("draft");
+
+    @Override
+    public void addTo(RoutesConfig routes, Door door) {
+        routes.post("/v1/drafts", door.admit(Lane.CARRYING, this::draft, "wait"));
+        routes.post("/v1/drafts/explain", door.admit(Lane.CARRYING, call -> explain(call, draftIn(call))));
+        routes.post("/v1/drafts/sign", door.admit(Lane.SIGNING_DRAFTS, this::sign));
+    }
+
+    private void draft(Call call) {
+        Fields fields = call.body(List.of("operations", "memo", "opens", "signers"));
+        TransactionId id = fields.optionalText("opens")
+                .map(time -> Draft.idOpeningAt(services.genesis(), Call.millis("opens", time)))
+                .orElseGet(() -> Labels.of(fields, services.genesis()).id());
+        if (id.closesMillis(services.genesis().timing()) < System.currentTimeMillis()) {
+            throw Problem.BAD_REQUEST.because("a window that opens then has closed already");
+        }
+        Dossier dossier = services.dossier(call);
+        List<Operation> operations = OperationJson.read(fields.list("operations"), dossier);
+        Draft draft = Draft.of(id, operations, Labels.memoIn(fields), dossier, wallet, signersIn(fields));
+        services.reads().shown(services.client().floor());
+        explain(call, draft);
+    }
+
+    private void sign(Call call) {
+        Draft draft = draftIn(call);
+        List<Signer> signers = draft.signersIn(wallet);
+        if (signers.isEmpty()) {
+            throw Problem.NOT_A_SIGNER.because("the gateway holds none of the keys that this draft names");
+        }
+        explain(call, draft.signedBy(signers));
+    }
+
+    private Draft draftIn(Call call) {
+        return Draft.read(call.body(ONE_DRAFT).get("draft"), services.verifier());
+    }
+
+    private void explain(Call call, Draft draft) {
+        Set<PublicKey> ours =
+                draft.signersIn(wallet).stream().map(Signer::publicKey).collect(Collectors.toSet());
+        PlainWords words = PlainWords.of(draft, ours);
+        ObjectNode json = OutcomeJson.putKey(Json.object(), draft.key())
+                .put("opens", Json.time(draft.opensMillis()))
+                .put("closes", Json.time(draft.closesMillis()))
+                .put("text", words.text());
+        json.set("words", words.toJson());
+        ArrayNode missing = json.putArray("missing");
+        draft.missing().forEach(key -> missing.add(key.toString()));
+        if (missing.isEmpty()) {
+            json.put("transaction", Json.base64(draft.transaction().bytes().array()));
+        }
+        call.answer(json.set("draft", draft.toJson()));
+    }
+
+    private static List<PublicKey> signersIn(Fields fields) {
+        if (!fields.has("signers")) {
+            return List.of();
+        }
+        return fields.list("signers")
+                .valueStream()
+                .map(key -> PublicKey.of(Call.hex32("signers", key.isString() ? key.stringValue() : "")))
+                .toList();
+    }
+}

@@ -1,0 +1,155 @@
+package granary.gateway.api;
+
+import granary.client.AccountReading;
+import granary.client.StatementFile;
+import granary.client.trade.Amounts;
+import granary.gateway.http.Call;
+import granary.gateway.http.Door;
+import granary.gateway.http.Json;
+import granary.gateway.http.Lane;
+import granary.gateway.http.Problem;
+import granary.gateway.http.Routes;
+import granary.protocol.state.Entry;
+import granary.protocol.statement.AccountStatement;
+import granary.protocol.statement.FeedPage;
+import granary.protocol.transaction.AssetId;
+import io.javalin.config.RoutesConfig;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What has happened: a member's feed, and an account's statement. */
+public record HistoryRoutes(Services services, Scales scales) implements Routes {
+    private static final Duration WAIT_FOR_NEWS = Duration.ofSeconds(2);
+    private static final Duration PAGE_PATIENCE = Duration.ofSeconds(10);
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+
+    @Override
+    public void addTo(RoutesConfig routes, Door door) {
+        routes.get("/v1/members/{member}/entries", door.admit(Lane.LISTING, this::entries, "cursor", "floor", "wait"));
+        routes.get("/v1/members/{member}/feed", door.admit(Lane.STREAMING, this::stream, "cursor"));
+        routes.get(
+                "/v1/accounts/{number}/statement",
+                door.admit(Lane.STATEMENTS, this::statement, "from", "to", "format", "floor", "wait"));
+    }
+
+    private void entries(Call call) throws InterruptedException {
+        int member = services.memberNumbered(call.pathNumber("member"));
+        long cursor = call.queryNumber("cursor").orElse(0L);
+        FeedPage page = services.reads()
+                .fresh(
+                        call,
+                        left -> services.client().feed(member, cursor, Duration.ZERO, left),
+                        found -> found.seal().height());
+        call.answer(toJson(page, call.timeLeft()));
+    }
+
+    /**
+     * The next page is not asked for until the last has been written. So a slow reader holds one page and loses nothing,
+     * and one that has stopped is dropped by the server's idle timeout.
+     */
+    private void stream(Call call) throws InterruptedException {
+        int member = services.memberNumbered(call.pathNumber("member"));
+        long cursor = Optional.ofNullable(call.context().header("Last-Event-ID"))
+                .map(id -> Call.number("Last-Event-ID", id))
+                .or(() -> call.queryNumber("cursor"))
+                .orElse(0L);
+        call.context().contentType("text/event-stream").header("X-Accel-Buffering", "no");
+        try {
+            OutputStream out = call.context().res().getOutputStream();
+            write(out, "retry: " + PAUSE.toMillis());
+            while (true) {
+                cursor = relay(out, member, cursor);
+            }
+        } catch (IOException _) {
+            // The reader has gone, which is how every stream ends.
+        }
+    }
+
+    /** Always writes something, since only a write finds out that the reader has gone. Returns the next cursor. */
+    private long relay(OutputStream out, int member, long cursor) throws IOException, InterruptedException {
+        try {
+            FeedPage page = services.client()
+                    .feed(member, cursor, WAIT_FOR_NEWS, PAGE_PATIENCE)
+                    .join();
+            if (page.size() == 0) {
+                write(out, ": nothing new");
+                return cursor;
+            }
+            services.reads().shown(page.seal().height());
+            write(out, "event: entries\nid: " + page.nextCursor() + "\ndata: " + toJson(page, PAGE_PATIENCE));
+            return page.nextCursor();
+        } catch (CompletionException _) {
+            write(out, ": the ledger has not answered");
+            Thread.sleep(PAUSE);
+            return cursor;
+        }
+    }
+
+    private void statement(Call call) throws InterruptedException {
+        long number = call.pathNumber("number");
+        long fromMillis =
+                call.query("from").map(time -> Call.millis("from", time)).orElse(0L);
+        long toMillis = call.query("to").map(time -> Call.millis("to", time)).orElse(Long.MAX_VALUE);
+        boolean csv = call.choice("format", "json", "csv").equals("csv");
+        if (fromMillis < 0 || fromMillis >= toMillis || fromMillis > System.currentTimeMillis()) {
+            throw Problem.BAD_REQUEST.because("'from' must lie after 1970, before 'to', and not in the future");
+        }
+        AccountReading account =
+                services.reads().fresh(call, left -> services.client().account(number, left), AccountReading::height);
+        if (account.account().isEmpty()) {
+            throw Problem.NOT_FOUND.because("there is no account " + number).withProof(account.proof());
+        }
+        AccountStatement statement = services.client()
+                .statement(number, fromMillis, toMillis, call.timeLeft())
+                .join()
+                .orElseThrow();
+        services.reads().shown(statement.height());
+        var file = new StatementFile(statement);
+        String text = csv ? file.toCsv() : file.toJson(services.genesis());
+        call.context()
+                .contentType(csv ? "text/csv; charset=utf-8" : "application/json")
+                .result(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private ObjectNode toJson(FeedPage page, Duration timeout) {
+        ObjectNode json = Json.object()
+                .put("member", page.member())
+                .put("cursor", page.cursor())
+                .put("next_cursor", page.nextCursor())
+                .put("more", page.hasMore());
+        ArrayNode entries = json.putArray("entries");
+        page.entries().forEach(entry -> entries.add(toJson(entry, timeout)));
+        return StateRoutes.putProof(json, page.seal(), page);
+    }
+
+    private ObjectNode toJson(Entry entry, Duration timeout) {
+        AssetId asset = scales.assetOf(entry.account(), timeout);
+        int scale = scales.scaleOf(asset, timeout);
+        ObjectNode json = Json.object()
+                .put("sequence", entry.sequence())
+                .put("account", entry.account())
+                .put("kind", entry.kind().toString())
+                .put("asset", asset.toString())
+                .put("amount", Amounts.format(entry.amount(), scale))
+                .put("held_amount", Amounts.format(entry.heldAmount(), scale))
+                .put("balance", Amounts.format(entry.balance(), scale))
+                .put("held", Amounts.format(entry.held(), scale))
+                .put("height", entry.height())
+                .put("time", Json.time(entry.timeMillis()));
+        if (entry.counterparty() != Entry.NOBODY) {
+            json.put("counterparty", entry.counterparty());
+        }
+        return OutcomeJson.putKey(json, entry.transaction()).put("step", entry.step());
+    }
+
+    private static void write(OutputStream out, String event) throws IOException {
+        out.write((event + "\n\n").getBytes(StandardCharsets.UTF_8));
+        out.flush();
+    }
+}

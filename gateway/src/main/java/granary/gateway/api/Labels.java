@@ -1,0 +1,34 @@
+package granary.gateway.api;
+
+import granary.gateway.http.Fields;
+import granary.gateway.http.Problem;
+import granary.protocol.codec.Bytes;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.transaction.TransactionId;
+import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
+
+/** The two things that a caller may put on any transaction that the gateway makes. */
+record Labels(TransactionId id, Bytes memo) {
+    private static final int MAX_MEMO_BYTES = 1024;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    static Labels of(Fields fields, Genesis genesis) {
+        long nowMillis = System.currentTimeMillis();
+        TransactionId id = fields.optionalText("id")
+                .map(TransactionId::parse)
+                .orElseGet(() -> TransactionId.at(nowMillis, RANDOM));
+        if (id.opensMillis(genesis.timing()) > nowMillis) {
+            throw Problem.BAD_REQUEST.because("the id's time lies ahead; use a draft for a transaction that must wait");
+        }
+        return new Labels(id, memoIn(fields));
+    }
+
+    static Bytes memoIn(Fields fields) {
+        byte[] memo = fields.optionalText("memo").orElse("").getBytes(StandardCharsets.UTF_8);
+        if (memo.length > MAX_MEMO_BYTES) {
+            throw Problem.BAD_REQUEST.because("a memo has at most " + MAX_MEMO_BYTES + " bytes");
+        }
+        return Bytes.wrap(memo);
+    }
+}

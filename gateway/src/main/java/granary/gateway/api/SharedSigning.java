@@ -1,0 +1,50 @@
+package granary.gateway.api;
+
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.transaction.Authorisation;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Transaction;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/** Signs many bodies, with one signature for up to 128 that have the same signers. */
+final class SharedSigning {
+    private SharedSigning() {}
+
+    /** Returns them in the order given. */
+    static List<Transaction> sign(Genesis genesis, List<Body> bodies, Function<Body, List<Signer>> signersOf) {
+        var signed = new Transaction[bodies.size()];
+        Map<List<PublicKey>, List<Integer>> groups = IntStream.range(0, bodies.size())
+                .boxed()
+                .collect(Collectors.groupingBy(index -> bodies.get(index).signers()));
+        groups.values().stream()
+                .flatMap(group -> group.stream().gather(Gatherers.windowFixed(Authorisation.MAX_BODIES)))
+                .forEach(places -> {
+                    List<Body> some = places.stream().map(bodies::get).toList();
+                    Iterator<Transaction> together = together(genesis, some, signersOf.apply(some.getFirst()))
+                            .iterator();
+                    places.forEach(place -> signed[place] = together.next());
+                });
+        return List.of(signed);
+    }
+
+    private static List<Transaction> together(Genesis genesis, List<Body> bodies, List<Signer> signers) {
+        List<Hash> hashes = bodies.stream().map(Body::hash).toList();
+        List<List<Authorisation>> bySigner = signers.stream()
+                .map(signer -> Authorisation.sign(genesis, signer, hashes))
+                .toList();
+        return IntStream.range(0, bodies.size())
+                .mapToObj(index -> Transaction.of(
+                        bodies.get(index),
+                        bySigner.stream().map(all -> all.get(index)).toList()))
+                .toList();
+    }
+}

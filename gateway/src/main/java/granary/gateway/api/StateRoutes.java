@@ -1,0 +1,170 @@
+package granary.gateway.api;
+
+import granary.client.AccountReading;
+import granary.client.OperationFields;
+import granary.client.RecordReading;
+import granary.client.trade.Amounts;
+import granary.gateway.http.Call;
+import granary.gateway.http.Door;
+import granary.gateway.http.Json;
+import granary.gateway.http.Lane;
+import granary.gateway.http.Problem;
+import granary.gateway.http.Routes;
+import granary.protocol.codec.Encodable;
+import granary.protocol.genesis.Member;
+import granary.protocol.register.Account;
+import granary.protocol.register.Asset;
+import granary.protocol.register.Catalogue;
+import granary.protocol.register.Filed;
+import granary.protocol.register.Hold;
+import granary.protocol.register.MemberBook;
+import granary.protocol.state.Seal;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.Operation;
+import io.javalin.config.RoutesConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Accounts, assets, holds and members, as they stand. */
+public record StateRoutes(Services services, Scales scales) implements Routes {
+    @Override
+    public void addTo(RoutesConfig routes, Door door) {
+        routes.get("/v1/accounts/{number}", door.admit(Lane.READING, this::account, "floor", "wait"));
+        routes.get("/v1/assets", door.admit(Lane.LISTING, this::assets, "member", "floor", "wait"));
+        routes.get("/v1/assets/{id}", door.admit(Lane.READING, this::asset, "floor", "wait"));
+        routes.get("/v1/holds/{id}", door.admit(Lane.READING, this::hold, "floor", "wait"));
+        routes.get("/v1/members/{member}", door.admit(Lane.READING, this::member, "floor", "wait"));
+    }
+
+    static ObjectNode putProof(ObjectNode json, Seal seal, Encodable proof) {
+        return json.put("height", seal.height())
+                .put("time", Json.time(seal.timeMillis()))
+                .put("proof", Json.base64(proof));
+    }
+
+    private void account(Call call) throws InterruptedException {
+        long number = call.pathNumber("number");
+        AccountReading reading =
+                services.reads().fresh(call, left -> services.client().account(number, left), AccountReading::height);
+        Account account = reading.account()
+                .orElseThrow(() -> Problem.NOT_FOUND
+                        .because("there is no account " + number)
+                        .withProof(reading.proof()));
+        int scale = scales.scaleOf(account.asset(), call.timeLeft());
+        ObjectNode json = Json.object()
+                .put("number", number)
+                .put("member", account.member())
+                .put("asset", account.asset().toString())
+                .put("scale", scale)
+                .put("balance", Amounts.format(account.balance(), scale))
+                .put("held", Amounts.format(account.held(), scale))
+                .put("status", account.status().toString())
+                .put("issuer", account.issuer())
+                .setAll(OperationFields.of(account.keys()));
+        call.answer(putProof(json, reading.seal(), reading.proof()));
+    }
+
+    private void assets(Call call) throws InterruptedException {
+        List<Integer> members = call.queryNumber("member")
+                .map(member -> List.of(services.memberNumbered(member)))
+                .orElseGet(() -> IntStream.range(0, services.genesis().members().size())
+                        .boxed()
+                        .toList());
+        List<RecordReading<Catalogue>> readings = services.reads()
+                .fresh(
+                        call,
+                        left -> catalogues(members, left),
+                        all -> heights(all).getMin());
+        services.reads().shown(heights(readings).getMax());
+        ObjectNode json = Json.object();
+        ArrayNode all = json.putArray("assets");
+        ArrayNode catalogues = json.putArray("catalogues");
+        for (int index = 0; index < members.size(); index++) {
+            RecordReading<Catalogue> reading = readings.get(index);
+            ObjectNode catalogue = catalogues.addObject().put("member", members.get(index));
+            ArrayNode own = catalogue.putArray("assets");
+            reading.value().ifPresent(found -> found.assets().forEach(asset -> own.add(asset.toString())));
+            all.addAll(own);
+            putProof(catalogue, reading.seal(), reading.proof());
+        }
+        call.answer(json);
+    }
+
+    private CompletableFuture<List<RecordReading<Catalogue>>> catalogues(List<Integer> members, Duration timeout) {
+        var asked = members.stream()
+                .map(member -> services.client().catalogue(member, timeout))
+                .toList();
+        return CompletableFuture.completedFuture(
+                asked.stream().map(CompletableFuture::join).toList());
+    }
+
+    private static LongSummaryStatistics heights(List<RecordReading<Catalogue>> readings) {
+        return readings.stream().mapToLong(RecordReading::height).summaryStatistics();
+    }
+
+    private void asset(Call call) throws InterruptedException {
+        AssetId id = AssetId.parse(call.path("id"));
+        RecordReading<Asset> reading =
+                services.reads().fresh(call, left -> services.client().asset(id, left), RecordReading::height);
+        Asset asset = found(reading, "asset " + id);
+        ObjectNode json = Json.object().put("id", id.toString()).setAll(OperationFields.of(asset.goods()));
+        json.put("issuer", asset.issuer())
+                .put("issued", Amounts.format(asset.issued(), asset.goods().scale()));
+        call.answer(putProof(json, reading.seal(), reading.proof()));
+    }
+
+    private void hold(Call call) throws InterruptedException {
+        HoldId id = HoldId.parse(call.path("id"));
+        RecordReading<Hold> reading =
+                services.reads().fresh(call, left -> services.client().hold(id, left), RecordReading::height);
+        Hold hold = found(reading, "hold " + id);
+        Operation.PlaceHold terms = hold.terms();
+        AssetId asset = scales.assetOf(terms.from(), call.timeLeft());
+        int scale = scales.scaleOf(asset, call.timeLeft());
+        ObjectNode json = Json.object()
+                .put("id", id.toString())
+                .put("state", hold.state().toString())
+                .put("from", terms.from())
+                .put("to", terms.to())
+                .put("asset", asset.toString())
+                .put("amount", Amounts.format(terms.amount(), scale))
+                .put("remaining", Amounts.format(hold.remaining(), scale))
+                .put("poster", terms.poster())
+                .put("releaser", terms.releaser());
+        if (terms.expiresMillis() != 0) {
+            json.put("expires", Json.time(terms.expiresMillis()));
+        }
+        if (hold.endedMillis() != 0) {
+            json.put("ended", Json.time(hold.endedMillis()));
+        }
+        call.answer(putProof(json, reading.seal(), reading.proof()));
+    }
+
+    private void member(Call call) throws InterruptedException {
+        int number = services.memberNumbered(call.pathNumber("member"));
+        RecordReading<MemberBook> reading =
+                services.reads().fresh(call, left -> services.client().book(number, left), RecordReading::height);
+        MemberBook book = reading.value().orElse(MemberBook.empty(number));
+        Member member = services.genesis().members().get(number);
+        ObjectNode json = Json.object()
+                .put("member", number)
+                .put("name", member.name())
+                .put("key", member.clientKey().toString())
+                .put("entries", book.entries())
+                .put("records", book.records())
+                .put("next_account", book.nextAccount(services.genesis()));
+        call.answer(putProof(json, reading.seal(), reading.proof()));
+    }
+
+    private static <T extends Filed> T found(RecordReading<T> reading, String name) {
+        return reading.value()
+                .orElseThrow(() ->
+                        Problem.NOT_FOUND.because("the register has no " + name).withProof(reading.proof()));
+    }
+}

@@ -1,0 +1,42 @@
+package granary.gateway.api;
+
+import granary.client.trade.Amounts;
+import granary.gateway.http.Fields;
+import granary.gateway.http.Problem;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Origins;
+import java.util.List;
+import java.util.Optional;
+
+/** A transfer as its caller wrote it. What its amount means depends on the payer's asset. */
+record TransferOrder(long from, long to, String amount, Optional<AssetId> asset, Labels labels) {
+    static final List<String> FIELDS = List.of("from", "to", "amount", "asset", "memo", "id");
+
+    static TransferOrder read(Fields fields, Genesis genesis) {
+        return new TransferOrder(
+                fields.number("from", Origins.ACCOUNT_LIMIT),
+                fields.number("to", Origins.ACCOUNT_LIMIT),
+                fields.text("amount"),
+                fields.optionalText("asset").map(AssetId::parse),
+                Labels.of(fields, genesis));
+    }
+
+    /** Whether the payee can take it is for the ledger to say, with a receipt. */
+    Body body(Payers.Payer payer, Genesis genesis) {
+        if (!asset.orElse(payer.asset()).equals(payer.asset())) {
+            throw Problem.WRONG_ASSET.because(
+                    "account %d holds %s, not %s".formatted(from, payer.asset(), asset.orElseThrow()));
+        }
+        return new Body(
+                Body.networkTag(genesis),
+                labels.id(),
+                from,
+                payer.signers().stream().map(Signer::publicKey).toList(),
+                List.of(new Operation.Transfer(from, to, Amounts.parse(amount, payer.scale()))),
+                labels.memo());
+    }
+}
