@@ -89,6 +89,27 @@ ledger got 11, and every stage took five times as long. The dead had done less h
 This works only where the process may raise its priority again, which takes `CAP_SYS_NICE`, and only among nodes of one session or
 control group. **Elsewhere a mass restart on one machine still misses the target.** Nodes with machines of their own do not need it.
 
+## A second attack on the lies
+
+At full length the mix of withholding dispersers, equivocating orderers and false roots still missed, at 2,360 ms, all of it in the first
+second. We had put that down to ordering being slow. Listing each member's transfers by block, and then logging each decision
+of the clients, showed four separate things.
+
+| Found | Change |
+|---|---|
+| A client that had left a disperser for silence then judged the parcels that it had called dispersed one by one, 250 ms each. One member waited 5.2 s | A conviction voids everything that the disperser took before its strike |
+| Stand-ins that were struck during a slow start stayed last in line for five minutes, so a search went to the other preferred dispersers, which were liars too | Coming home pardons those behind |
+| Orderers nullified a known equivocator's view, but still voted to notarize its block. With the liars' votes, one of its two blocks got through, and the half that had the other had to fetch it first: 34 requests a node in 10 s | Such a leader's block gets no vote |
+| A client waited 150 ms for other executors, although it had asked them long before | It waits one tick |
+
+With the machine to itself, a short trial after the first two changes gave 2.6 s in the worst second, and after the third 1.9 s.
+[Performance](../docs/performance.md) has the full-length runs with all four.
+
+**Tried and taken back:** judging a parcel by how quick saving was when it was sent, so that a fault's own slowness could not excuse it.
+Under overload that convicts honest dispersers, as `FailOverTest.resultsThatComeSlowerThanTheLoadAreNotAskedForAgain` showed at once.
+**Rejected on paper:** moving after a fixed 600 ms, whatever the ledger shows. Every stall of ordering would then send all members to
+four cold stand-ins.
+
 ## What is left
 
 Under the two lies that miss, finding the fault takes about a second, and so does the next try, because ordering then needs 250 to

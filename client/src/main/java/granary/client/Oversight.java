@@ -21,6 +21,8 @@ final class Oversight {
     /** Time for other executors to answer a watch, and for the rest of a block's results to arrive. */
     private static final long BENEFIT_OF_DOUBT_MILLIS = 150;
 
+    private static final long RESULTS_MILLIS = 40;
+
     /** Faults come in all layers at once, so for this long after one move, the next needs so many times the evidence. */
     private static final long TROUBLED_MILLIS = 10_000;
 
@@ -122,7 +124,7 @@ final class Oversight {
             watching.askQuorum(parcel);
         } else if (pastMillis < 0) {
             hedgeIfOverdue(parcel);
-        } else if (now() - journey.missedMillis >= doubtMillis()) {
+        } else if (now() - journey.missedMillis >= doubtMillis(parcel)) {
             convict(journey);
         }
     }
@@ -183,6 +185,12 @@ final class Oversight {
 
     private int caution() {
         return dispersers.home() == null || now() - convictedMillis < TROUBLED_MILLIS ? TROUBLED_FACTOR : 1;
+    }
+
+    /** If a quorum was watching before the block came, its results are on their way already. */
+    private long doubtMillis(Parcel parcel) {
+        boolean watched = caution() == 1 && watching.askedQuorumBy(parcel, now() - BENEFIT_OF_DOUBT_MILLIS);
+        return watched ? Math.max(RESULTS_MILLIS, dispersal.saving.leastMillis() / 4) : doubtMillis();
     }
 
     private long doubtMillis() {

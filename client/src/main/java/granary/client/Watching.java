@@ -28,6 +28,7 @@ final class Watching {
         private long patienceMillis;
         private long askedMillis;
         private long oldestSinceMillis = Long.MAX_VALUE;
+        private long widenedMillis = Long.MAX_VALUE;
         private boolean closing;
     }
 
@@ -76,6 +77,10 @@ final class Watching {
         if (!parcel.watching.widened) {
             widen(parcel, executors.quorum());
         }
+    }
+
+    boolean askedQuorumBy(Parcel parcel, long steadyMillis) {
+        return parcel.watching.widenedMillis <= steadyMillis;
     }
 
     /** One executor says that an id's window has closed, and what follows from that takes the word of a quorum. */
@@ -175,6 +180,7 @@ final class Watching {
                             new ClientMessage.Watch(parcel.openKeys().subList(0, SAMPLE_KEYS)));
         }
         progress.widened = true;
+        progress.widenedMillis = Math.min(progress.widenedMillis, progress.watchedMillis);
     }
 
     private void watch(Parcel parcel, List<NodeId> at) {

@@ -53,11 +53,19 @@ final class LeaderWatch {
             round.watchedMillis = alarm.nowMillis();
             round.dueMillis = round.watchedMillis;
         }
-        if (round.proposalIsBad || tally.hasEquivocatedLately(round.leader)) {
+        if (shuns(round)) {
             onOffence(round);
             return true;
         }
         return tally.hasNullified(round.leader, round.view) ? cutShort(round) : isOutOfTime(round, tip);
+    }
+
+    /**
+     * Whether to give the view no vote but to nullify it. An equivocator could get one of two blocks notarized, and those
+     * who were sent the other would have to fetch it before they could go on.
+     */
+    boolean shuns(Round round) {
+        return round.proposalIsBad || tally.hasEquivocatedLately(round.leader);
     }
 
     private boolean isOutOfTime(Round round, Ancestry tip) {

@@ -85,7 +85,7 @@ final class Voter {
     /** Also after we have nullified the view, so that a timer that was too short costs as little as it can. */
     private void notarizeIfValid(Round round) {
         Proposal proposal = round.proposal;
-        if (proposal == null || round.proposalIsBad) {
+        if (proposal == null || watch.shuns(round)) {
             return;
         }
         switch (tree.under(proposal.block().header())) {

@@ -307,6 +307,16 @@ class SimplexPitfallsTest {
     }
 
     @Test
+    void leaderThatWasCaughtEquivocatingGetsNoVoteForItsBlock() {
+        stage.send(1, new Cast(stage.signed(1, Vote.toNullify(2))));
+        stage.send(1, new Cast(stage.signed(1, Vote.toFinalize(2, one.digest()))));
+
+        stage.propose(one);
+
+        assertThat(stage.votesIn(1)).containsExactly(Vote.toNullify(1));
+    }
+
+    @Test
     void leadersOwnNullifyEndsTheViewAtOnce() {
         stage.send(1, new Cast(stage.signed(1, Vote.toNullify(1))));
 
