@@ -49,7 +49,8 @@ final class AuditCommand implements Callable<Integer> {
         try (Ledger network = Ledger.open(common.dir())) {
             Optional<Seal> seal;
             try (var visit = new Visit(network, network.auditor())) {
-                seal = visit.read(0, patience).map(Reading::seal);
+                seal = visit.read(patience, (client, left) -> client.read(0, left))
+                        .map(Reading::seal);
             }
             common.progress(seal.map(known -> "Replaying %,d blocks".formatted(known.height()))
                     .orElse("No executor shows a fresh seal. Replaying up to the tip of the chain all the same"));

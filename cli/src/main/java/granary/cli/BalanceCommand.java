@@ -1,59 +1,74 @@
 package granary.cli;
 
-import granary.client.Reading;
-import granary.runtime.SetupException;
-import java.time.Duration;
-import java.util.Optional;
+import granary.client.trade.Amounts;
+import granary.client.trade.Dossier;
+import granary.client.trade.TradeException;
+import granary.protocol.register.Account;
+import granary.protocol.transaction.AccountStatus;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
-@Command(name = "balance", description = "Read a balance, proven, and no older than anything this folder has seen.")
+@Command(
+        name = "balance",
+        description = "Read a balance, proven, and no older than anything this folder has seen.",
+        footer = "%nWith --json, \"balance\" and \"held\" are in minor units.")
 final class BalanceCommand implements Callable<Integer> {
-    /** Balance and height are null if there was no answer. */
-    record Shown(
-            long account, @Nullable Long balance, @Nullable Long height) {}
-
     @Mixin
     CommonOptions common;
 
     @Parameters(paramLabel = "A", description = "The account's number.")
-    long account;
+    long number;
 
-    @Option(names = "--timeout", paramLabel = "SECONDS", description = "When to give up (default: 30).")
-    double timeoutSeconds = 30;
+    @Mixin
+    TimeoutOption timeout;
 
     @Override
     public Integer call() {
-        Duration timeout = Visit.timeout(timeoutSeconds);
-        if (account < 0) {
-            throw new SetupException("there is no account " + account + ": their numbers start at 0");
-        }
-        try (Ledger network = Ledger.open(common.dir());
-                var visit = new Visit(network, network.memberFor(account))) {
-            Optional<Reading> reading = visit.read(account, timeout);
-            if (reading.isEmpty()) {
+        Deadline deadline = timeout.deadline();
+        try (Ledger ledger = Ledger.open(common.dir());
+                var visit = new Visit(ledger, ledger.memberFor(number))) {
+            try {
+                show(visit.dossier(deadline));
+                return ExitCode.DONE;
+            } catch (TradeException e) {
+                if (e.reason() != TradeException.Reason.UNANSWERED) {
+                    throw e;
+                }
                 common.print(
-                        new Shown(account, null, null),
-                        "unknown: no executor proved a fresh balance in time.\n" + Visit.advice(network));
+                        fields().putNull("balance").putNull("height"),
+                        "unknown: no executor proved a fresh balance in time.\n" + Visit.advice(ledger));
                 return ExitCode.UNKNOWN;
             }
-            show(reading.get());
-            return ExitCode.DONE;
         }
     }
 
-    private void show(Reading reading) {
-        if (reading.accounts().isEmpty()) {
-            throw new SetupException("there is no account %d: the last is %d"
-                    .formatted(account, reading.seal().state().accounts() - 1));
-        }
-        long balance = reading.accounts().getFirst().balance();
+    private void show(Dossier dossier) {
+        Account account = dossier.account(number);
+        int scale = dossier.scale(account.asset());
+        long height = dossier.proofOf(number).seal().height();
         common.print(
-                new Shown(account, balance, reading.height()),
-                "Account %d holds %,d, proven at height %d.".formatted(account, balance, reading.height()));
+                fields().put("balance", account.balance())
+                        .put("height", height)
+                        .put("held", account.held())
+                        .put("asset", account.asset().toString())
+                        .put("scale", scale),
+                "Account %d%s has %s %s%s, proven at height %d."
+                        .formatted(
+                                number,
+                                account.status() == AccountStatus.OPEN ? "" : " (" + account.status() + ")",
+                                Amounts.grouped(account.balance(), scale),
+                                account.asset(),
+                                account.held() == 0
+                                        ? ""
+                                        : " to spend and " + Amounts.grouped(account.held(), scale) + " held",
+                                height));
+    }
+
+    private ObjectNode fields() {
+        return JsonNodeFactory.instance.objectNode().put("account", number);
     }
 }

@@ -1,15 +1,18 @@
 package granary.cli;
 
+import granary.client.trade.TradeException;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.SetupException;
 import java.util.Map;
+import java.util.TreeMap;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 @Command(
         name = "granary",
@@ -26,6 +29,11 @@ import picocli.CommandLine.TypeConversionException;
             SimCommand.class,
             TransferCommand.class,
             BalanceCommand.class,
+            KeyCommand.class,
+            AssetCommand.class,
+            AccountCommand.class,
+            HoldCommand.class,
+            TradeCommand.class,
             VerifyCommand.class,
             AuditCommand.class,
             EvidenceCommand.class,
@@ -35,9 +43,12 @@ import picocli.CommandLine.TypeConversionException;
             CheckCommand.class,
             CampaignCommand.class,
             RefillCommand.class,
+            CompletionCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Granary {
+    private static final int HELP_COLUMNS = 100;
+
     @Mixin
     CommonOptions common;
 
@@ -48,11 +59,25 @@ public final class Granary {
     }
 
     static CommandLine commandLine() {
-        return new CommandLine(new Granary())
-                .setCaseInsensitiveEnumValuesAllowed(true)
+        var commands = new CommandLine(new Granary());
+        listOptionsAsDeclared(commands);
+        return commands.setCaseInsensitiveEnumValuesAllowed(true)
+                // Or a memo that starts with @ would be replaced by the file of that name.
+                .setExpandAtFiles(false)
+                .setUsageHelpWidth(HELP_COLUMNS)
                 .registerConverter(NodeId.class, Granary::node)
                 .setParameterExceptionHandler(Granary::badUsage)
                 .setExecutionExceptionHandler(Granary::failed);
+    }
+
+    /** So that what a command is about comes before what it shares with others. */
+    private static void listOptionsAsDeclared(CommandLine command) {
+        command.getCommandSpec()
+                .usageMessage()
+                .sortOptions(false)
+                .sortSynopsis(false)
+                .longOptionsMaxWidth(24);
+        command.getSubcommands().values().forEach(Granary::listOptionsAsDeclared);
     }
 
     private static NodeId node(String text) {
@@ -69,6 +94,7 @@ public final class Granary {
             command.usage(command.getErr());
         } else {
             command.getErr().println("granary: " + problem.getMessage());
+            UnmatchedArgumentException.printSuggestions(problem, command.getErr());
             command.getErr().println("See: ./" + command.getCommandSpec().qualifiedName() + " --help");
         }
         return ExitCode.BAD_INPUT;
@@ -76,14 +102,22 @@ public final class Granary {
 
     /** A mistake of the user's gets a sentence. After one of ours, nobody can say what has happened. */
     private static int failed(Exception problem, CommandLine command, ParseResult parsed) {
-        if (!(problem instanceof SetupException || problem instanceof MalformedException)) {
+        if (!(problem instanceof SetupException
+                || problem instanceof MalformedException
+                || problem instanceof TradeException)) {
             problem.printStackTrace(command.getErr());
             return ExitCode.UNKNOWN;
         }
         command.getErr().println("granary: " + problem.getMessage());
+        var shown = new TreeMap<>(Map.of("error", String.valueOf(problem.getMessage())));
+        boolean unanswered = false;
+        if (problem instanceof TradeException objection) {
+            shown.put("reason", objection.reason().toString());
+            unanswered = objection.reason() == TradeException.Reason.UNANSWERED;
+        }
         CommonOptions.of(command.getCommandSpec())
                 .filter(CommonOptions::json)
-                .ifPresent(common -> common.print(Map.of("error", String.valueOf(problem.getMessage())), ""));
-        return ExitCode.BAD_INPUT;
+                .ifPresent(common -> common.print(shown, ""));
+        return unanswered ? ExitCode.UNKNOWN : ExitCode.BAD_INPUT;
     }
 }

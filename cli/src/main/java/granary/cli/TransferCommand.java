@@ -1,40 +1,40 @@
 package granary.cli;
 
-import granary.client.Answer;
-import granary.client.ReceiptFile;
-import granary.protocol.codec.Bytes;
+import granary.client.trade.Amounts;
+import granary.client.trade.Dossier;
+import granary.client.trade.SafeText;
+import granary.client.trade.Sentences;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.state.Outcome;
+import granary.protocol.register.Account;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
-import granary.protocol.transaction.TransactionId;
-import granary.runtime.NodeFiles;
 import granary.runtime.SetupException;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.SecureRandom;
-import java.time.Duration;
-import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
 
-@Command(name = "transfer", description = "Move an amount between two accounts, and verify the outcome.")
+@Command(
+        name = "transfer",
+        description = "Move an amount between two accounts, and verify the outcome.",
+        footer = {
+            "",
+            "Examples:",
+            "  granary transfer --from 1 --to 2 --amount 500 --receipt receipt.json",
+            "  granary transfer --from 10030 --to 10035 --amount 12.50 --asset USD@40"
+        })
 final class TransferCommand implements Callable<Integer> {
-    /** Height and position are null unless it was saved. */
-    record Shown(
-            String id,
-            String outcome,
-            @Nullable Long height,
-            @Nullable Integer position) {}
-
     @Mixin
     CommonOptions common;
 
@@ -44,23 +44,16 @@ final class TransferCommand implements Callable<Integer> {
     @Option(names = "--to", required = true, paramLabel = "B", description = "The account that is paid.")
     long to;
 
-    @Option(names = "--amount", required = true, paramLabel = "N", description = "In minor units.")
-    long amount;
-
     @Option(
-            names = "--id",
-            paramLabel = "UUID",
-            description = "A UUIDv7. Giving one again is a retry, and never pays twice.")
-    @Nullable
-    String givenId;
+            names = "--amount",
+            required = true,
+            paramLabel = "N",
+            description = "In minor units; with --asset, a decimal amount of it.")
+    String amount;
 
-    @Option(names = "--key", paramLabel = "FILE", description = "The payer's key, if the folder does not sign for it.")
+    @Option(names = "--asset", paramLabel = "ASSET", description = "What both accounts must hold, such as USD@40.")
     @Nullable
-    Path keyFile;
-
-    @Option(names = "--receipt", paramLabel = "FILE", description = "Write the receipt here, as JSON.")
-    @Nullable
-    Path receiptFile;
+    String asset;
 
     @Option(
             names = "--executor",
@@ -69,35 +62,22 @@ final class TransferCommand implements Callable<Integer> {
     @Nullable
     Integer executor;
 
-    @Option(names = "--timeout", paramLabel = "SECONDS", description = "When to say \"unknown\" (default: 30).")
-    double timeoutSeconds = 30;
+    @Mixin
+    Sending sending;
 
     @Override
     public Integer call() {
-        Duration timeout = Visit.timeout(timeoutSeconds);
-        TransactionId id = givenId == null
-                ? TransactionId.at(System.currentTimeMillis(), new SecureRandom())
-                : TransactionId.parse(givenId);
-        requireReceiptWritable();
-        try (Ledger network = Ledger.open(common.dir());
-                var visit = new Visit(network, network.memberFor(from), this::mayAsk)) {
-            Genesis genesis = network.genesis();
-            if (executor != null && !genesis.execution().has(executor)) {
+        try (Ledger ledger = Ledger.open(common.dir());
+                var visit = new Visit(ledger, ledger.memberFor(from), this::mayAsk)) {
+            if (executor != null && !ledger.genesis().execution().has(executor)) {
                 throw new SetupException("--executor must be between 0 and "
-                        + (genesis.execution().size() - 1));
+                        + (ledger.genesis().execution().size() - 1));
             }
-            if (id.opensMillis(genesis.timing()) > System.currentTimeMillis() + timeout.toMillis()) {
-                throw new SetupException("the id's time, %s, is in the future, so nothing was sent"
-                        .formatted(Instant.ofEpochMilli(id.timeMillis())));
+            if (asset != null || sending.isDrafting()) {
+                return sending.run(common, ledger, visit, desk -> checked(desk.dossier()));
             }
-            // No memo, so the same options make the same body again.
-            Signer payer = keyFile == null ? network.accountKey(from) : NodeFiles.signer(keyFile);
-            var transfer = new Operation.Transfer(from, to, amount);
-            Transaction transaction = Transaction.signAlone(
-                    genesis, Body.transfer(genesis, id, payer.publicKey(), transfer, Bytes.EMPTY), payer);
-            // Said first, so that whoever interrupts this command can still learn the outcome.
-            common.progress("Sending transfer " + id);
-            return report(network, transaction, visit.submit(transaction, timeout));
+            var transfer = new Operation.Transfer(from, to, minorUnits());
+            return sending.send(common, ledger, visit, desk -> asGiven(transfer, desk));
         }
     }
 
@@ -105,68 +85,71 @@ final class TransferCommand implements Callable<Integer> {
         return executor == null || node.layer() != Layer.EXECUTION || node.index() == executor;
     }
 
-    private int report(Ledger network, Transaction transaction, Answer answer) {
-        String id = answer.key().id().toString();
-        if (answer instanceof Answer.Saved saved) {
-            keep(network, transaction, saved);
-            common.print(new Shown(id, saved.toString(), saved.height(), saved.position()), explain(network, answer));
-        } else {
-            common.print(new Shown(id, answer.toString(), null, null), explain(network, answer));
-        }
-        return switch (answer) {
-            case Answer.Settled _ -> ExitCode.DONE;
-            case Answer.Refused _, Answer.Expired _ -> ExitCode.REFUSED;
-            case Answer.Invalid _ -> ExitCode.BAD_INPUT;
-            case Answer.Unknown _ -> ExitCode.UNKNOWN;
-        };
-    }
-
-    private String explain(Ledger network, Answer answer) {
-        return answer + ": "
-                + switch (answer) {
-                    case Answer.Settled settled ->
-                        "%,d from account %d to account %d, at height %d, position %d."
-                                .formatted(amount, from, to, settled.height(), settled.position());
-                    case Answer.Refused refused
-                    when refused.outcome() == Outcome.CONFLICT ->
-                        "another transfer has used this id, so this one moved nothing.";
-                    case Answer.Refused refused ->
-                        "nothing moved. Final at height %d, position %d."
-                                .formatted(refused.height(), refused.position());
-                    case Answer.Expired _ ->
-                        "the id's window closed before it ran, so it never will. Send it with a new id.";
-                    case Answer.Invalid invalid -> invalid.fault().explanation() + ".";
-                    case Answer.Unknown unknown ->
-                        "it may have run, or may yet. To find out, repeat this command with --id %s%n%s"
-                                .formatted(unknown.key().id(), Visit.advice(network));
-                };
-    }
-
-    /** The outcome is final whatever happens to these files, so a failure here must not look like a failed transfer. */
-    private void keep(Ledger network, Transaction transaction, Answer.Saved saved) {
+    private long minorUnits() {
         try {
-            new RememberedFloor(network.dir()).raise(saved.height());
-        } catch (SetupException e) {
-            common.progress("granary: " + e.getMessage() + ". A later balance may be older than this transfer.");
-        }
-        try {
-            if (receiptFile != null) {
-                WholeFile.write(receiptFile, new ReceiptFile(transaction, saved.receipt()).toJson(network.genesis()));
-            }
-        } catch (IOException e) {
-            common.progress("granary: cannot write the receipt: %s. Get it again with --id %s"
-                    .formatted(e, saved.key().id()));
+            return Long.parseLong(amount);
+        } catch (NumberFormatException e) {
+            throw new SetupException(
+                    "--amount %s is not a whole number of minor units. For a decimal amount, give --asset too"
+                            .formatted(SafeText.quoted(amount)),
+                    e);
         }
     }
 
-    private void requireReceiptWritable() {
-        if (receiptFile == null) {
-            return;
+    private ObjectNode checked(Dossier dossier) {
+        ObjectNode transfer = Sending.operation("transfer").put("from", from).put("to", to);
+        if (asset != null) {
+            return transfer.put("amount", amount).put("asset", asset);
         }
-        Path folder = receiptFile.toAbsolutePath().getParent();
-        boolean replaceable = Files.notExists(receiptFile) || Files.isRegularFile(receiptFile);
-        if (!replaceable || folder == null || !Files.isDirectory(folder) || !Files.isWritable(folder)) {
-            throw new SetupException("cannot write a receipt to " + receiptFile + ", so nothing was sent");
+        AssetId held = dossier.account(from).asset();
+        return transfer.put("amount", Amounts.format(minorUnits(), dossier.scale(held)))
+                .put("asset", held.toString());
+    }
+
+    /** Whatever is wrong with it is left for the ledger to refuse, so that there is a receipt of the refusal. */
+    private Order asGiven(Operation.Transfer transfer, Sending.Desk desk) {
+        Genesis genesis = desk.ledger().genesis();
+        List<Signer> signers = signers(desk);
+        var body = new Body(
+                Body.networkTag(genesis),
+                desk.id(),
+                from,
+                signers.stream().map(Signer::publicKey).toList(),
+                List.of(transfer),
+                sending.drafting().memo());
+        List<Authorisation> signatures = signers.stream()
+                .map(signer -> Authorisation.sign(genesis, signer, List.of(body.hash()))
+                        .getFirst())
+                .toList();
+        return new Order(Transaction.of(body, signatures), List.of(Sentences.BARE.of(transfer)));
+    }
+
+    private List<Signer> signers(Sending.Desk desk) {
+        List<Signer> given = sending.givenKeys(desk.names());
+        Optional<Keyring> keys = from < 0
+                ? Optional.empty()
+                : desk.dossier().proofOf(from).account().map(Account::keys);
+        if (keys.isEmpty() || keys.get().keys().size() == 1) {
+            return given.isEmpty() ? List.of(soleSigner(keys, desk.ledger())) : given;
         }
+        List<Signer> found = keys.get().keys().stream()
+                .flatMap(key -> given.stream()
+                        .filter(signer -> signer.publicKey().equals(key))
+                        .findFirst()
+                        .or(() -> desk.ledger().wallet().signer(from, key))
+                        .stream())
+                .limit(keys.get().threshold())
+                .toList();
+        if (found.size() < keys.get().threshold()) {
+            throw Sending.missing(
+                    "%d keys that account %d needs".formatted(keys.get().threshold(), from));
+        }
+        return found;
+    }
+
+    private Signer soleSigner(Optional<Keyring> keys, Ledger ledger) {
+        return keys.flatMap(
+                        keyring -> ledger.wallet().signer(from, keyring.keys().getFirst()))
+                .orElseGet(() -> ledger.accountKey(from));
     }
 }

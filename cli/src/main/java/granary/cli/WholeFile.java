@@ -31,6 +31,15 @@ final class WholeFile {
         }
     }
 
+    /** For a file that will be written only after something that cannot be undone. */
+    static void requireWritable(Path file) {
+        Path folder = file.toAbsolutePath().getParent();
+        boolean replaceable = Files.notExists(file) || Files.isRegularFile(file);
+        if (!replaceable || folder == null || !Files.isDirectory(folder) || !Files.isWritable(folder)) {
+            throw new SetupException("cannot write to " + file + ", so nothing was sent");
+        }
+    }
+
     static String read(Path file) {
         try (var in = Files.newInputStream(file)) {
             byte[] bytes = in.readNBytes(Math.toIntExact(MAX_BYTES + 1));

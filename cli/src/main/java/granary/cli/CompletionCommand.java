@@ -1,0 +1,28 @@
+package granary.cli;
+
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.AutoComplete;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "completion",
+        description = "Print the script with which bash and zsh complete these commands.",
+        footer = "%nFor this shell, or in ~/.bashrc or ~/.zshrc:%n  source <(./granary completion)")
+final class CompletionCommand implements Callable<Integer> {
+    @Mixin
+    CommonOptions common;
+
+    @Spec
+    CommandSpec command;
+
+    @Override
+    public Integer call() {
+        String script = AutoComplete.bash(command.root().name(), command.root().commandLine());
+        common.print(Map.of("script", script), script);
+        return ExitCode.DONE;
+    }
+}
