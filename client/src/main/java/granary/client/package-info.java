@@ -4,7 +4,8 @@
  *
  * <p>Transactions leave in parcels. Each parcel is submitted to one disperser and watched at one executor, and is taken
  * to more of either only when something is overdue. {@code Oversight} decides when a disperser has failed, and {@code
- * DisperserChoice} where to go then. Sending twice is harmless, because an id runs at most once.
+ * DisperserChoice} where to go then. Sending twice is harmless, because an id runs at most once. What may not run yet waits in
+ * {@code Postponed}, and what others send is watched by the {@code Lookout}.
  *
  * <p>The client believes nobody. What a disperser says, and how promptly an executor speaks, only decide whom to ask
  * next. Its invariants:

@@ -9,7 +9,7 @@
  *   <li>{@code ledger} applies each block's transactions in order, on one thread, and gives results and a state root.
  *   <li>{@code attest} signs every height and passes the signature round. Matching signatures from more than a third,
  *       with the block's finalization, make a seal.
- *   <li>{@code serve} hands clients their results and balances, with proofs that hang from a seal.
+ *   <li>{@code serve} hands clients their results, accounts and records, with proofs that hang from a seal.
  *   <li>{@code archive} keeps results and checkpoints on disk, and {@code catchup} gets them from peers when the node
  *       is far behind or its disk is empty.
  * </ol>

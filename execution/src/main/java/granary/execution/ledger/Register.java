@@ -210,7 +210,7 @@ public final class Register {
     }
 
     private static long unshared(@Nullable TrieNode before, @Nullable TrieNode after, int depth) {
-        if (before == null || before.equals(after)) {
+        if (before == null || Objects.equals(before, after)) {
             return 0;
         }
         return switch (before) {

@@ -3,19 +3,44 @@ package granary.testbed.liar;
 import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ExecutionMessage.Chunk;
+import granary.protocol.message.ExecutionMessage.ChunkRequest;
 import granary.protocol.message.Message;
+import granary.protocol.message.Wanted;
+import granary.protocol.register.Branch;
+import granary.protocol.register.Slot;
 import java.util.Arrays;
 import java.util.List;
 
-/** Gives a learner no chunk that it can use: one bit is wrong, the end is cut off, or the answer begins and never ends. */
+/** Gives a learner no chunk that it can use: one bit is wrong, the end is cut off, or the answer begins and never ends. Of the register it also gives true proofs of too little: one record for a whole branch. */
 final class BadTeacher extends Liar {
+    private record Asked(Peer learner, long request) {}
+
+    private final Recent<Asked, Boolean> crumbs = new Recent<>(256);
+
     BadTeacher(Scene scene) {
         super(scene);
     }
 
     @Override
+    void onIncoming(Peer sender, Message message) {
+        if (message instanceof ChunkRequest(long request, Wanted.Filings(long height, Branch branch))
+                && scene.random().nextBoolean()) {
+            scene.told();
+            crumbs.put(new Asked(sender, request), true);
+            scene.deliver(
+                    sender,
+                    new ChunkRequest(request, new Wanted.Filings(height, new Branch(branch.slot(), Slot.DEPTH))));
+        } else {
+            scene.deliver(sender, message);
+        }
+    }
+
+    @Override
     void onOutgoing(List<Peer> to, Message message) {
-        if (message instanceof Chunk chunk && chunk.parts() > 0 && chunk.part() == chunk.parts() - 1) {
+        if (message instanceof Chunk chunk
+                && chunk.parts() > 0
+                && chunk.part() == chunk.parts() - 1
+                && !crumbs.has(new Asked(to.getFirst(), chunk.request()))) {
             scene.told();
             scene.send(to, spoilt(chunk));
         } else {

@@ -9,6 +9,7 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.message.ClientMessage.Absent;
 import granary.protocol.message.ClientMessage.Accounts;
 import granary.protocol.message.ClientMessage.BlockResults;
+import granary.protocol.message.ClientMessage.Found;
 import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.ClientMessage.Watch;
 import granary.protocol.message.ExecutionMessage.Attested;
@@ -16,6 +17,7 @@ import granary.protocol.message.ExecutionMessage.Progress;
 import granary.protocol.message.ExecutionMessage.Voided;
 import granary.protocol.message.Message;
 import granary.protocol.message.OperatorMessage.Roots;
+import granary.protocol.register.ProvenRecords;
 import granary.protocol.state.Absence;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.BlockRecord;
@@ -81,6 +83,7 @@ final class FalseAttestor extends Liar {
                                 request,
                                 falsified(seal),
                                 new ProvenAccounts(proven.range(), List.of(), MerklePath.EMPTY)));
+            case Found found -> lie(to, denied(found));
             case Outcomes(Seal seal, List<BlockResults> blocks) ->
                 lie(
                         to,
@@ -156,6 +159,16 @@ final class FalseAttestor extends Liar {
                 seal.state().registerRoot());
         return new Outcomes(
                 sealOf(state, seal), List.of(new BlockResults(new ProvenBlock(record, path), List.of(result))));
+    }
+
+    /** That nothing is filed there: under the true seal, where the path fails, or under that of an empty register. */
+    private Found denied(Found truth) {
+        return !truth.records().records().isEmpty() && scene.random().nextBoolean()
+                ? new Found(
+                        truth.request(),
+                        truth.seal(),
+                        new ProvenRecords(List.of(), truth.records().path()))
+                : new Found(truth.request(), falsified(truth.seal()), new ProvenRecords(List.of(), MerklePath.EMPTY));
     }
 
     private Seal falsified(Seal seal) {

@@ -1,14 +1,19 @@
 package granary.testbed.liar;
 
 import granary.protocol.genesis.Peer;
+import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ClientMessage.Absent;
 import granary.protocol.message.ClientMessage.Accounts;
+import granary.protocol.message.ClientMessage.Found;
+import granary.protocol.message.ClientMessage.Lookup;
 import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.ClientMessage.Read;
 import granary.protocol.message.Message;
+import granary.protocol.register.Branch;
 import granary.protocol.state.AccountRange;
 import granary.protocol.state.Seal;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Forges nothing, and tells clients only old news. It answers a read with what was once truly sealed, and sends those
@@ -21,7 +26,11 @@ final class StaleExecutor extends Liar {
     /** Only small answers are worth keeping. */
     private static final int MAX_KEPT_ACCOUNTS = 64;
 
+    private record Asked(Peer client, long request) {}
+
     private final Recent<AccountRange, Accounts> answers = new Recent<>(16_384);
+    private final Recent<Asked, Branch> asked = new Recent<>(4096);
+    private final Recent<Branch, Found> found = new Recent<>(16_384);
 
     StaleExecutor(Scene scene) {
         super(scene);
@@ -29,15 +38,16 @@ final class StaleExecutor extends Liar {
 
     @Override
     void onIncoming(Peer sender, Message message) {
-        Accounts old = message instanceof Read read ? answers.get(read.range()) : null;
-        if (message instanceof Read read
-                && old != null
-                && scene.host().clock().wallMillis() - old.seal().timeMillis() < MAX_AGE_MILLIS) {
+        ClientMessage.Reply old = oldAnswerTo(message);
+        if (old != null && scene.host().clock().wallMillis() - old.seal().timeMillis() < MAX_AGE_MILLIS) {
             scene.told();
-            scene.send(sender, new Accounts(read.request(), old.seal(), old.accounts()));
-        } else {
-            scene.deliver(sender, message);
+            scene.send(sender, old);
+            return;
         }
+        if (message instanceof Lookup lookup) {
+            asked.put(new Asked(sender, lookup.request()), lookup.branch());
+        }
+        scene.deliver(sender, message);
     }
 
     /** It has no old answer to a question that is new to it. The true one keeps the client coming back. */
@@ -49,6 +59,14 @@ final class StaleExecutor extends Liar {
                 answers.put(answer.accounts().range(), answer);
                 scene.send(to, answer);
             }
+            case Found answer
+            when answer.records().records().size() <= 1 -> {
+                Branch branch = asked.get(new Asked(to.getFirst(), answer.request()));
+                if (branch != null) {
+                    found.put(branch, answer);
+                }
+                scene.send(to, answer);
+            }
             case Outcomes(Seal seal, var blocks)
             when !blocks.isEmpty() -> {
                 scene.told();
@@ -57,5 +75,17 @@ final class StaleExecutor extends Liar {
             case Absent _ -> scene.told();
             default -> scene.send(to, message);
         }
+    }
+
+    private ClientMessage.@Nullable Reply oldAnswerTo(Message message) {
+        if (message instanceof Read read) {
+            Accounts old = answers.get(read.range());
+            return old == null ? null : new Accounts(read.request(), old.seal(), old.accounts());
+        }
+        if (message instanceof Lookup lookup) {
+            Found old = found.get(lookup.branch());
+            return old == null ? null : new Found(lookup.request(), old.seal(), old.records());
+        }
+        return null;
     }
 }

@@ -125,6 +125,12 @@ final class ExecutionLayer implements Observer {
         return block;
     }
 
+    /** Moves ledger time on with an empty block. Later blocks follow it by a millisecond each. */
+    void orderAt(long timeMillis) {
+        RanBlock block = reference.apply(chain.append(timeMillis, List.of()), List.of());
+        ran.put(block.height(), block);
+    }
+
     void setOrdering(boolean ordering) {
         this.ordering = ordering;
     }
