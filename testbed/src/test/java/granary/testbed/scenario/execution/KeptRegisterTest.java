@@ -1,0 +1,298 @@
+package granary.testbed.scenario.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.client.AccountReading;
+import granary.client.ClientMachine;
+import granary.client.RecordReading;
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.ClientMessage.Found;
+import granary.protocol.message.ExecutionMessage.Chunk;
+import granary.protocol.message.ExecutionMessage.ChunkRequest;
+import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.message.Wanted;
+import granary.protocol.register.AccountProof;
+import granary.protocol.register.Branch;
+import granary.protocol.register.Hold;
+import granary.protocol.register.MemberBook;
+import granary.protocol.register.ProvenRecords;
+import granary.protocol.register.RecordKey;
+import granary.protocol.register.Slot;
+import granary.protocol.state.Seal;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Verifier;
+import granary.testbed.sim.Envelope;
+import granary.testbed.sim.Links;
+import granary.testbed.sim.SimClient;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The register through restarts, snapshots and reads. Throughout, whatever an executor attests is compared with a ledger
+ * that never restarted.
+ */
+class KeptRegisterTest {
+    /** Several answers' worth. */
+    private static final int MANY_HOLDS = 200 * Body.MAX_OPERATIONS;
+
+    private static final long FAR_BEHIND_MILLIS = 60 * ExecutionLayer.BLOCK_MILLIS;
+    private static final long NEVER = Operation.PlaceHold.NEVER;
+
+    private final ExecutionLayer layer = new ExecutionLayer(1, new TestGenesis(new Size(4, 4, 7)));
+    private final World world = layer.world;
+    private final Verifier verifier = world.keys().verifier();
+    private final SimNode learner = layer.executor(6);
+    private final SimClient<ClientMachine> client = world.startClient(0, host -> new ClientMachine(verifier, 0, host));
+
+    @Test
+    void holdsSurviveAPowerCutAndExpireAfterIt() {
+        long expiresMillis = world.wallMillis() + 20_000;
+        HoldId hold = placeHolds(MANY_HOLDS, expiresMillis);
+        world.runFor(5000);
+        long resultsBefore = learner.monitor().figure("results");
+
+        layer.executors().forEach(SimNode::cutPower);
+        layer.executors().forEach(SimNode::start);
+        layer.awaitReady();
+
+        assertThat(learner.monitor().figure("results")).as("none was run again").isEqualTo(resultsBefore);
+        assertHoldsExpire(hold, expiresMillis);
+    }
+
+    @Test
+    void wipedExecutorTakesTheRegisterFromSeveralPeersWhileItChangesAndHoldsThenExpire() {
+        long expiresMillis = world.wallMillis() + 40_000;
+        HoldId hold = placeHolds(MANY_HOLDS, expiresMillis);
+        layer.setLoad(5);
+        world.runFor(FAR_BEHIND_MILLIS);
+        var teachers = new TreeSet<NodeId>();
+        world.links().rewrite(envelope -> {
+            if (asksForRecords(envelope)) {
+                teachers.add(((SimNode) envelope.to()).id());
+            }
+            return envelope.message();
+        });
+        Links.Rule late = world.links().hold(KeptRegisterTest::asksForRecords);
+
+        learner.wipe();
+        world.runFor(2000);
+        late.lift();
+        layer.awaitReady();
+        learner.restart();
+        layer.awaitReady();
+
+        assertThat(learner.monitor().figure("snapshot.adopted")).isEqualTo(1);
+        assertThat(teachers).hasSizeGreaterThan(2);
+        assertHoldsExpire(hold, expiresMillis);
+    }
+
+    @Test
+    void snapshotReplacesAnOlderRegisterAndKeepsNothingThatWasRemovedSince() {
+        HoldId removed = placeHolds(Body.MAX_OPERATIONS, world.wallMillis() + 1000);
+        world.runFor(5000);
+        learner.crash();
+        layer.order(layer.transfer(1, 2, 1));
+        world.runFor(FAR_BEHIND_MILLIS);
+        layer.orderAt(world.wallMillis() + Hold.KEPT_MILLIS + 1000);
+        world.runFor(3000);
+
+        // Empty blocks replay faster than any snapshot, so the one batch that it missed is withheld.
+        world.links().drop(envelope -> envelope.message() instanceof StorageMessage.Pieces);
+        learner.start();
+        layer.awaitReady();
+        layer.executors().forEach(SimNode::restart);
+        layer.awaitReady();
+
+        assertThat(learner.monitor().figure("snapshot.adopted")).isEqualTo(1);
+        assertThat(hold(removed).value()).isEmpty();
+    }
+
+    @Test
+    void teacherThatLeavesOutARecordIsBlamedAndPassedBy() {
+        assertLyingTeachersArePassedBy(envelope -> envelope.message() instanceof Chunk chunk
+                        && recordsIn(chunk) instanceof ProvenRecords truth
+                ? new Chunk(
+                        chunk.request(),
+                        0,
+                        1,
+                        Bytes.wrap(new ProvenRecords(
+                                        truth.records()
+                                                .subList(1, truth.records().size()),
+                                        truth.path())
+                                .encode()))
+                : envelope.message());
+    }
+
+    @Test
+    void teacherThatServesTrueCrumbsIsBlamedAndPassedBy() {
+        assertLyingTeachersArePassedBy(envelope ->
+                envelope.message() instanceof ChunkRequest(long request, Wanted.Filings(long height, Branch branch))
+                        ? new ChunkRequest(request, new Wanted.Filings(height, new Branch(branch.slot(), Slot.DEPTH)))
+                        : envelope.message());
+    }
+
+    @Test
+    void accountIsReadWhereverItIsKeptWithAProofThatStandsAlone() {
+        placeHolds(Body.MAX_OPERATIONS, NEVER);
+
+        AccountReading moved = account(0);
+        AccountReading row = account(1);
+        AccountReading missing = account(TestGenesis.ACCOUNTS);
+
+        assertThat(moved.account().orElseThrow().held()).isEqualTo(Body.MAX_OPERATIONS);
+        assertThat(moved.proof()).isInstanceOf(AccountProof.InRegister.class);
+        assertThat(row.account().orElseThrow().balance()).isEqualTo(TestGenesis.OPENING_BALANCE);
+        assertThat(missing.account()).isEmpty();
+        assertThat(List.of(moved, row, missing, account(-1)))
+                .allMatch(reading -> verifier.register()
+                        .account(Reader.decode(reading.proof().encode(), AccountProof::read))
+                        .holds());
+    }
+
+    @Test
+    void falseAbsenceIsCaughtAndTheTruthIsFetchedElsewhere() {
+        HoldId hold = placeHolds(Body.MAX_OPERATIONS, NEVER);
+        SimNode liar = layer.executor(0);
+        layer.corrupt(
+                liar,
+                envelope -> envelope.message() instanceof Found(long request, Seal seal, ProvenRecords truth)
+                        ? new Found(request, seal, new ProvenRecords(List.of(), truth.path()))
+                        : envelope.message());
+
+        assertThat(hold(hold).value()).isPresent();
+        assertThat(client.monitor().hasBlamed(liar.id(), Fault.BAD_PROOF)).isTrue();
+    }
+
+    @Test
+    void absenceThatWasTrueBelowTheFloorIsNotBelieved() {
+        Seal before = account(0).seal();
+        var nothing = layer.blockAt(before.height()).register().prove(Branch.WHOLE);
+        HoldId hold = placeHolds(Body.MAX_OPERATIONS, NEVER);
+        SimNode liar = layer.executor(0);
+        layer.corrupt(
+                liar,
+                envelope -> envelope.message() instanceof Found found
+                        ? new Found(found.request(), before, nothing)
+                        : envelope.message());
+
+        assertThat(hold(hold).value()).isPresent();
+        assertThat(client.monitor().hasBlamed(liar.id(), Fault.STALE_READ)).isTrue();
+    }
+
+    @Test
+    void everyLookupUnderLoadIsProvenAtTheHeightOfItsSeal() {
+        layer.setLoad(5);
+        var key = new RecordKey.OfBook(1);
+        for (int read = 0; read < 200; read++) {
+            // Seals then trail the ledger by a block or two.
+            layer.order(layer.transfer(1, 2, 1));
+            world.runFor(world.random().nextInt(30));
+            RecordReading<MemberBook> book = await(
+                    answer -> client.machine().lookup(key, MemberBook.class, ExecutionLayer.DEADLINE_MILLIS, answer));
+
+            assertThat(book.value().orElse(null))
+                    .isEqualTo(layer.blockAt(book.height()).register().get(key));
+        }
+        assertThat(client.monitor().blames()).isEmpty();
+    }
+
+    private void assertLyingTeachersArePassedBy(Function<Envelope, Message> lie) {
+        HoldId hold = placeHolds(MANY_HOLDS, NEVER);
+        world.runFor(FAR_BEHIND_MILLIS);
+        List<SimNode> liars = List.of(layer.executor(1), layer.executor(2));
+        world.links()
+                .rewrite(envelope -> liars.contains(envelope.from()) || liars.contains(envelope.to())
+                        ? lie.apply(envelope)
+                        : envelope.message());
+        liars.forEach(SimNode::markFaulty);
+
+        learner.wipe();
+        layer.awaitReady();
+
+        assertThat(learner.monitor().figure("snapshot.adopted")).isEqualTo(1);
+        assertThat(liars).anyMatch(liar -> learner.monitor().hasBlamed(liar.id(), Fault.BAD_SNAPSHOT));
+        assertThat(hold(hold).value()).isPresent();
+    }
+
+    private void assertHoldsExpire(HoldId hold, long expiresMillis) {
+        assertThat(hold(hold).value().orElseThrow().state()).isEqualTo(Hold.State.ACTIVE);
+        world.runFor(expiresMillis + 1000 - world.wallMillis());
+        layer.awaitReady();
+
+        assertThat(hold(hold).value().orElseThrow().state()).isEqualTo(Hold.State.EXPIRED);
+        assertThat(account(0).account().orElseThrow().balance()).isEqualTo(TestGenesis.OPENING_BALANCE);
+    }
+
+    /** On each account in turn, starting with account 0. Returns the first. */
+    private HoldId placeHolds(int count, long expiresMillis) {
+        Transaction[] placings = IntStream.range(0, count / Body.MAX_OPERATIONS)
+                .mapToObj(index -> placing(index % TestGenesis.ACCOUNTS, expiresMillis))
+                .toArray(Transaction[]::new);
+        long height = layer.order(placings).height();
+        client.run(() -> client.machine().raiseFloor(height));
+        return HoldId.of(placings[0].key(), 0);
+    }
+
+    private Transaction placing(long payer, long expiresMillis) {
+        Signer signer = world.keys().accountSigner(payer);
+        Operation hold =
+                new Operation.PlaceHold(payer, (payer + 1) % TestGenesis.ACCOUNTS, 1, payer, payer, expiresMillis);
+        var body = new Body(
+                Body.networkTag(world.genesis()),
+                layer.idAt(world.wallMillis()),
+                payer,
+                List.of(signer.publicKey()),
+                Collections.nCopies(Body.MAX_OPERATIONS, hold),
+                Bytes.EMPTY);
+        return Transaction.signAlone(world.genesis(), body, signer);
+    }
+
+    private AccountReading account(long number) {
+        return await(answer -> client.machine().account(number, ExecutionLayer.DEADLINE_MILLIS, answer));
+    }
+
+    private RecordReading<Hold> hold(HoldId id) {
+        return await(answer ->
+                client.machine().lookup(new RecordKey.OfHold(id), Hold.class, ExecutionLayer.DEADLINE_MILLIS, answer));
+    }
+
+    private <T> T await(Consumer<Consumer<Optional<T>>> read) {
+        var answers = new ArrayList<Optional<T>>();
+        client.run(() -> read.accept(answers::add));
+        world.runUntil(() -> !answers.isEmpty(), 2 * ExecutionLayer.DEADLINE_MILLIS);
+        return answers.getFirst().orElseThrow();
+    }
+
+    private static boolean asksForRecords(Envelope envelope) {
+        return envelope.message() instanceof ChunkRequest request && request.wanted() instanceof Wanted.Filings;
+    }
+
+    /** Null for a chunk of another kind. */
+    private static ProvenRecords recordsIn(Chunk chunk) {
+        try {
+            return Reader.decode(chunk.bytes().array(), ProvenRecords::read);
+        } catch (MalformedException e) {
+            return null;
+        }
+    }
+}
