@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "lie", description = "Make a node of a trial that was founded with --liars tell exactly these lies.")
+@Command(name = "lie", description = "Make a node of a network that was founded with --liars tell exactly these lies.")
 final class NodeLieCommand implements Callable<Integer> {
     @Mixin
     CommonOptions common;
@@ -33,7 +33,7 @@ final class NodeLieCommand implements Callable<Integer> {
         try (LocalNetwork network = LocalNetwork.open(common.dir())) {
             network.requireHosted(node);
             if (network.launcher() != Launcher.TESTBED) {
-                throw new SetupException("these are production nodes, which cannot lie. Found a trial with --liars");
+                throw new SetupException("these are production nodes, which cannot lie. Found a network with --liars");
             }
             new PlotFile(network.dataDir(node)).write(plot());
             common.print(Map.of("lies", names), node + (names.isEmpty() ? " is honest." : " now tells " + names + "."));

@@ -3,6 +3,7 @@ package granary.cli;
 import granary.client.Answer;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.SetupException;
+import granary.testbed.local.Launcher;
 import granary.testbed.local.LocalGateway;
 import granary.testbed.local.LocalNetwork;
 import granary.testbed.local.NetworkPlan;
@@ -55,6 +56,9 @@ final class UpCommand implements Callable<Integer> {
     @Nullable
     Path data;
 
+    @Option(names = "--liars", description = "Run the testbed's nodes, which 'node lie' can turn.")
+    boolean liars;
+
     @Override
     public Integer call() throws InterruptedException {
         try (LocalNetwork network = LocalNetwork.exists(common.dir()) ? resume() : create()) {
@@ -94,7 +98,11 @@ final class UpCommand implements Callable<Integer> {
         NetworkPlan plan = givenOr(USUAL);
         common.progress(
                 "Creating a %s network with %,d accounts in %s.".formatted(plan.size(), plan.accounts(), common.dir()));
-        return LocalNetwork.create(common.dir(), plan);
+        LocalNetwork network = LocalNetwork.create(common.dir(), plan);
+        if (liars) {
+            network.admitLiars();
+        }
+        return network;
     }
 
     private LocalNetwork resume() {
@@ -105,6 +113,11 @@ final class UpCommand implements Callable<Integer> {
             throw new SetupException(("the ledger in %s was created with --size %s --accounts %d --opening-balance %d"
                             + " --signing %s. Leave these options out to resume it, or choose another --dir.")
                     .formatted(network.dir(), plan.size(), plan.accounts(), plan.openingBalance(), plan.signing()));
+        }
+        if (liars && network.launcher() != Launcher.TESTBED) {
+            network.close();
+            throw new SetupException(
+                    "the ledger in " + network.dir() + " was created without --liars. Choose another --dir.");
         }
         common.progress("Resuming the ledger in " + network.dir() + ".");
         return network;

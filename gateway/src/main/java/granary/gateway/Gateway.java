@@ -11,6 +11,7 @@ import granary.gateway.api.Scales;
 import granary.gateway.api.Services;
 import granary.gateway.api.StateRoutes;
 import granary.gateway.api.TransactionRoutes;
+import granary.gateway.console.ConsoleRoutes;
 import granary.gateway.http.Door;
 import granary.gateway.http.Failures;
 import granary.gateway.http.Routes;
@@ -114,6 +115,7 @@ public final class Gateway implements AutoCloseable {
                 new PayingRoutes(services, credentials.wallet(), scales),
                 new DraftRoutes(services, credentials.wallet()),
                 new TransactionRoutes(services),
+                new ConsoleRoutes(services),
                 new StateRoutes(services, scales),
                 new HistoryRoutes(services, scales));
     }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
 
 /** Who is let in, and how many at once. Listening on loopback is not enough: a browser will call it for any page. */
@@ -24,7 +25,7 @@ public final class Door {
 
     /** Serves one request. */
     public interface Action {
-        void serve(Call call) throws IOException, InterruptedException;
+        void serve(Call call) throws IOException, InterruptedException, TimeoutException;
     }
 
     /**

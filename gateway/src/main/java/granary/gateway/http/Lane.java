@@ -3,6 +3,8 @@ package granary.gateway.http;
 /** A kind of request. Each has bounds of its own, so that those without a token cannot crowd out those with one. */
 public enum Lane {
     READING(false, 512, 0),
+    /** The console's view of the network, its blocks and its batches. */
+    WATCHING(false, 64, 0),
     /** Their answers can be a megabyte or two. */
     LISTING(false, 64, 0),
     STATEMENTS(false, 8, 0),

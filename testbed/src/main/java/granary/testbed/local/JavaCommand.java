@@ -40,7 +40,8 @@ final class JavaCommand {
         // In a session of its own, the node does not hear the terminal's Ctrl-C or hang-up. A test's nodes end with
         // the test, and stay in its session: Linux shares a busy machine equally between sessions, which would leave
         // all the clients of a benchmark together with the share of one node.
-        boolean detached = (launcher == Launcher.PRODUCTION || layout.isTrial()) && Files.isExecutable(SETSID);
+        boolean detached = (launcher == Launcher.PRODUCTION || layout.isTrial() || layout.admitsLiars())
+                && Files.isExecutable(SETSID);
         boolean alone = layout.isTrial() && new Processes(layout).nodes().size() == 1;
         var words = new ArrayList<>(cacheFlags);
         words.addAll(

@@ -44,6 +44,15 @@ record Layout(Path dir) {
         return dir.resolve("launcher");
     }
 
+    /** Only in the folder of a local network whose nodes can be made to lie. */
+    Path liars() {
+        return dir.resolve("liars");
+    }
+
+    boolean admitsLiars() {
+        return Files.exists(liars());
+    }
+
     boolean isTrial() {
         return Files.exists(launcher());
     }

@@ -160,7 +160,12 @@ public final class LocalNetwork implements AutoCloseable {
         return isTrial()
                 ? layout.exclusively(() ->
                         Launcher.valueOf(Files.readString(layout.launcher()).strip()))
-                : Launcher.PRODUCTION;
+                : layout.admitsLiars() ? Launcher.TESTBED : Launcher.PRODUCTION;
+    }
+
+    /** From now on, {@link #launcher} is one whose nodes can be made to lie. */
+    public void admitLiars() {
+        var _ = layout.exclusively(() -> Files.writeString(layout.liars(), ""));
     }
 
     /** Gives each stopped node of this host a folder under that one. */

@@ -1,0 +1,97 @@
+package granary.gateway.console;
+
+import granary.gateway.http.Json;
+import granary.gateway.watch.LayerHealth;
+import granary.gateway.watch.NodeHealth;
+import granary.gateway.watch.Pulse;
+import granary.gateway.watch.RecentChain;
+import granary.gateway.watch.Word;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.state.Seal;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The state of the network as JSON. Whatever is only a node's word is under {@code says}. */
+record NetworkJson(Genesis genesis) {
+    ObjectNode of(List<LayerHealth> layers, RecentChain chain) {
+        Pulse pulse = chain.pulse();
+        OptionalLong rate = pulse.resultsPerSecond();
+        ObjectNode json = Json.object()
+                .put("name", genesis.name())
+                .put("network", genesis.network().toString())
+                .put("final_height", chain.finalHeight())
+                .put("transactions_per_second", rate.isPresent() ? Long.valueOf(rate.getAsLong()) : null);
+        json.set("latency", latency(pulse.latestLatenciesMillis()));
+        json.set("seal", chain.newestSeal().map(NetworkJson::seal).orElse(null));
+        json.putArray("layers").addAll(layers.stream().map(this::layer).toList());
+        json.putArray("seconds")
+                .addAll(pulse.seconds().stream().map(NetworkJson::second).toList());
+        return json;
+    }
+
+    private ObjectNode layer(LayerHealth layer) {
+        Committee committee = layer.committee();
+        ObjectNode json = Json.object()
+                .put("layer", committee.layer().toString())
+                .put("quorum", committee.quorum())
+                .put("has_quorum", layer.hasQuorum())
+                .put("faults", committee.faults())
+                .put("faults_to_spare", layer.faultsToSpare());
+        json.putArray("nodes").addAll(layer.nodes().stream().map(this::node).toList());
+        return json;
+    }
+
+    private ObjectNode node(NodeHealth node) {
+        return Json.object()
+                .put("node", node.node().toString())
+                .put(
+                        "owner",
+                        genesis.members()
+                                .get(genesis.seat(node.node()).member())
+                                .name())
+                .put("condition", node.condition().toString())
+                .put("charge", node.charge())
+                .set("says", word(node.word()));
+    }
+
+    private static @Nullable ObjectNode word(@Nullable Word word) {
+        return word == null
+                ? null
+                : Json.object()
+                        .put("state", word.status().state().toString())
+                        .put("height", word.status().height())
+                        .put("detail", word.status().detail());
+    }
+
+    private static ObjectNode seal(RecentChain.Sealed sealed) {
+        Seal seal = sealed.seal();
+        ObjectNode json = Json.object()
+                .put("height", seal.height())
+                .put("time", Json.time(seal.timeMillis()))
+                .put("age_ms", sealed.age().toMillis())
+                .put("state_root", seal.attestation().stateRoot().toString())
+                .put("proof", Json.base64(seal));
+        json.set("orderers", ChainJson.signers(seal.finalization().voters()));
+        return json.set("executors", ChainJson.signers(seal.executors()));
+    }
+
+    private static ObjectNode second(Pulse.Second second) {
+        return Json.object()
+                .put("time", Json.time(second.startMillis()))
+                .put("transactions", second.results())
+                .set("latency", latency(second.latenciesMillis()));
+    }
+
+    private static @Nullable ObjectNode latency(List<Long> millis) {
+        List<Long> sorted = millis.stream().sorted().toList();
+        return sorted.isEmpty()
+                ? null
+                : Json.object()
+                        .put("sampled", sorted.size())
+                        .put("median_ms", sorted.get(sorted.size() / 2))
+                        .put("p99_ms", sorted.get(sorted.size() * 99 / 100));
+    }
+}

@@ -1,0 +1,96 @@
+package granary.gateway.watch;
+
+import granary.protocol.batch.Piece;
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.crypto.Signer;
+import granary.protocol.follow.PieceFetcher;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.port.Machine;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.verify.Verified;
+import granary.protocol.verify.Verifier;
+import granary.runtime.ClientRuntime;
+import granary.runtime.HostedClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/** Rebuilds and checks one batch at a time. It dials the storage nodes only when it is first asked. */
+final class BatchSource {
+    private final ClientRuntime runtime;
+    private final Verifier verifier;
+    private final Signer clientKey;
+    private final ReentrantLock turn = new ReentrantLock(true);
+    private @Nullable HostedClient<Gatherer> gatherer;
+
+    private record Gatherer(PieceFetcher pieces) implements Machine {
+        @Override
+        public void start() {}
+
+        @Override
+        public void receive(Peer sender, Message message) {
+            if (sender instanceof NodeId node && message instanceof StorageMessage.Pieces answer) {
+                pieces.receive(node, answer);
+            }
+        }
+    }
+
+    BatchSource(ClientRuntime runtime, Verifier verifier, Signer clientKey) {
+        this.runtime = runtime;
+        this.verifier = verifier;
+        this.clientKey = clientKey;
+    }
+
+    /** None if the batch is void, and empty if its pieces did not come in time. The caller has checked the certificate. */
+    Optional<List<Transaction>> transactions(AvailabilityCertificate certificate, Duration patience)
+            throws InterruptedException {
+        return pieces(certificate, patience)
+                .map(pieces -> verifier.batches().batch(certificate.header(), pieces)
+                                instanceof Verified<List<Transaction>> sound
+                        ? sound.value()
+                        : List.of());
+    }
+
+    synchronized void close() {
+        if (gatherer != null) {
+            gatherer.close();
+        }
+    }
+
+    /** In turn, because a second fetch of the same batch would replace the first. */
+    private Optional<List<Verified<Piece>>> pieces(AvailabilityCertificate certificate, Duration patience)
+            throws InterruptedException {
+        HostedClient<Gatherer> hosted = dialed();
+        var gathered =
+                new CompletableFuture<List<Verified<Piece>>>().orTimeout(patience.toNanos(), TimeUnit.NANOSECONDS);
+        if (!turn.tryLock(patience.toNanos(), TimeUnit.NANOSECONDS)) {
+            return Optional.empty();
+        }
+        try {
+            hosted.post(machine -> machine.pieces.fetch(certificate, gathered::complete));
+            return Answers.await(gathered);
+        } finally {
+            hosted.post(machine -> machine.pieces.cancel(certificate.batch()));
+            turn.unlock();
+        }
+    }
+
+    private synchronized HostedClient<Gatherer> dialed() {
+        if (gatherer == null) {
+            gatherer = runtime.host(
+                    verifier.genesis(),
+                    clientKey,
+                    node -> node.layer() == Layer.STORAGE,
+                    host -> new Gatherer(new PieceFetcher(verifier, host)));
+        }
+        return gatherer;
+    }
+}

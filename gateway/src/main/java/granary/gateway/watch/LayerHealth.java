@@ -1,0 +1,29 @@
+package granary.gateway.watch;
+
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.NodeId;
+import java.util.List;
+import java.util.Map;
+
+/** How far one layer is from its limit. Every node that is not healthy counts as one of the faults that it survives. */
+public record LayerHealth(Committee committee, List<NodeHealth> nodes) {
+    static LayerHealth of(Committee committee, Map<NodeId, Word> words, Map<NodeId, String> charges) {
+        return new LayerHealth(
+                committee,
+                committee.nodes().stream()
+                        .map(node -> new NodeHealth(node, words.get(node), charges.get(node)))
+                        .toList());
+    }
+
+    /** Below zero when the layer has more faults than it is built for. */
+    public long faultsToSpare() {
+        return committee.faults()
+                - nodes.stream()
+                        .filter(node -> node.condition() != NodeHealth.Condition.HEALTHY)
+                        .count();
+    }
+
+    public boolean hasQuorum() {
+        return nodes.stream().filter(NodeHealth::isWorking).count() >= committee.quorum();
+    }
+}

@@ -1,0 +1,59 @@
+package granary.gateway.watch;
+
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.Segment;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.verify.Verifier;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Opens one batch from each new stretch of the chain, for the times in its transactions' ids. Nothing in a block says
+ * when a payer began to wait: a batch's time is set back on purpose, and comes after the wait for the batch.
+ */
+final class Sampler {
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+    private static final int MAX_TIMES = 128;
+
+    private final Verifier verifier;
+    private final BatchSource batches;
+    private final RecentChain chain;
+    private final BlockingQueue<Block> next = new ArrayBlockingQueue<>(1);
+
+    Sampler(Verifier verifier, BatchSource batches, RecentChain chain) {
+        this.verifier = verifier;
+        this.batches = batches;
+        this.chain = chain;
+    }
+
+    /** Passed over if another is still waiting its turn. */
+    void offer(Segment segment) {
+        var _ = segment.blocks().reversed().stream()
+                .filter(block -> !block.certificates().isEmpty())
+                .findFirst()
+                .map(next::offer);
+    }
+
+    void sampleNext() throws InterruptedException {
+        Block block = next.take();
+        List<AvailabilityCertificate> certificates = block.certificates();
+        AvailabilityCertificate chosen =
+                certificates.get(ThreadLocalRandom.current().nextInt(certificates.size()));
+        if (verifier.storage().certificate(chosen).holds()) {
+            batches.transactions(chosen, PATIENCE).ifPresent(batch -> chain.sampled(block.height(), idTimes(batch)));
+        }
+    }
+
+    private static List<Long> idTimes(List<Transaction> batch) {
+        int count = Math.min(batch.size(), MAX_TIMES);
+        return IntStream.range(0, count)
+                .mapToObj(
+                        nth -> batch.get(nth * batch.size() / count).key().id().timeMillis())
+                .toList();
+    }
+}

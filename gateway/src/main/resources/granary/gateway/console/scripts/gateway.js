@@ -1,0 +1,45 @@
+/** Asking the gateway that served this page. */
+
+import { Genesis, GranaryClient } from '../granary.js';
+
+const PATIENCE_MILLIS = 40_000;
+
+export async function get(path, signal) {
+  const patience = AbortSignal.timeout(PATIENCE_MILLIS);
+  const response = await fetch(path, { signal: AbortSignal.any([patience, signal ?? patience]) }).catch(() => {
+    throw new Error('The gateway does not answer.');
+  });
+  if (response.ok) return response;
+  const problem = await response.json().catch(() => ({}));
+  throw new Error(problem.detail ?? `The gateway answered with status ${response.status}.`);
+}
+
+export async function getJson(path, signal) {
+  return (await get(path, signal)).json();
+}
+
+/** Asks again and again until the signal ends. A hidden tab asks nothing, so that the gateway can stop watching. */
+export async function poll(path, signal, onAnswer, onFailure) {
+  for (;;) {
+    await new Promise((resume) => setTimeout(resume, 1000));
+    if (signal.aborted) return;
+    if (document.hidden) continue;
+    await getJson(path, signal).then(onAnswer, (error) => signal.aborted || onFailure(error));
+  }
+}
+
+let opened;
+
+/** The genesis, and a client that checks every answer against it in this browser. */
+export function ledger() {
+  opened ??= open().catch((error) => {
+    opened = undefined;
+    throw error;
+  });
+  return opened;
+}
+
+async function open() {
+  const genesis = Genesis.parse(await (await get('v1/genesis')).text());
+  return { genesis, client: new GranaryClient({ genesis, gateway: location.origin }) };
+}

@@ -1,0 +1,104 @@
+/** A transaction's operations in words. Scales come from accounts and assets that this browser has verified. */
+
+import { h } from './dom.js';
+import { amount, capital, dateTime, number, spaced } from './format.js';
+import { ledger } from './gateway.js';
+import { accountLink, assetLink, holdLink } from './parts.js';
+
+const STATUS_VERBS = { open: 'Thaw', frozen: 'Freeze', closed: 'Close' };
+
+export async function scaleOf(asset) {
+  if (asset === 'UNIT') return 0;
+  return (await (await ledger()).client.asset(asset)).value?.goods.scale;
+}
+
+export function goodsInWords(goods) {
+  return goods.type === 'currency'
+    ? goods.name
+    : `${goods.commodity}, ${goods.grade}, ${goods.cropYear}, in ${goods.measure}`;
+}
+
+export function operationList({ body }) {
+  return h(
+    'ol.operations',
+    body.operations.map((operation, step) => h('li', inWords(operation, `${body.origin}.${body.id}.${step}`))),
+  );
+}
+
+/** With no lookups, for long lists. */
+export function summary({ body: { operations } }) {
+  const [first] = operations;
+  if (operations.length > 1) return `${operations.length} operations`;
+  return first.type === 'transfer'
+    ? ['Transfer from ', accountLink(first.from), ' to ', accountLink(first.to)]
+    : capital(spaced(first.type));
+}
+
+function inWords(operation, ownHold) {
+  const account = (which) => accountLink(which, `account ${which}`);
+  const keys = ({ threshold, keys: all }) => (all.length === 1 ? 'one key' : `${threshold} of ${all.length} keys`);
+  const { from, to, asset, hold } = operation;
+  switch (operation.type) {
+    case 'transfer':
+      return ['Pay ', sum(operation), ' from ', account(from), ' to ', account(to)];
+    case 'define-asset':
+      return [
+        'Define ',
+        assetLink(asset),
+        ` (${goodsInWords(operation.goods)}), issued by `,
+        account(operation.issuer),
+      ];
+    case 'issue':
+      return ['Issue ', sum(operation), ' to ', account(to)];
+    case 'redeem':
+      return ['Redeem ', sum(operation), ' from ', account(from)];
+    case 'open-account':
+      return [
+        'Open ',
+        account(operation.account),
+        ' for ',
+        assetLink(asset),
+        `, signed for by ${keys(operation.keys)}`,
+      ];
+    case 'set-status':
+      return [`${STATUS_VERBS[operation.status]} `, account(operation.account)];
+    case 'rekey':
+      return ['Have ', account(operation.account), ` signed for by ${keys(operation.keys)} from now on`];
+    case 'place-hold': {
+      const until = operation.expiresMillis === 0n ? '' : ` until ${dateTime(operation.expiresMillis)} UTC`;
+      return [
+        'Place a ',
+        holdLink(ownHold, 'hold'),
+        ' of ',
+        sum(operation),
+        ' on ',
+        account(from),
+        ' for ',
+        account(to),
+        until,
+      ];
+    }
+    case 'post-hold':
+      return ['Pay out ', sum(operation), ' of a ', holdLink(hold, 'hold')];
+    default:
+      return ['Release what is left of a ', holdLink(hold, 'hold')];
+  }
+}
+
+/** In minor units, which is all that the transaction says, until the asset and its scale are proven. */
+function sum(operation) {
+  const shown = h('strong', `${number(operation.amount)} minor units`);
+  inAsset(operation).then(
+    (words) => words && shown.replaceChildren(words),
+    () => shown.setAttribute('title', 'The asset could not be looked up'),
+  );
+  return shown;
+}
+
+async function inAsset(operation) {
+  const { client } = await ledger();
+  const payer = operation.hold ? (await client.hold(operation.hold)).value?.terms.from : operation.from;
+  const asset = operation.asset ?? (payer >= 0n ? (await client.account(payer)).value?.asset : undefined);
+  const scale = asset && (await scaleOf(asset));
+  return scale === undefined ? undefined : `${amount(operation.amount, scale)} ${asset}`;
+}

@@ -1,0 +1,108 @@
+/** An account's statement, which this browser proves complete before it shows a line. */
+
+import { h } from '../dom.js';
+import { amount, count, dateTime } from '../format.js';
+import { ledger } from '../gateway.js';
+import { accountLink, badge, card, holdLink, journeyPath, load, notice, table } from '../parts.js';
+
+const DAY_MILLIS = 86_400_000;
+const MOST_LINES = 200;
+
+export function statementCard(account, signal) {
+  const today = new Date().toISOString().slice(0, 10);
+  const day = (name) => h('input', { type: 'date', value: today, max: today, required: '', 'aria-label': name });
+  const [first, last, lines] = [day('First day'), day('Last day'), h('div')];
+  let period = new AbortController();
+  const show = (event) => {
+    event?.preventDefault();
+    period.abort();
+    period = new AbortController();
+    const ended = AbortSignal.any([signal, period.signal]);
+    load(
+      lines,
+      'Proving the statement…',
+      () => content(account, first.valueAsNumber, last.valueAsNumber + DAY_MILLIS, ended),
+      ended,
+    );
+  };
+  show();
+  return card(
+    'Statement',
+    h('form.row', { onsubmit: show }, first, h('span.soft', 'to'), last, h('button.button', 'Show')),
+    lines,
+  );
+}
+
+/** The newest lines, between the opening and closing balances. */
+export function statementTable({ entries, opening, closing, scale, fromMillis, toMillis }) {
+  const sum = (value) => amount(value, scale);
+  const change = (value) => (value > 0n ? `+${sum(value)}` : value < 0n && sum(value));
+  const edge = (words, timeMillis, { balance, held }) => ({ words, timeMillis, balance, held });
+  const hidden = entries.length - MOST_LINES;
+  const rows = [
+    edge('Opening balance', fromMillis, opening),
+    hidden > 0 &&
+      edge(
+        `After ${count(hidden, 'earlier entry', 'earlier entries')}`,
+        entries[hidden - 1].timeMillis,
+        entries[hidden - 1],
+      ),
+    ...entries.slice(-MOST_LINES),
+    edge('Closing balance', toMillis, closing),
+  ];
+  const columns = [
+    ['Time (UTC)', (row) => h('time', dateTime(row.timeMillis))],
+    ['Entry', (row) => (row.words ? h('strong', row.words) : inWords(row))],
+    ['Amount', (row) => change(row.amount), 'number'],
+    ['Balance', (row) => (row.words ? h('strong', sum(row.balance)) : sum(row.balance)), 'number'],
+    ['On hold', (row) => sum(row.held), 'number'],
+    ['Proof', (row) => row.transaction && h('a', { href: journeyPath(row.transaction) }, 'Journey'), 'number'],
+  ];
+  return table('Statement', columns, rows.filter(Boolean));
+}
+
+async function content(account, fromMillis, toMillis, signal) {
+  if (toMillis <= fromMillis) return notice('No such period', 'The last day is before the first.');
+  const { client } = await ledger();
+  const { value: statement } = await client.statement(BigInt(account), { fromMillis, toMillis }, { signal });
+  const time = (millis) => new Date(millis).toISOString();
+  const path = `v1/accounts/${account}/statement?from=${time(fromMillis)}&to=${time(statement.toMillis)}`;
+  const download = (format) =>
+    h(
+      'a.button',
+      { href: `${path}&format=${format}`, download: `statement-${account}.${format}` },
+      `Download ${format.toUpperCase()}`,
+    );
+  const tally = ` ${count(statement.entries.length, 'entry', 'entries')} in this period, and provably no other.`;
+  return [
+    statementTable(statement),
+    h(
+      'div.pager',
+      h('span', badge('good', 'Verified in this browser'), tally),
+      h('div.row', download('json'), download('csv')),
+    ),
+  ];
+}
+
+function inWords({ kind, counterparty, amount: change, transaction, step }) {
+  const other = accountLink(counterparty, `account ${counterparty}`);
+  const hold = (words) => holdLink(`${transaction.origin}.${transaction.id}.${step}`, words);
+  switch (kind) {
+    case 'transfer':
+      return [change > 0n ? 'Received from ' : 'Paid to ', other];
+    case 'issue':
+      return ['Issued by ', other];
+    case 'redeem':
+      return ['Redeemed by ', other];
+    case 'hold':
+      return [hold('Hold'), ' placed for ', other];
+    case 'post':
+      return [change > 0n ? 'Received from a hold on ' : 'Hold paid out to ', other];
+    case 'release':
+      return ['Hold for ', other, ' released'];
+    case 'expiry':
+      return [hold('Hold'), ' for ', other, ' expired'];
+    default:
+      return { open: 'Opened', freeze: 'Frozen', thaw: 'Thawed', close: 'Closed', rekey: 'Keys changed' }[kind];
+  }
+}

@@ -1,0 +1,153 @@
+/** Checks a file in this browser. The file is sent nowhere. */
+
+import { Genesis, GranaryError, verifyReceiptFile, verifyStatementFile } from '../../granary.js';
+import { h } from '../dom.js';
+import { count, dateTime, number, spaced } from '../format.js';
+import { ledger } from '../gateway.js';
+import { operationList } from '../operations.js';
+import { accountLink, assetLink, blockLink, card, checks, heading, journeyPath, load } from '../parts.js';
+import { memo } from './journey.js';
+import { statementTable } from './statement.js';
+
+const MAX_FILE_BYTES = 64e6;
+
+let offered;
+
+/** Keeps a file that was dropped on any page, for this one to check when it opens. */
+export function offer(file) {
+  offered = file;
+}
+
+export async function verifyPage() {
+  const { genesis } = await ledger();
+  const result = h('div', { 'aria-live': 'polite' });
+  const check = (file) => load(result, 'Checking…', () => judge(genesis, file));
+  const onchange = ({ target }) => {
+    if (target.files.length > 0) check(target.files[0]);
+    target.value = '';
+  };
+  if (offered) check(offered);
+  offered = undefined;
+  return [
+    heading('Verify', { lead: 'Your browser checks every signature and every hash itself. The file is sent nowhere.' }),
+    h(
+      'div.columns.with-aside',
+      h(
+        'div.stack',
+        h(
+          'label.drop',
+          h('strong', 'Drop a receipt or a statement here'),
+          h('span.soft', 'Or your own genesis file, to compare it with this network’s'),
+          h('span.button', 'Choose a file'),
+          h('input.unseen', { type: 'file', onchange }),
+        ),
+        result,
+      ),
+      card('The network’s fingerprint', null, h('div.body.stack', fingerprint(genesis), trust(genesis))),
+    ),
+  ];
+}
+
+function fingerprint({ network }) {
+  return h(
+    'p.fingerprint',
+    network.match(/.{8}/g).map((group) => h('code', group)),
+  );
+}
+
+function trust({ name, members }) {
+  return [
+    h(
+      'p',
+      'This is the hash of the genesis file of ',
+      h('strong', name),
+      `, which all ${count(members.length, 'member')} have signed. Every check leads back to it.`,
+    ),
+    h(
+      'p.soft.small',
+      'This page and that file both came from the gateway. If the gateway is not yours, check with ',
+      h('code', 'granary verify'),
+      ' and your own genesis file.',
+    ),
+  ];
+}
+
+async function judge(genesis, file) {
+  if (file.size > MAX_FILE_BYTES) return refusal(file, { passed: [], reason: 'it is too large to check in a browser' });
+  const text = await file.text();
+  if (text.includes('granary-statement-')) return show(file, verifyStatementFile(genesis, text), statement);
+  if (text.includes('"protocol_version"')) return show(file, compare(genesis, text), () => ['The same network']);
+  return show(file, verifyReceiptFile(genesis, text), receipt);
+}
+
+function compare(genesis, text) {
+  const passed = [];
+  try {
+    const { network } = Genesis.parse(text);
+    passed.push('it is a genesis file that all its members have signed');
+    if (network !== genesis.network) return { passed, reason: `it founds another network, ${network}` };
+    return { genuine: true, passed: [...passed, 'it has the fingerprint of this network'] };
+  } catch (error) {
+    if (!(error instanceof GranaryError)) throw error;
+    return { passed, reason: error.message };
+  }
+}
+
+function show(file, finding, describe) {
+  if (!finding.genuine) return refusal(file, finding);
+  const [title, proven, after, tone = 'good'] = describe(finding.value);
+  return verdict(
+    tone,
+    title,
+    file,
+    [proven && [h('h3.label', 'What it proves'), proven], h('h3.label', 'Checks'), checks(finding)],
+    after,
+  );
+}
+
+function refusal(file, finding) {
+  return verdict('bad', 'Not genuine. Do not rely on this file.', file, [h('h3.label', 'Checks'), checks(finding)]);
+}
+
+function verdict(tone, title, file, content, after) {
+  return h(
+    `section.card.finding.${tone}`,
+    h('header', h('h2', title), h('p.soft.small', file.name)),
+    h('div.body.stack', content),
+    after,
+  );
+}
+
+/** A true receipt of a refusal must not look like a payment. */
+function receipt({ transaction, outcome, height, position, timeMillis }) {
+  const settled = outcome === 'settled';
+  const when = h(
+    'p',
+    `At ${dateTime(timeMillis)} UTC, at position ${number(position)} of `,
+    blockLink(height, `block ${number(height)}`),
+    settled ? ', this settled:' : ', this was refused, and changed nothing:',
+  );
+  return [
+    settled ? 'A genuine receipt: settled' : `A genuine receipt, of a refusal: ${spaced(outcome)}`,
+    [when, operationList(transaction), memo(transaction)],
+    h(
+      'div.pager',
+      h('code', transaction.key.id),
+      h('a.button', { href: journeyPath(transaction.key) }, 'Follow its journey'),
+    ),
+    settled ? 'good' : 'warn',
+  ];
+}
+
+function statement(proven) {
+  const { account } = proven;
+  const words = h(
+    'p',
+    'These are all the entries of ',
+    accountLink(account.number, `account ${account.number}`),
+    ' in this period, in ',
+    assetLink(account.asset),
+    '.',
+  );
+  return ['A genuine and complete statement', words, statementTable(proven)];
+}
