@@ -38,7 +38,7 @@ public final class Accounts {
     private static final int STATE_OFFSET = KEY_OFFSET + PublicKey.BYTES;
 
     /** What ending a block overwrote. */
-    record Replaced(Undo undo, EarlierNodes nodes) {}
+    public record Replaced(Undo undo, EarlierNodes nodes) {}
 
     private final int count;
     private final byte[][] pages;
@@ -99,17 +99,17 @@ public final class Accounts {
     }
 
     /** The accounts as they were before the latest blocks, of which the earliest comes first. */
-    public ProvenAccounts proveBefore(List<RanBlock> latest, AccountRange range) {
+    public ProvenAccounts proveBefore(List<Replaced> latest, AccountRange range) {
         int size = range.size(count);
         if (size == 0) {
             return new ProvenAccounts(range, List.of(), MerklePath.EMPTY);
         }
         int first = (int) range.first();
         byte[] copy = Arrays.copyOfRange(pageOf(first), offset(first), offset(first) + size * AccountRow.BYTES);
-        for (RanBlock block : latest.reversed()) {
+        for (Replaced block : latest.reversed()) {
             block.undo().states().layOver(first, copy);
         }
-        List<EarlierNodes> updates = latest.stream().map(RanBlock::earlierNodes).toList();
+        List<EarlierNodes> updates = latest.stream().map(Replaced::nodes).toList();
         return new ProvenAccounts(
                 range, new Reader(copy).each(size, AccountRow::read), tree.pathBefore(updates, range.level(), (int)
                         range.index()));

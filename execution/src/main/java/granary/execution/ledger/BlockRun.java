@@ -50,12 +50,12 @@ public final class BlockRun {
         books.begin(header);
     }
 
-    /** Runs about that many operations, and at least one. A transaction is never split. */
+    /** Takes about that many steps, each an operation, a hold swept or a record filed. It splits no transaction. */
     public void advance(int most) {
         int left = most - sweep(most);
         while (left > 0 && !unread.isEmpty()) {
             left -= runGroup(Math.min(left, GROUP_SIZE));
-            books.tidy();
+            left -= books.tidy();
         }
     }
 
@@ -72,14 +72,13 @@ public final class BlockRun {
     }
 
     private int sweep(int most) {
-        int swept = 0;
-        for (Hold due = nextDue(); due != null && swept < most; due = nextDue()) {
+        int steps = 0;
+        for (Hold due = nextDue(); due != null && steps < most; due = nextDue()) {
             HoldRules.sweep(due, header.timeMillis(), books);
-            books.tidy();
             sweepsLeft--;
-            swept++;
+            steps += 1 + books.tidy();
         }
-        return swept;
+        return steps;
     }
 
     /** No transaction can make a hold due in its own block, so once there is none, there is none until the next. */

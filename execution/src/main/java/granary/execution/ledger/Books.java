@@ -112,10 +112,13 @@ final class Books {
         rows.post(number, posting, entries);
     }
 
-    /** Between transactions: does the hashing that has piled up, so that little is left for the block's end. */
-    void tidy() {
+    /**
+     * Between transactions: does the hashing that has piled up, so that little is left for the block's end. Returns how
+     * many records that put away.
+     */
+    int tidy() {
         entries.chain();
-        overlay.fileIfCrowded();
+        return overlay.fileIfCrowded();
     }
 
     Closed close() {

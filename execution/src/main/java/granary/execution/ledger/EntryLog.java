@@ -58,7 +58,8 @@ final class EntryLog {
      */
     int add(long account, int member, int latest, Hash head, Posting posting, long balance, long held) {
         if (count == earlier.length) {
-            resize(2 * count);
+            // The fullest block has over a million entries, and doubling could leave 150 MB of this unused.
+            resize(count + (count < MOST_KEPT ? count : count / 4));
         }
         earlier[count] = latest;
         TransactionKey key = posting.cause().transaction();

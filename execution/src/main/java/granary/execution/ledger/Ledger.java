@@ -96,9 +96,7 @@ public final class Ledger {
         Frontier.Grown history = head.history().append(record);
         register = closed.register();
         head = new Head(header, summary(accounts(), history.frontier(), register), tree.root(), history.frontier());
-        Accounts.Replaced replaced = closed.replaced();
-        return new RanBlock(
-                head, record, tree, history.completed(), replaced.undo(), replaced.nodes(), register, entries);
+        return new RanBlock(head, record, tree, history.completed(), closed.replaced(), register, entries);
     }
 
     /** As of the last block that was finished. */

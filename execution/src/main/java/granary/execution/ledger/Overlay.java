@@ -78,11 +78,14 @@ final class Overlay {
                 after.held());
     }
 
-    /** Only between transactions, since one holds accounts whose heads this brings up to date. */
-    void fileIfCrowded() {
-        if (accounts.size() + others.size() >= MOST_IN_USE) {
-            file();
+    /** Only between transactions, since one holds accounts whose heads this brings up to date. Says how many it put away. */
+    int fileIfCrowded() {
+        int inUse = accounts.size() + others.size();
+        if (inUse < MOST_IN_USE) {
+            return 0;
         }
+        file();
+        return inUse;
     }
 
     /** The register with every change in it, hashed. */

@@ -9,7 +9,7 @@ import java.util.List;
  * All that came of running one block.
  *
  * @param completed the subtrees of history that this block's record completed, by level
- * @param earlierNodes of the accounts tree. With the undo record, they prove accounts as they were before this block
+ * @param replaced proves rows as they were before this block
  * @param register as this block left it
  * @param entries several times the size of the results, so not to be kept for long
  */
@@ -18,8 +18,7 @@ public record RanBlock(
         BlockRecord record,
         ResultTree tree,
         List<Hash> completed,
-        Undo undo,
-        EarlierNodes earlierNodes,
+        Accounts.Replaced replaced,
         Register register,
         EntryTree entries) {
     public long height() {
@@ -28,6 +27,10 @@ public record RanBlock(
 
     public Attestation attestation() {
         return head.attestation();
+    }
+
+    public Undo undo() {
+        return replaced.undo();
     }
 
     public PackedResults results() {

@@ -2,6 +2,7 @@ package granary.execution.serve;
 
 import static java.util.Objects.requireNonNull;
 
+import granary.execution.ledger.Accounts;
 import granary.execution.ledger.Frontier;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.RanBlock;
@@ -32,7 +33,8 @@ final class Vantage {
     /** And only while the next seal is not overdue, so that an answer is never much older than what we know. */
     private static final long MAX_UNSEALED_MILLIS = 250;
 
-    private record Ran(RanBlock block, Register before, long atMillis) {}
+    /** Not the whole block, whose entries may take hundreds of megabytes. */
+    private record Ran(long height, Accounts.Replaced replaced, Register before, long atMillis) {}
 
     private record Recent(BlockRecord record, ResultTree tree, Frontier before, List<Hash> completed) {}
 
@@ -84,7 +86,7 @@ final class Vantage {
 
     void ran(RanBlock block, boolean finalizedItself, long nowMillis) {
         sealable = finalizedItself;
-        latest.add(new Ran(block, register, nowMillis));
+        latest.add(new Ran(block.height(), block.replaced(), register, nowMillis));
         register = ledger.register();
         if (latest.size() > MAX_UNSEALED_BLOCKS) {
             latest.removeFirst();
@@ -104,7 +106,7 @@ final class Vantage {
     }
 
     ProvenAccounts proveAccounts(AccountRange range, long height) {
-        return ledger.accounts().proveBefore(ranSince(height).map(Ran::block).toList(), range);
+        return ledger.accounts().proveBefore(ranSince(height).map(Ran::replaced).toList(), range);
     }
 
     Register registerAt(long height) {
@@ -112,7 +114,7 @@ final class Vantage {
     }
 
     private Stream<Ran> ranSince(long height) {
-        return latest.stream().filter(ran -> ran.block.height() > height);
+        return latest.stream().filter(ran -> ran.height > height);
     }
 
     /** Blocks from this height on can be proven from memory. */

@@ -95,7 +95,9 @@ class ProofsTest {
             run.advance(transfers.size());
 
             for (int earlier = 0; earlier <= block; earlier++) {
-                List<RanBlock> since = blocks.subList(earlier, block);
+                List<Accounts.Replaced> since = blocks.subList(earlier, block).stream()
+                        .map(RanBlock::replaced)
+                        .toList();
                 assertThat(ranges.stream().map(range -> ledger.accounts().proveBefore(since, range)))
                         .isEqualTo(proofs.get(earlier));
             }

@@ -39,7 +39,16 @@ class FuzzTest {
     void layoutsAreFoundInEveryModule() {
         assertThat(Layouts.READERS)
                 .map(reader -> reader.getDeclaringClass().getSimpleName())
-                .contains("Body", "Segment", "Evidence", "Holding", "Gap", "Checkpoint");
+                .contains(
+                        "Body",
+                        "Segment",
+                        "Evidence",
+                        "Holding",
+                        "Gap",
+                        "Checkpoint",
+                        "Filed",
+                        "AccountProof",
+                        "Entry");
     }
 
     @Test

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -68,7 +69,11 @@ final class Layouts {
         Stream<Bytes> stored = Stream.of(run.ledger.storage(), run.ledger.ordering(), run.ledger.execution())
                 .flatMap(layer -> Recoveries.tablesOf(layer.getLast()).stream())
                 .map(table -> table.getLast().value());
-        return Stream.concat(sent, stored).distinct().map(Bytes::array).toList();
+        return Stream.of(sent, stored, Trades.layouts().map(Bytes::wrap))
+                .flatMap(Function.identity())
+                .distinct()
+                .map(Bytes::array)
+                .toList();
     }
 
     private static Stream<Bytes> layoutsIn(Object value) {

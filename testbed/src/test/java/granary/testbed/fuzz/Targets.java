@@ -16,6 +16,8 @@ public enum Targets {
     WIRE(Messages.WIRE),
     LAYOUTS(Layouts.ALL),
     BATCH(Messages.BATCH),
+    RULES(Trades.RULES),
+    NAMES(Trades.NAMES),
     GENESIS(TextFiles.GENESIS),
     RECEIPT(TextFiles.RECEIPT),
     EVIDENCE(TextFiles.EVIDENCE),

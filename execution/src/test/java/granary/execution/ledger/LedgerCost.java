@@ -1,0 +1,160 @@
+package granary.execution.ledger;
+
+import com.sun.management.ThreadMXBean;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.crypto.HashRehearsal;
+import granary.protocol.register.Catalogue;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Operation.DefineAsset;
+import granary.protocol.transaction.Operation.OpenAccount;
+import granary.protocol.transaction.Operation.Transfer;
+import granary.protocol.transaction.Transaction;
+import java.lang.management.ManagementFactory;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Measures what the ledger alone costs on the applying thread, outside any network. It asserts no speed, and no test runs it:
+ *
+ * <pre>
+ * java --add-modules=jdk.incubator.vector -cp "$(scripts/test-classpath)" granary.execution.ledger.LedgerCost rows
+ * </pre>
+ */
+public final class LedgerCost {
+    private static final int ROWS = 2_000_000;
+    private static final int OPENED = 1_000_000;
+    private static final int MEMBERS = 40;
+    private static final int SLICE = 4096;
+    private static final int LEGS = Body.MAX_OPERATIONS;
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    private record Cost(long nanos, long longestPauseNanos, long bytes) {}
+
+    private final Fixture fixture = new Fixture(Collections.nCopies(ROWS, 1L << 40), MEMBERS);
+    private final Ledger ledger = fixture.open(1);
+    private final RandomGenerator random = new SplittableRandom(1);
+    private long serial;
+
+    private LedgerCost() {}
+
+    /** The argument is rows, hot, cold, widest or catalogues. */
+    public static void main(String[] arguments) {
+        if (!Boolean.getBoolean("noLanes")) {
+            HashRehearsal.begin().ifPresent(rehearsal -> {
+                Stream.generate(rehearsal::hashTogether).limit(20_000).forEach(_ -> {});
+                rehearsal.approve();
+            });
+        }
+        new LedgerCost().measure(arguments[0]);
+    }
+
+    private void measure(String load) {
+        switch (load) {
+            case "rows" -> measure(750, 4000, () -> transfer(zipfRow(), zipfRow()));
+            case "hot" -> measure(750, 4000, afterOpening(() -> transfer(ROWS, ROWS + 1)));
+            case "cold" -> measure(150, 4000, afterOpening(() -> transfer(anyOpened(), anyOpened())));
+            case "widest" -> measure(4, 16_000, afterOpening(this::widest));
+            case "catalogues" -> measure(20, 1000, this::definitions);
+            default -> throw new IllegalArgumentException("there is no load named " + load);
+        }
+    }
+
+    /** Gives the median of the later half of the blocks. */
+    private void measure(int blocks, int size, Supplier<Transaction> load) {
+        List<Cost> costs = Stream.generate(() -> run(size, load)).limit(blocks).toList();
+        Cost median = costs.subList(blocks / 2, blocks).stream()
+                .sorted(Comparator.comparingLong(Cost::nanos))
+                .toList()
+                .get(blocks / 4);
+        System.out.printf(
+                "%d ns and %d bytes a transaction; the longest slice took %d ms%n",
+                median.nanos / size, median.bytes / size, median.longestPauseNanos / 1_000_000);
+    }
+
+    private Cost run(int size, Supplier<Transaction> load) {
+        List<Instructions> batches =
+                List.of(Instructions.of(Stream.generate(load).limit(size).toList()));
+        BlockHeader header = Fixture.after(ledger.head().header(), ledger.head().timeMillis() + 100);
+        long bytes = THREADS.getCurrentThreadAllocatedBytes();
+        long began = THREADS.getCurrentThreadCpuTime();
+        long longest = 0;
+        BlockRun run = ledger.begin(header, batches);
+        ledger.window().forgetClosedAt(header.timeMillis());
+        while (!run.isDone()) {
+            long sliceBegan = THREADS.getCurrentThreadCpuTime();
+            run.advance(SLICE);
+            if (run.isDone()) {
+                ledger.finish(run);
+            }
+            longest = Math.max(longest, THREADS.getCurrentThreadCpuTime() - sliceBegan);
+        }
+        return new Cost(
+                THREADS.getCurrentThreadCpuTime() - began, longest, THREADS.getCurrentThreadAllocatedBytes() - bytes);
+    }
+
+    /** Every opened account has the key of row 0. */
+    private Supplier<Transaction> afterOpening(Supplier<Transaction> load) {
+        while (serial < OPENED) {
+            run(4000, () -> {
+                long number = ROWS + serial++;
+                return sign(
+                        List.of(0L, -1 - number % MEMBERS),
+                        List.of(
+                                new OpenAccount(number, AssetId.UNIT, Market.keys(1, 0)),
+                                new Transfer(0, number, number == ROWS ? 1L << 30 : 1000)));
+            });
+        }
+        return load;
+    }
+
+    /** A full block of these has half a million transfers between records that are not at hand. */
+    private Transaction widest() {
+        return sign(
+                List.of(0L),
+                Stream.<Operation>generate(() -> new Transfer(anyOpened(), anyOpened(), 1))
+                        .limit(LEGS)
+                        .toList());
+    }
+
+    /** The first nearly fill every catalogue. Each of the rest copies one 31 times, and is then refused. */
+    private Transaction definitions() {
+        int member = (int) (serial++ % MEMBERS);
+        boolean filling = serial <= MEMBERS * (Catalogue.MAX_ASSETS / LEGS - 1);
+        return sign(
+                List.of(0L, -1L - member, (long) MEMBERS + member),
+                IntStream.range(0, LEGS)
+                        .<Operation>mapToObj(step -> filling || step < LEGS - 1
+                                ? new DefineAsset(
+                                        new AssetId(member, serial + "-" + step), Market.GOODS, MEMBERS + member)
+                                : new Transfer(0, 0, 0))
+                        .toList());
+    }
+
+    private Transaction transfer(long from, long to) {
+        return fixture.transaction(
+                fixture.idAt(ledger.head().timeMillis()),
+                from,
+                List.of(from < ROWS ? from : 0),
+                List.of(new Transfer(from, to, 1)));
+    }
+
+    private Transaction sign(List<Long> signers, List<Operation> operations) {
+        return fixture.transaction(fixture.idAt(ledger.head().timeMillis()), 0, signers, operations);
+    }
+
+    private long zipfRow() {
+        return (long) Math.pow(ROWS, random.nextDouble()) * 1_000_003 % ROWS;
+    }
+
+    private long anyOpened() {
+        return ROWS + random.nextInt(OPENED);
+    }
+}
