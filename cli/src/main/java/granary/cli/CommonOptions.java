@@ -46,6 +46,13 @@ final class CommonOptions {
         out.flush();
     }
 
+    /** For a result that has one form only, such as a file. */
+    void printVerbatim(String text) {
+        PrintWriter out = command.commandLine().getOut();
+        out.print(text);
+        out.flush();
+    }
+
     void progress(String news) {
         PrintWriter err = command.commandLine().getErr();
         err.println(news);

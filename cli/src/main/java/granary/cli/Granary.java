@@ -34,6 +34,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             AccountCommand.class,
             HoldCommand.class,
             TradeCommand.class,
+            StatementCommand.class,
+            FeedCommand.class,
             VerifyCommand.class,
             AuditCommand.class,
             EvidenceCommand.class,

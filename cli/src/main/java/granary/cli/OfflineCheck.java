@@ -11,19 +11,32 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The arguments and the verdict of a command that checks a file with genesis alone. */
 final class OfflineCheck {
+    /** A statement takes about a kilobyte for each entry. */
+    private static final long MAX_BYTES = 512 << 20;
+
     @Parameters(paramLabel = "FILE", description = "The file to check.")
     Path file;
 
     @Option(names = "--genesis", required = true, paramLabel = "FILE", description = "The network's genesis file.")
     Path genesisFile;
 
+    private @Nullable String text;
+
     /** What a genuine file proves, as fields and in words. */
     record Proven(Map<String, Object> fields, String forPeople) {}
+
+    String text() {
+        if (text == null) {
+            text = WholeFile.read(file, MAX_BYTES);
+        }
+        return text;
+    }
 
     <T> int run(
             CommonOptions common,
@@ -50,7 +63,7 @@ final class OfflineCheck {
 
     private <T> Finding<T> finding(BiFunction<String, Verifier, Finding<T>> check, Genesis genesis) {
         try {
-            return check.apply(WholeFile.read(file), new Verifier(genesis, Ed25519.SCHEME));
+            return check.apply(text(), new Verifier(genesis, Ed25519.SCHEME));
         } catch (MalformedException e) {
             throw new SetupException("cannot check " + file + ": " + e.getMessage(), e);
         }

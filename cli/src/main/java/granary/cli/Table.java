@@ -2,6 +2,8 @@ package granary.cli;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -9,6 +11,14 @@ import java.util.stream.Stream;
 /** Rows in columns that are as wide as they need to be. */
 final class Table {
     private final List<List<String>> rows = new ArrayList<>();
+
+    private final Set<Integer> rightColumns = new TreeSet<>();
+
+    /** For amounts, so that their digits line up. */
+    Table setRight(Integer... columns) {
+        rightColumns.addAll(List.of(columns));
+        return this;
+    }
 
     Table row(Object... cells) {
         rows.add(Stream.of(cells).map(String::valueOf).toList());
@@ -25,10 +35,14 @@ final class Table {
                 .toArray();
         return rows.stream()
                 .map(row -> IntStream.range(0, widths.length)
-                        .mapToObj(column -> row.get(column)
-                                + " ".repeat(widths[column] - row.get(column).length()))
+                        .mapToObj(column -> padded(row.get(column), column, widths[column]))
                         .collect(Collectors.joining("  "))
                         .stripTrailing())
                 .collect(Collectors.joining("\n"));
+    }
+
+    private String padded(String cell, int column, int width) {
+        String padding = " ".repeat(width - cell.length());
+        return rightColumns.contains(column) ? padding + cell : cell + padding;
     }
 }

@@ -2,6 +2,7 @@ package granary.cli;
 
 import granary.client.OperationFields;
 import granary.client.ReceiptFile;
+import granary.client.StatementFile;
 import granary.client.trade.Sentences;
 import granary.protocol.state.Receipt;
 import granary.protocol.transaction.Operation;
@@ -11,8 +12,9 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import tools.jackson.databind.node.JsonNodeFactory;
 
-@Command(name = "verify", description = "Check a receipt, with no network.")
+@Command(name = "verify", description = "Check a receipt or a statement, with no network.")
 final class VerifyCommand implements Callable<Integer> {
     @Mixin
     CommonOptions common;
@@ -22,7 +24,17 @@ final class VerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        if (StatementFile.isOne(check.text())) {
+            return check.run(common, StatementFile::check, (file, _) -> describe(file));
+        }
         return check.run(common, ReceiptFile::check, (file, _) -> describe(file));
+    }
+
+    private static OfflineCheck.Proven describe(StatementFile file) {
+        var fields = new LinkedHashMap<String, Object>();
+        file.putSummary(JsonNodeFactory.instance.objectNode()).forEachEntry(fields::put);
+        fields.put("entries", file.statement().entries().size());
+        return new OfflineCheck.Proven(fields, StatementCommand.summary(file.statement()));
     }
 
     private static OfflineCheck.Proven describe(ReceiptFile file) {

@@ -41,9 +41,13 @@ final class WholeFile {
     }
 
     static String read(Path file) {
+        return read(file, MAX_BYTES);
+    }
+
+    static String read(Path file, long maxBytes) {
         try (var in = Files.newInputStream(file)) {
-            byte[] bytes = in.readNBytes(Math.toIntExact(MAX_BYTES + 1));
-            if (bytes.length > MAX_BYTES) {
+            byte[] bytes = in.readNBytes(Math.toIntExact(maxBytes + 1));
+            if (bytes.length > maxBytes) {
                 throw new SetupException(file + " is too large to be one of the ledger's files");
             }
             return new String(bytes, StandardCharsets.UTF_8);

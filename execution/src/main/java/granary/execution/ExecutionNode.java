@@ -3,6 +3,7 @@ package granary.execution;
 import granary.execution.archive.Archive;
 import granary.execution.attest.Attestor;
 import granary.execution.catchup.Learner;
+import granary.execution.index.EntryIndex;
 import granary.execution.ledger.Head;
 import granary.execution.ledger.SealedHead;
 import granary.execution.serve.EarlyWatches;
@@ -46,6 +47,7 @@ public final class ExecutionNode implements NodeMachine {
     private final Host host;
     private final OpeningAccounts opening;
     private final Archive archive;
+    private final EntryIndex index;
     private final ChainFollower follower;
     private final BlockSupply supply;
     private final Attestor attestor;
@@ -70,15 +72,16 @@ public final class ExecutionNode implements NodeMachine {
         var locker = new EvidenceLocker(disk);
         var events = new Events();
         archive = new Archive(identity, host, disk);
+        index = new EntryIndex(host, disk, archive, tuning.indexing());
         follower = new ChainFollower(
                 verifier, host, ChainFollower.Pace.LIVE, BlockHeader.first(genesis), this::onFinalized);
         supply = new BlockSupply(verifier, host, locker, events);
         attestor = new Attestor(identity, host, locker, events);
-        learner = new Learner(identity, host, archive, tuning.snapshots(), events);
+        learner = new Learner(identity, host, archive, index, tuning.snapshots(), events);
         operators = new OperatorDesk(genesis, host, archive, locker);
         capacities = new Capacities(identity, host, tuning.appetite());
-        surroundings =
-                new Replica.Surroundings(identity, host, tuning, capacities, archive, follower, supply, attestor);
+        surroundings = new Replica.Surroundings(
+                identity, host, tuning, capacities, archive, index, follower, supply, attestor);
         reports = new Reports(genesis, host);
         earlyWatches = new EarlyWatches(genesis);
     }
@@ -137,11 +140,17 @@ public final class ExecutionNode implements NodeMachine {
                     learner.describeSnapshot().orElse(describeReplay(height)));
         }
         return archive.gap().isClosed()
-                ? NodeStatus.ready(height)
+                ? new NodeStatus(NodeStatus.State.READY, height, describeIndex())
                 : new NodeStatus(
                         NodeStatus.State.REFILLING,
                         height,
                         "lacks the results of " + archive.gap().blocks() + " older blocks");
+    }
+
+    /** A hole in the index is no fault of the layer, so the node is ready all the same. */
+    private String describeIndex() {
+        long missing = index.held().missing();
+        return missing == 0 ? "" : "its index lacks the entries of " + missing + " older blocks";
     }
 
     private String describeReplay(long height) {
@@ -162,6 +171,8 @@ public final class ExecutionNode implements NodeMachine {
                 withReplica(current -> current.clients().records(client, request));
             case ClientMessage.Lookup lookup ->
                 withReplica(current -> current.clients().lookup(client, lookup));
+            case ClientMessage.IndexRequest request ->
+                withReplica(current -> current.indexDesk().ask(client, request));
             case OperatorMessage.RootsRequest request -> operators.roots(client, request);
             case OperatorMessage.EvidenceRequest request -> operators.evidence(client, request);
             default -> host.monitor().blame(client, Fault.UNEXPECTED_MESSAGE);
@@ -210,6 +221,12 @@ public final class ExecutionNode implements NodeMachine {
     private void load() {
         archive.restore(opening, restored -> {
             Head head = restored.ledger().head();
+            if (index.isRebuilding() && index.held().highestMissing(head.height()) > 0) {
+                LOG.info("Going back to genesis, to rebuild the index.");
+                host.monitor().count("replays_from_genesis", 1);
+                archive.dropCheckpoint(this::load);
+                return;
+            }
             replica = new Replica(surroundings, restored);
             earlyWatches.handTo(replica.clients());
             follower.jumpTo(head.header());

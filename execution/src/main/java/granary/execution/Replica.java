@@ -4,6 +4,8 @@ import granary.execution.archive.Archive;
 import granary.execution.archive.Checkpointer;
 import granary.execution.attest.Attestor;
 import granary.execution.catchup.Teacher;
+import granary.execution.index.EntryIndex;
+import granary.execution.index.IndexDesk;
 import granary.execution.ledger.BlockRun;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.RanBlock;
@@ -34,6 +36,7 @@ final class Replica {
             ExecutionTuning tuning,
             Capacities capacities,
             Archive archive,
+            EntryIndex index,
             ChainFollower follower,
             BlockSupply supply,
             Attestor attestor) {}
@@ -45,6 +48,7 @@ final class Replica {
     private final Ledger ledger;
     private final Checkpointer checkpointer;
     private final ClientDesk clients;
+    private final IndexDesk indexDesk;
     private final Teacher teacher;
     private final Standing standing;
     private final Appetite appetite;
@@ -60,9 +64,11 @@ final class Replica {
         host = node.host;
         ledger = restored.ledger();
         register = ledger.register();
-        checkpointer = new Checkpointer(node.archive, host, restored, node.tuning.checkpoints(), this::advance);
+        checkpointer = new Checkpointer(
+                node.archive, host, restored, node.tuning.checkpoints(), node.index::afterQueued, this::advance);
         clients = new ClientDesk(node.identity, host, node.archive, restored, node.tuning.recentBlocks());
-        teacher = new Teacher(node.identity.genesis(), host, node.archive, ledger);
+        indexDesk = new IndexDesk(node.identity.genesis(), host, node.index, ledger);
+        teacher = new Teacher(node.identity.genesis(), host, node.archive, node.index, ledger);
         standing = new Standing(node.follower, node.tuning.tipLagBlocks());
         appetite = new Appetite(node.capacities::limits);
     }
@@ -84,6 +90,10 @@ final class Replica {
         return clients;
     }
 
+    IndexDesk indexDesk() {
+        return indexDesk;
+    }
+
     Teacher teacher() {
         return teacher;
     }
@@ -91,6 +101,7 @@ final class Replica {
     void sealed(SealedHead sealed) {
         host.monitor().gauge("sealed_height", sealed.height());
         clients.sealed(sealed);
+        indexDesk.sealed(sealed);
         teacher.sealed(sealed);
     }
 
@@ -99,6 +110,7 @@ final class Replica {
         updateStanding();
         node.capacities.makeRoomFor(register);
         clients.tick();
+        indexDesk.tick();
         teacher.tick();
         advance();
     }
@@ -108,6 +120,7 @@ final class Replica {
         checkpointer.close();
         teacher.close();
         clients.setOpen(false);
+        indexDesk.setOpen(false);
     }
 
     /** Runs one slice, if there is anything to run, and then lets other events in before the next. */
@@ -132,7 +145,7 @@ final class Replica {
     }
 
     private @Nullable Running begin() {
-        if (paused || unwrittenBlocks >= MAX_UNWRITTEN_BLOCKS || checkpointer.isOverdue()) {
+        if (paused || unwrittenBlocks >= MAX_UNWRITTEN_BLOCKS || checkpointer.isOverdue() || node.index.isBackedUp()) {
             return null;
         }
         // While catching up, what is owed was long since paid in real time.
@@ -151,6 +164,8 @@ final class Replica {
             unwrittenBlocks--;
             advance();
         });
+        node.index.add(block, this::advance);
+        indexDesk.ran(block);
         updateStanding();
         clients.ran(block, source.finalization() != null);
         long replacedBytes = register.heapBytesNotIn(ledger.register());
@@ -171,5 +186,6 @@ final class Replica {
     private void updateStanding() {
         standing.update(height());
         clients.setOpen(standing.isAtTip());
+        indexDesk.setOpen(standing.isAtTip());
     }
 }

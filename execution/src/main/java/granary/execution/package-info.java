@@ -12,6 +12,7 @@
  *   <li>{@code serve} hands clients their results, accounts and records, with proofs that hang from a seal.
  *   <li>{@code archive} keeps results and checkpoints on disk, and {@code catchup} gets them from peers when the node
  *       is far behind or its disk is empty.
+ *   <li>{@code index}, if the operator opts in, keeps every entry, and serves feeds and statements from them.
  * </ol>
  *
  * <h2>Whom it distrusts</h2>

@@ -166,6 +166,7 @@ public final class Samples {
                 new ExecutionMessage.ChunkRequest(3, new Wanted.Records(1, 7)),
                 new ExecutionMessage.ChunkRequest(5, new Wanted.Filings(7, Branch.WHOLE)),
                 new ExecutionMessage.ChunkRequest(4, new Wanted.Results(2, 5)),
+                new ExecutionMessage.ChunkRequest(9, new Wanted.Entries(2, 5, 0)),
                 new ExecutionMessage.Chunk(4, 1, 2, Bytes.wrap(new byte[] {1, 2, 3})),
                 ExecutionMessage.Chunk.refusal(3),
                 new ClientMessage.Submit(1, List.of(ALONE.bytes(), Bytes.EMPTY)),

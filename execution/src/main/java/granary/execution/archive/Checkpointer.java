@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class Checkpointer {
     private final Host host;
     private final Ledger ledger;
     private final Period period;
+    private final Consumer<Runnable> afterEntries;
     private final Runnable written;
     private final BitSet changed = new BitSet();
     private final List<PackedResults> unindexed = new ArrayList<>();
@@ -52,10 +54,18 @@ public final class Checkpointer {
     private boolean writing;
     private boolean closed;
 
-    public Checkpointer(Archive archive, Host host, Archive.Restored from, Period period, Runnable written) {
+    /** @param afterEntries runs an event once the entries of all blocks so far are written, since none of those will run again */
+    public Checkpointer(
+            Archive archive,
+            Host host,
+            Archive.Restored from,
+            Period period,
+            Consumer<Runnable> afterEntries,
+            Runnable written) {
         this.archive = archive;
         this.host = host;
         this.period = period;
+        this.afterEntries = afterEntries;
         this.written = written;
         ledger = from.ledger();
         storedRegister = ledger.register();
@@ -118,11 +128,13 @@ public final class Checkpointer {
                             new StoredRegister(checkpoint.deltas().generation()).putChanges(writes, before, register);
                             return writes;
                         },
-                        contents -> {
-                            if (!closed) {
-                                archive.commit(checkpoint, contents, () -> onDurable(checkpoint.head()));
-                            }
-                        });
+                        contents -> afterEntries.accept(() -> commit(checkpoint, contents)));
+    }
+
+    private void commit(Checkpoint checkpoint, Writes contents) {
+        if (!closed) {
+            archive.commit(checkpoint, contents, () -> onDurable(checkpoint.head()));
+        }
     }
 
     private void putAccounts(Writes writes) {

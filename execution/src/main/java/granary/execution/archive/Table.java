@@ -2,7 +2,7 @@ package granary.execution.archive;
 
 import java.nio.ByteBuffer;
 
-/** The first byte of each key. Heights and counts are never negative, so keys sort as those do. */
+/** The first byte of each key; from 32 on they are the index's. Heights and counts are never negative, so keys sort as those do. */
 enum Table {
     CHECKPOINT(1),
     GAP(2),

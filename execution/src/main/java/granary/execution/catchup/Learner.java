@@ -1,6 +1,7 @@
 package granary.execution.catchup;
 
 import granary.execution.archive.Archive;
+import granary.execution.index.EntryIndex;
 import granary.execution.ledger.Frontier;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
@@ -14,7 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Decides, at any time in a node's life, whether to take a snapshot or to fill in older results, and sees it through. */
+/** Decides, at any time in a node's life, whether to take a snapshot or to fill in older results or entries, and sees it through. */
 public final class Learner {
     private static final long SURVEY_MILLIS = 2000;
 
@@ -51,9 +52,12 @@ public final class Learner {
 
     private record Refilling() implements Phase {}
 
+    private record FillingIndex() implements Phase {}
+
     private final Identity identity;
     private final Host host;
     private final Archive archive;
+    private final EntryIndex index;
     private final Limits limits;
     private final Pupil pupil;
     private final Committee executors;
@@ -68,10 +72,11 @@ public final class Learner {
 
     private boolean letDown;
 
-    public Learner(Identity identity, Host host, Archive archive, Limits limits, Pupil pupil) {
+    public Learner(Identity identity, Host host, Archive archive, EntryIndex index, Limits limits, Pupil pupil) {
         this.identity = identity;
         this.host = host;
         this.archive = archive;
+        this.index = index;
         this.limits = limits;
         this.pupil = pupil;
         executors = identity.genesis().execution();
@@ -122,6 +127,11 @@ public final class Learner {
                 stop();
             }
             case Refilling() -> reconsiderRefilling();
+            case FillingIndex() -> {
+                if (!isNearTip()) {
+                    stop();
+                }
+            }
         }
     }
 
@@ -136,6 +146,10 @@ public final class Learner {
         } else if (!archive.gap().isClosed() && isNearTip()) {
             enter(new Refilling());
             refill(archive.blocks().frontier(archive.gap().heldFrom() - 1));
+        } else if (index.held().missing() > 0 && isNearTip()) {
+            enter(new FillingIndex());
+            new IndexBackfill(archive, index, fetcher)
+                    .fillThrough(Math.min(pupil.height(), index.held().top()), this::stop);
         }
     }
 
@@ -204,7 +218,9 @@ public final class Learner {
     }
 
     private boolean isFarBehind() {
-        return lagBlocks() > limits.lagBlocks + graceBlocks && pupil.height() >= mustReplayThrough;
+        return lagBlocks() > limits.lagBlocks + graceBlocks
+                && pupil.height() >= mustReplayThrough
+                && !index.isRebuilding();
     }
 
     private long lagBlocks() {

@@ -2,6 +2,7 @@ package granary.execution.catchup;
 
 import granary.execution.archive.Archive;
 import granary.execution.archive.StoredBlocks;
+import granary.execution.index.EntryIndex;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.PageCopy;
 import granary.execution.ledger.RanBlock;
@@ -43,6 +44,7 @@ public final class Teacher {
 
     private final Host host;
     private final Archive archive;
+    private final EntryIndex index;
     private final Ledger ledger;
     private final UndoLog undoLog = new UndoLog();
     private final EarlierRegisters registers;
@@ -54,9 +56,10 @@ public final class Teacher {
     private int tasks;
     private boolean closed;
 
-    public Teacher(Genesis genesis, Host host, Archive archive, Ledger ledger) {
+    public Teacher(Genesis genesis, Host host, Archive archive, EntryIndex index, Ledger ledger) {
         this.host = host;
         this.archive = archive;
+        this.index = index;
         this.ledger = ledger;
         registers = new EarlierRegisters(ledger.head().height(), ledger.register());
         sender = new PartSender(host, this::serve);
@@ -136,6 +139,7 @@ public final class Teacher {
                 Register register = registers.at(height, learner, host.clock().steadyMillis());
                 yield register == null ? null : () -> register.prove(branch).encode();
             }
+            case Wanted.Entries entries -> index.isKept() ? index.teach(entries) : null;
             case Wanted.Records(long first, long last) ->
                 holds(first, last)
                         ? () -> new Writer()

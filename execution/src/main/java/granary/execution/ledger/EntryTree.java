@@ -1,10 +1,12 @@
 package granary.execution.ledger;
 
+import granary.protocol.codec.Reader;
 import granary.protocol.crypto.Domain;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.state.Entry;
 import granary.protocol.state.ProvenEntry;
+import java.util.List;
 import java.util.Objects;
 
 /** One block's entries under their root. It never changes, so tasks may share it. */
@@ -43,6 +45,17 @@ public final class EntryTree {
 
     public MerklePath path(int index) {
         return tree.path(0, Objects.checkIndex(index, count()));
+    }
+
+    /** From the node over {@code 2^level} entries that has that index in its level. */
+    public MerklePath pathFrom(int level, int index) {
+        return tree.path(level, index);
+    }
+
+    /** The nodes over {@code 2^level} entries each, from left to right. */
+    public List<Hash> level(int level) {
+        byte[] hashes = tree.copyOfLevel(level);
+        return new Reader(hashes).each(hashes.length / Hash.BYTES, Hash::read);
     }
 
     public ProvenEntry prove(int index) {

@@ -6,7 +6,7 @@ import java.util.Locale;
  * How far a node is, in its own words.
  *
  * @param height the highest block that it has finalized, followed or run, according to its layer
- * @param detail for an operator: what it is waiting for, or what is wrong. Empty when it is ready
+ * @param detail for an operator: what it is waiting for, or what is wrong. Mostly empty when it is ready
  */
 public record NodeStatus(State state, long height, String detail) {
     public enum State {

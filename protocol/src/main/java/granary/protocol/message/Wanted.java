@@ -19,6 +19,7 @@ public sealed interface Wanted extends Encodable {
             case 3 -> new Records(in.i64(), in.i64());
             case 4 -> new Results(in.i64(), in.i64());
             case 5 -> new Filings(in.i64(), Branch.read(in));
+            case 9 -> new Entries(in.i64(), in.i64(), in.i32());
             default -> throw new MalformedException("unknown kind of chunk");
         };
     }
@@ -80,6 +81,22 @@ public sealed interface Wanted extends Encodable {
         @Override
         public void write(Writer out) {
             out.u8(4).i64(first).i64(last);
+        }
+    }
+
+    /**
+     * One slice of the entries of each of these heights, as far as the teacher's index has them. Each comes as its height,
+     * its number, its path to the block's entries root, and its entries after their length in bytes.
+     */
+    record Entries(long first, long last, int slice) implements Wanted {
+        public Entries {
+            requireSpan(first, last);
+            MalformedException.require(slice >= 0, "no such slice");
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u8(9).i64(first).i64(last).i32(slice);
         }
     }
 }

@@ -47,7 +47,7 @@ final class Catalogue {
         return List.of(
                 new Part("disks", alone(WIPE, ROLLBACK)),
                 new Part("crashes", crashes()),
-                new Part("lies", Arrays.stream(Lie.values()).map(this::alone).toList()),
+                new Part("lies", lies()),
                 new Part("storms", storms()),
                 new Part(
                         "wipe-all",
@@ -58,6 +58,14 @@ final class Catalogue {
         return List.of(new Part(
                 "short",
                 Stream.concat(Stream.of(together(WIPE)), storms().stream()).toList()));
+    }
+
+    /** The load reads no feed and no statement, so a keeper would have nobody to lie to. */
+    private List<Scenario> lies() {
+        return Arrays.stream(Lie.values())
+                .filter(lie -> lie != Lie.FALSE_ENTRIES)
+                .map(this::alone)
+                .toList();
     }
 
     private List<Scenario> crashes() {

@@ -18,7 +18,8 @@ public enum Lie {
     UNCERTIFIED("ordering", "uncertified", "blamed.uncertified", "blamed.bad-proposal", "blamed.not-finalized"),
     FALSE_ROOT("execution", "false-root", "blamed.false-root"),
     STALE_READ("execution", "stale-read", "blamed.stale-read", "client.watches_widened"),
-    BAD_SNAPSHOT("execution", "bad-snapshot", "blamed.bad-snapshot", "snapshot.stalled_requests");
+    BAD_SNAPSHOT("execution", "bad-snapshot", "blamed.bad-snapshot", "snapshot.stalled_requests"),
+    FALSE_ENTRIES("execution", "false-entries", "blamed.false-entries", "blamed.withheld-entries", "blamed.bad-proof");
 
     private final String role;
     private final String title;

@@ -163,6 +163,7 @@ public final class Turncoat implements NodeMachine {
             case FALSE_ROOT -> new FalseAttestor(scene);
             case STALE_READ -> new StaleExecutor(scene);
             case BAD_SNAPSHOT -> new BadTeacher(scene);
+            case FALSE_ENTRIES -> new FalseKeeper(scene);
         };
     }
 

@@ -28,7 +28,9 @@ class EveryLieTest {
     private static final Size MIDDLING = new Size(10, 12, 7);
 
     @ParameterizedTest
-    @EnumSource(names = "BAD_SNAPSHOT", mode = EnumSource.Mode.EXCLUDE)
+    @EnumSource(
+            names = {"BAD_SNAPSHOT", "FALSE_ENTRIES"},
+            mode = EnumSource.Mode.EXCLUDE)
     void isToldAndCaughtWhileTransfersSettle(Lie lie) {
         var siege = Siege.of(1, MIDDLING);
         siege.everyMemberPays();

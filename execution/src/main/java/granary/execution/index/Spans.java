@@ -1,0 +1,76 @@
+package granary.execution.index;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** A set of heights, as rising spans that do not touch. Each snapshot leaves one hole, so there are few. */
+public record Spans(List<Span> spans) implements Encodable {
+    public static final Spans NONE = new Spans(List.of());
+
+    public record Span(long first, long last) {}
+
+    public Spans {
+        spans = List.copyOf(spans);
+        long last = -1;
+        for (Span span : spans) {
+            MalformedException.require(
+                    span.first - 1 > last && span.first > 0 && span.last >= span.first, "spans are out of order");
+            last = span.last;
+        }
+    }
+
+    static Spans read(Reader in) {
+        return new Spans(in.each(in.i32(), each -> new Span(each.i64(), each.i64())));
+    }
+
+    public boolean has(long height) {
+        return around(height).isPresent();
+    }
+
+    public Spans with(long height) {
+        if (has(height)) {
+            return this;
+        }
+        var joined = new Span(
+                around(height - 1).map(Span::first).orElse(height),
+                around(height + 1).map(Span::last).orElse(height));
+        var all = new ArrayList<Span>(spans.size() + 1);
+        spans.stream().filter(span -> span.last < joined.first).forEach(all::add);
+        all.add(joined);
+        spans.stream().filter(span -> span.first > joined.last).forEach(all::add);
+        return new Spans(all);
+    }
+
+    /** The highest that is missing at or below this height, or 0. */
+    public long highestMissing(long through) {
+        return around(through).map(span -> span.first - 1).orElse(through);
+    }
+
+    /** The highest that is here, or 0. */
+    public long top() {
+        return spans.isEmpty() ? 0 : spans.getLast().last;
+    }
+
+    /** How many are missing below the top. */
+    public long missing() {
+        return top()
+                - spans.stream().mapToLong(span -> span.last - span.first + 1).sum();
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.i32(spans.size());
+        spans.forEach(span -> out.i64(span.first).i64(span.last));
+    }
+
+    private Optional<Span> around(long height) {
+        return spans.stream()
+                .filter(span -> span.first <= height && height <= span.last)
+                .findFirst();
+    }
+}

@@ -1,0 +1,158 @@
+package granary.testbed.scenario.statement;
+
+import static granary.testbed.scenario.statement.Office.PAYER;
+import static granary.testbed.scenario.statement.Office.linesIn;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.client.StatementAnswer;
+import granary.execution.index.Indexing;
+import granary.protocol.message.ExecutionMessage;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.message.Wanted;
+import granary.protocol.transaction.Body;
+import granary.protocol.verify.Fault;
+import granary.testbed.liar.Lie;
+import granary.testbed.sim.Envelope;
+import granary.testbed.sim.Links;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.ledger.Conspiracy;
+import granary.testbed.sim.ledger.Simulation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KeeperRecoveryTest {
+    /** With no other keeper to learn from, a hole would stay for ever. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void powerCutsLeaveNoHole(long seed) {
+        var office = new Office(seed, Size.SMALL, index -> index == 3 ? Indexing.KEEP : Indexing.OFF);
+        SimNode keeper = office.executor(3);
+
+        for (int cut = 0; cut < 8; cut++) {
+            long checkpoint = keeper.monitor().figure("checkpoint_height");
+            office.payAtOnce(cut % 2 == 0 ? 70 : 3, Body.MAX_OPERATIONS);
+            office.world.runUntil(
+                    () -> keeper.monitor().figure("checkpoint_height") > checkpoint, Simulation.PATIENCE_MILLIS);
+            keeper.cutPower();
+            keeper.start();
+            office.ledger.awaitReady();
+        }
+
+        assertThat(keeper.monitor().figure("snapshot.adopted")).isZero();
+        office.assertServesEverything(keeper);
+    }
+
+    @Test
+    void afterASnapshotItServesWhatItHasAndFillsInTheRestPastALyingTeacher() {
+        var office = Office.withKeepers(4);
+        SimNode keeper = office.executor(3);
+        office.payAtOnce(150, Body.MAX_OPERATIONS);
+        long lastLost = office.pay(12);
+        int lost = office.lines().size();
+        Links.Rule untaught = keepEntriesFrom(office, keeper);
+        wipeAndSnapshot(office, keeper);
+        long firstKept = office.pay(1);
+        office.pay(2);
+
+        Links.Rule alone = office.askOnly(keeper);
+        assertThat(keeper.status().detail()).contains("index lacks");
+        assertThat(linesIn(office.feed(lost).entries()))
+                .isEqualTo(office.lines().subList(lost, lost + 6));
+        assertThat(office.statement(PAYER, firstKept + 1, Long.MAX_VALUE).entries())
+                .hasSize(2);
+        assertThat(office.ledger.await(office.askFeed(lost - 1, 0, 4000))).isEmpty();
+        assertThat(office.askStatement(PAYER, lastLost, Long.MAX_VALUE, 4000))
+                .isInstanceOf(StatementAnswer.Unanswered.class);
+        assertThat(office.askStatement(PAYER, 0, lastLost, 4000)).isInstanceOf(StatementAnswer.Unanswered.class);
+        assertThat(office.client.monitor().blames()).isEmpty();
+        alone.lift();
+
+        new Conspiracy(office.world).begin(Lie.BAD_SNAPSHOT, office.executor(0));
+        office.ledger.awaitReady(office.ledger.execution());
+        Links.Rule onlyTheLiar = office.world
+                .links()
+                .drop(envelope -> asksForEntries(envelope) && !envelope.to().equals(office.executor(0)));
+        untaught.lift();
+        office.runUntil(
+                "the lie", () -> keeper.monitor().hasBlamed(office.executor(0).id(), Fault.BAD_SNAPSHOT));
+        onlyTheLiar.lift();
+        awaitWhole(office, keeper);
+        office.assertServesEverything(keeper);
+    }
+
+    @Test
+    void keepersWithDifferentHolesFillEachOthers() {
+        var office = new Office(5, Size.SMALL, index -> index == 0 ? Indexing.KEEP : Indexing.OFF);
+        Links.Rule untaught = office.world.links().drop(KeeperRecoveryTest::asksForEntries);
+        office.pay(12);
+        office.restartWith(Indexing.KEEP, office.executor(1));
+        office.ledger.awaitReady();
+        office.restartWith(Indexing.OFF, office.executor(0));
+        office.pay(20);
+        office.restartWith(Indexing.KEEP, office.executor(0));
+        office.restartWith(Indexing.KEEP, office.executor(2));
+        office.ledger.awaitReady();
+        office.pay(1);
+        assertThat(office.ledger.execution().subList(0, 3))
+                .allMatch(keeper -> keeper.monitor().figure("index.missing_blocks") > 0);
+
+        untaught.lift();
+
+        for (SimNode keeper : office.ledger.execution().subList(0, 3)) {
+            awaitWhole(office, keeper);
+            office.assertServesEverything(keeper);
+        }
+    }
+
+    @Test
+    void whatNoKeeperHasIsRebuiltFromStorageAndThenTaught() {
+        var office = new Office(6, Size.SMALL, _ -> Indexing.OFF);
+        office.pay(30);
+        SimNode late = office.executor(0);
+        office.restartWith(Indexing.KEEP, late);
+        office.ledger.awaitReady();
+        assertThat(office.ledger.await(office.askFeed(0, 0, 5000))).isEmpty();
+
+        SimNode rebuilder = office.executor(1);
+        office.restartWith(Indexing.REBUILD, rebuilder);
+        office.pay(2);
+        office.ledger.awaitReady();
+        rebuilder.restart();
+        awaitWhole(office, late);
+
+        assertThat(rebuilder.monitor().figure("replays_from_genesis")).isOne();
+        office.assertServesEverything(rebuilder);
+        office.assertServesEverything(late);
+    }
+
+    private static void wipeAndSnapshot(Office office, SimNode keeper) {
+        office.runUntil("a chain worth a snapshot", () -> keeper.height() > 30);
+        Links.Rule noReplay = office.world
+                .links()
+                .drop(envelope -> envelope.carries(StorageMessage.Pieces.class)
+                        && envelope.to().equals(keeper));
+        keeper.wipe();
+        office.runUntil("a snapshot", () -> keeper.monitor().figure("snapshot.adopted") > 0);
+        noReplay.lift();
+        office.ledger.awaitReady();
+    }
+
+    private static Links.Rule keepEntriesFrom(Office office, SimNode keeper) {
+        return office.world
+                .links()
+                .drop(envelope -> asksForEntries(envelope) && envelope.from().equals(keeper));
+    }
+
+    private static boolean asksForEntries(Envelope envelope) {
+        return envelope.message() instanceof ExecutionMessage.ChunkRequest request
+                && request.wanted() instanceof Wanted.Entries;
+    }
+
+    private static void awaitWhole(Office office, SimNode keeper) {
+        office.runUntil(
+                keeper + " to fill its index",
+                () -> keeper.isReady() && keeper.status().detail().isEmpty());
+    }
+}
