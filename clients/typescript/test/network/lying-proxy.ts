@@ -25,7 +25,9 @@ export async function startLyingProxy(lie: Lie) {
   };
   const server = createServer(async (request, response) => {
     const truth = await forward(request);
-    const told = lie(await truth.json());
+    const fields = await truth.json();
+    // While the gateway has no answer yet, there is nothing to lie about.
+    const told = truth.status === 202 || truth.status >= 500 ? fields : lie(fields);
     if (told === undefined) response.destroy();
     else response.writeHead(truth.status).end(JSON.stringify(told));
   });
