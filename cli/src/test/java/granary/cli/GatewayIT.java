@@ -59,7 +59,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The gateway that {@code up} starts, on one small network. Each test has accounts of its own. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
-@Timeout(600)
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class GatewayIT {
     private static final Duration PATIENCE = Duration.ofSeconds(120);
     private static final long OPENING = 1_000_000;
@@ -263,6 +263,16 @@ class GatewayIT {
                 .receipt(proofIn(answer.at("/results/299"), Receipt::read))
                 .orThrow();
         assertThat(gateway.balance(71)).isEqualTo("1000598");
+    }
+
+    @Test
+    void aStatementTooLongForTheGatewaysMemoryIsRefused() {
+        for (int request = 0; request < 3; request++) {
+            gateway.signed(BULK + "?wait=120", bulk(8400, _ -> transfer(72, 73, "1")))
+                    .ok();
+        }
+
+        gateway.get("/v1/accounts/73/statement?wait=120").problem("too-large");
     }
 
     @Test

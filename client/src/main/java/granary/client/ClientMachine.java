@@ -116,7 +116,17 @@ public final class ClientMachine implements Machine {
     /** As {@link GranaryClient#statement}. */
     public void statement(
             long account, long fromMillis, long toMillis, long timeoutMillis, Consumer<StatementAnswer> answer) {
-        statements.fetch(account, fromMillis, toMillis, bounded(timeoutMillis), answer);
+        statement(account, fromMillis, toMillis, Integer.MAX_VALUE, timeoutMillis, answer);
+    }
+
+    void statement(
+            long account,
+            long fromMillis,
+            long toMillis,
+            int maxEntries,
+            long timeoutMillis,
+            Consumer<StatementAnswer> answer) {
+        statements.fetch(account, fromMillis, toMillis, maxEntries, bounded(timeoutMillis), answer);
     }
 
     void branch(Branch branch, long timeoutMillis, Consumer<Optional<BranchQuestion.Proven>> answer) {

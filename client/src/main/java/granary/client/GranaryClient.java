@@ -186,6 +186,15 @@ public final class GranaryClient implements AutoCloseable {
      */
     public CompletableFuture<Optional<AccountStatement>> statement(
             long account, long fromMillis, long toMillis, Duration timeout) {
+        return statement(account, fromMillis, toMillis, Integer.MAX_VALUE, timeout)
+                .thenApply(found -> found instanceof StatementAnswer.Proven(AccountStatement statement)
+                        ? Optional.of(statement)
+                        : Optional.empty());
+    }
+
+    /** The same, for a caller whose memory is bounded. It times out rather than answer that it was not answered. */
+    public CompletableFuture<StatementAnswer> statement(
+            long account, long fromMillis, long toMillis, int maxEntries, Duration timeout) {
         if (fromMillis < 0 || fromMillis > toMillis) {
             throw new IllegalArgumentException("there is no period from " + fromMillis + " to " + toMillis);
         }
@@ -195,14 +204,10 @@ public final class GranaryClient implements AutoCloseable {
                         account,
                         fromMillis,
                         toMillis,
+                        maxEntries,
                         millis,
                         found -> answer.accept(
-                                switch (found) {
-                                    case StatementAnswer.Proven(AccountStatement statement) ->
-                                        Optional.of(Optional.of(statement));
-                                    case StatementAnswer.NoSuchAccount _ -> Optional.of(Optional.empty());
-                                    case StatementAnswer.Unanswered _ -> Optional.empty();
-                                })));
+                                Optional.of(found).filter(some -> !(some instanceof StatementAnswer.Unanswered)))));
     }
 
     /** The highest height that this client has seen saved or read. */

@@ -9,6 +9,9 @@ public sealed interface StatementAnswer {
 
     record NoSuchAccount(AccountProof proof) implements StatementAnswer {}
 
+    /** The period has more entries than the caller would take. */
+    record TooLong() implements StatementAnswer {}
+
     /** No executor served some part of it in time. */
     record Unanswered() implements StatementAnswer {}
 }

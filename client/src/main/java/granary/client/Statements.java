@@ -48,8 +48,14 @@ final class Statements {
         this.lookups = lookups;
     }
 
-    void fetch(long account, long fromMillis, long toMillis, long timeoutMillis, Consumer<StatementAnswer> answer) {
-        new Fetch(account, fromMillis, toMillis, timeoutMillis, answer).readAccount();
+    void fetch(
+            long account,
+            long fromMillis,
+            long toMillis,
+            int maxEntries,
+            long timeoutMillis,
+            Consumer<StatementAnswer> answer) {
+        new Fetch(account, fromMillis, toMillis, maxEntries, timeoutMillis, answer).readAccount();
     }
 
     /** All of a statement but its chain. */
@@ -71,12 +77,20 @@ final class Statements {
         private final long waitUntilMillis;
         private final Consumer<StatementAnswer> answer;
         private final List<ChainPage> pages = new ArrayList<>();
+        private long roomForEntries;
 
-        Fetch(long number, long fromMillis, long toMillis, long timeoutMillis, Consumer<StatementAnswer> answer) {
+        Fetch(
+                long number,
+                long fromMillis,
+                long toMillis,
+                int maxEntries,
+                long timeoutMillis,
+                Consumer<StatementAnswer> answer) {
             this.number = number;
             this.fromMillis = fromMillis;
             this.toMillis = toMillis;
             this.answer = answer;
+            roomForEntries = maxEntries;
             deadlineMillis = clock.steadyMillis() + timeoutMillis;
             boolean hasEnded = toMillis <= clock.wallMillis() + REREAD_MILLIS;
             waitUntilMillis =
@@ -121,6 +135,13 @@ final class Statements {
         private void readPage(Frame frame, ChainQuery query) {
             keepers.ask(new Older(query, frame.account.seal().height()), millisLeft(), then(page -> {
                 pages.add(page);
+                roomForEntries -= page.entries().stream()
+                        .filter(entry -> entry.timeMillis() >= fromMillis)
+                        .count();
+                if (roomForEntries < 0) {
+                    answer.accept(new StatementAnswer.TooLong());
+                    return;
+                }
                 query.after(page)
                         .ifPresentOrElse(
                                 older -> readPage(frame, older),

@@ -1,6 +1,7 @@
 package granary.gateway.api;
 
 import granary.client.AccountReading;
+import granary.client.StatementAnswer;
 import granary.client.StatementFile;
 import granary.client.trade.Amounts;
 import granary.gateway.http.Call;
@@ -25,6 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** What has happened: a member's feed, and an account's statement. */
 public record HistoryRoutes(Services services, Scales scales) implements Routes {
+    private static final int MAX_STATEMENT_ENTRIES = 25_000;
     private static final Duration WAIT_FOR_NEWS = Duration.ofSeconds(2);
     private static final Duration PAGE_PATIENCE = Duration.ofSeconds(10);
     private static final Duration PAUSE = Duration.ofSeconds(1);
@@ -100,21 +102,32 @@ public record HistoryRoutes(Services services, Scales scales) implements Routes 
         if (fromMillis < 0 || fromMillis >= toMillis || fromMillis > System.currentTimeMillis()) {
             throw Problem.BAD_REQUEST.because("'from' must lie after 1970, before 'to', and not in the future");
         }
-        AccountReading account =
-                services.reads().fresh(call, left -> services.client().account(number, left), AccountReading::height);
-        if (account.account().isEmpty()) {
-            throw Problem.NOT_FOUND.because("there is no account " + number).withProof(account.proof());
-        }
-        AccountStatement statement = services.client()
-                .statement(number, fromMillis, toMillis, call.timeLeft())
-                .join()
-                .orElseThrow();
+        AccountStatement statement = statement(call, number, fromMillis, toMillis);
         services.reads().shown(statement.height());
         var file = new StatementFile(statement);
         String text = csv ? file.toCsv() : file.toJson(services.genesis());
         call.context()
                 .contentType(csv ? "text/csv; charset=utf-8" : "application/json")
                 .result(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private AccountStatement statement(Call call, long number, long fromMillis, long toMillis)
+            throws InterruptedException {
+        // This raises the client's floor to the caller's, if the ledger has reached it.
+        AccountReading account =
+                services.reads().fresh(call, left -> services.client().account(number, left), AccountReading::height);
+        if (account.account().isEmpty()) {
+            throw Problem.NOT_FOUND.because("there is no account " + number).withProof(account.proof());
+        }
+        if (services.client()
+                        .statement(number, fromMillis, toMillis, MAX_STATEMENT_ENTRIES, call.timeLeft())
+                        .join()
+                instanceof StatementAnswer.Proven(AccountStatement statement)) {
+            return statement;
+        }
+        throw Problem.TOO_LARGE.because(
+                "the period has more than %d entries: ask for shorter ones, or use the command line"
+                        .formatted(MAX_STATEMENT_ENTRIES));
     }
 
     private ObjectNode toJson(FeedPage page, Duration timeout) {

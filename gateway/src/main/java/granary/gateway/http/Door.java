@@ -4,6 +4,7 @@ import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -52,6 +53,7 @@ public final class Door {
             }
             try {
                 action.serve(new Call(context, lane.maxBodyBytes, List.of(parameters)));
+                deliver(context);
             } finally {
                 free.release();
             }
@@ -68,6 +70,18 @@ public final class Door {
         }
         if (isForeign(context)) {
             admitOrigin(context, String.valueOf(context.header("Origin")));
+        }
+    }
+
+    /** While the request still has its place, or callers that read slowly could pile up any number of answers. */
+    private static void deliver(Context context) {
+        InputStream answer = context.resultInputStream();
+        try {
+            if (answer != null) {
+                answer.transferTo(context.res().getOutputStream());
+            }
+        } catch (IOException _) {
+            context.result(new byte[0]);
         }
     }
 

@@ -6,8 +6,8 @@ public enum Lane {
     /** The console's view of the network, its blocks and its batches. */
     WATCHING(false, 64, 0),
     /** Their answers can be a megabyte or two. */
-    LISTING(false, 64, 0),
-    STATEMENTS(false, 8, 0),
+    LISTING(false, 32, 0),
+    STATEMENTS(false, 4, 0),
     STREAMING(false, 64, 0),
     /** Drafts, and transactions that others have signed. */
     CARRYING(false, 128, 1 << 20),

@@ -1,5 +1,6 @@
 package granary.testbed.local;
 
+import granary.runtime.NativeLibraries;
 import granary.runtime.SetupException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The process of a local network's gateway, which signs for every demonstration account. */
 public final class LocalGateway {
@@ -31,6 +33,9 @@ public final class LocalGateway {
     private final Layout layout;
     private final Path home;
     private final PidFile pidFile;
+
+    /** Keeps new networks off the port until the gateway has it. */
+    private @Nullable PortRange reserved;
 
     public LocalGateway(Path dir) {
         layout = new Layout(dir);
@@ -51,16 +56,18 @@ public final class LocalGateway {
         return home.resolve("log");
     }
 
-    /** Does not wait for it. Returns false if it was running already. */
+    /** Follow it with {@link #awaitListening}. Returns false if it was running already. */
     public boolean start() {
         return layout.exclusively(() -> {
             if (process().isPresent()) {
                 return false;
             }
             Files.createDirectories(home);
-            int port = port().filter(PortRange::isFree).orElseGet(LocalGateway::newPort);
+            reserved = port().flatMap(PortRange::again).orElseGet(() -> PortRange.findFree(1));
+            int port = reserved.port(0);
             Files.writeString(home.resolve("port"), port + "\n");
             var words = new ArrayList<>(JVM_FLAGS);
+            words.addAll(NativeLibraries.unpack(layout.jvmFiles()));
             words.addAll(List.of(
                     "granary.cli.Granary",
                     "gateway",
@@ -79,8 +86,11 @@ public final class LocalGateway {
     }
 
     public URI awaitListening() {
-        if (!await(() -> process().isEmpty() || isListening(), TIME_TO_START)
-                || process().isEmpty()) {
+        boolean inTime = await(() -> process().isEmpty() || isListening(), TIME_TO_START);
+        if (reserved != null) {
+            reserved.close();
+        }
+        if (!inTime || process().isEmpty()) {
             throw new SetupException("the gateway did not start: %s%nIts log is %s."
                     .formatted(Processes.lastWords(logFile()), logFile()));
         }
@@ -119,12 +129,6 @@ public final class LocalGateway {
             return true;
         } catch (IOException _) {
             return false;
-        }
-    }
-
-    private static int newPort() {
-        try (PortRange range = PortRange.findFree(1)) {
-            return range.port(0);
         }
     }
 

@@ -65,6 +65,16 @@ final class PortRange implements AutoCloseable {
         return range;
     }
 
+    /** One that was found earlier, unless something has taken it since. */
+    static Optional<PortRange> again(int port) {
+        var range = new PortRange(List.of(port));
+        if (range.guard() && isFree(port)) {
+            return Optional.of(range);
+        }
+        range.close();
+        return Optional.empty();
+    }
+
     int port(int number) {
         return ports.get(number);
     }
@@ -82,7 +92,7 @@ final class PortRange implements AutoCloseable {
         return guards.size() == firsts.size();
     }
 
-    static boolean isFree(int port) {
+    private static boolean isFree(int port) {
         Optional<ServerSocket> socket = listen(port);
         socket.ifPresent(PortRange::release);
         return socket.isPresent();
