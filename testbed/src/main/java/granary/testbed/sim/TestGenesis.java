@@ -91,6 +91,10 @@ public final class TestGenesis {
         return signerNamed(member % 2 == 0 ? "account " + account : "accounts of member " + member);
     }
 
+    public Signer memberSigner(int member) {
+        return signerNamed("client " + member);
+    }
+
     /** A transfer signed alone, by the payer's key. */
     public Transaction transfer(TransactionId id, long from, long to, long amount) {
         Signer payer = accountSigner(from);

@@ -30,7 +30,7 @@ final class ByzantineMishaps {
 
     /** One of the named lies, told by as many conspirators as the layer can bear. Half the time they never stop. */
     static void lie(Storm storm) {
-        Lie lie = storm.oneOf(List.of(Lie.values()));
+        Lie lie = storm.anyLie();
         if (lie == Lie.FLOOD && storm.random().nextInt(FLOOD_RARITY) != 0) {
             return;
         }

@@ -8,6 +8,7 @@ import granary.execution.catchup.Learner;
 import granary.execution.index.Indexing;
 import granary.protocol.genesis.Layer;
 import granary.protocol.state.AccountRange;
+import granary.testbed.liar.Lie;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.Size;
@@ -16,14 +17,17 @@ import granary.testbed.sim.Violation;
 import granary.testbed.sim.Weather;
 import granary.testbed.sim.World;
 import granary.testbed.sim.ledger.Simulation;
+import granary.testbed.sim.ledger.Trading;
 import granary.testbed.sim.ledger.Workload;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** One seed's run: a storm, and then the calm in which the ledger must finish all that it was given. */
 public final class ChaosRun {
@@ -48,7 +52,26 @@ public final class ChaosRun {
     private final Storm storm;
     private final Workload workload;
 
+    private final Optional<Trading> trading;
+
+    /** What members do. A seed tells another story with each. */
+    public enum Business {
+        TRANSFERS,
+        EVERYTHING;
+
+        /** False entries need somebody who reads entries. */
+        List<Lie> lies() {
+            return Stream.of(Lie.values())
+                    .filter(lie -> this == EVERYTHING || lie != Lie.FALSE_ENTRIES)
+                    .toList();
+        }
+    }
+
     public ChaosRun(long seed, Sizes sizes) {
+        this(seed, sizes, Business.EVERYTHING);
+    }
+
+    public ChaosRun(long seed, Sizes sizes, Business business) {
         this.seed = seed;
         this.sizes = sizes;
         var random = new SplittableRandom(seed);
@@ -60,7 +83,8 @@ public final class ChaosRun {
                 TUNINGS.get(random.nextInt(TUNINGS.size())));
         world = ledger.world();
         workload = new Workload(ledger);
-        storm = new Storm(ledger, workload);
+        storm = new Storm(ledger, workload, business.lies());
+        trading = business == Business.EVERYTHING ? Optional.of(new Trading(ledger, workload)) : Optional.empty();
     }
 
     /** For adding an observer, or wrapping nodes, before the run. */
@@ -94,6 +118,7 @@ public final class ChaosRun {
         world.setWeather(random.nextInt(4) == 0 ? Weather.ROUGH : Weather.CALM);
         ledger.start();
         workload.start(100 << random.nextInt(3));
+        trading.ifPresent(this::beginTrading);
         var mishaps = new ArrayList<>(storm.someOf(List.of(Mishap.values()), random.nextInt(2, 11)));
         if (random.nextInt(3) == 0) {
             // There are as many lies as other mishaps, so they get more than one share.
@@ -113,6 +138,14 @@ public final class ChaosRun {
         }
         storm.later(random.nextLong(stormMillis), () -> Mishap.CRASH.strike(storm));
         world.runFor(stormMillis);
+    }
+
+    private void beginTrading(Trading traders) {
+        RandomGenerator random = world.random();
+        traders.start(100 << random.nextInt(2));
+        if (random.nextInt(10) == 0) {
+            storm.later(random.nextLong(world.genesis().timing().idWindowMillis()), traders::hoardAssets);
+        }
     }
 
     /** Returns the nodes that are left sound. Those still recovering count among the broken, yet most must finish. */
@@ -159,6 +192,7 @@ public final class ChaosRun {
         workload.retryOld(6);
         workload.finish();
         Answer.Saved last = saveOneMore();
+        trading.ifPresent(traders -> traders.finishFeeds(sound));
         ledger.read(ledger.clientOf(0), new AccountRange(AccountRange.MAX_LEVEL, 0));
         world.pollUntil(
                 () -> sound.stream()

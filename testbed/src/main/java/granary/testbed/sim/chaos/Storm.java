@@ -27,13 +27,15 @@ import java.util.random.RandomGenerator;
 final class Storm {
     private final Simulation ledger;
     private final Workload workload;
+    private final List<Lie> lies;
     private final FaultBudget budget;
     private final Conspiracy conspiracy;
     private final Set<Runnable> repairs = new LinkedHashSet<>();
     private final SortedMap<String, Long> fired = new TreeMap<>();
     private boolean over;
 
-    Storm(Simulation ledger, Workload workload) {
+    Storm(Simulation ledger, Workload workload, List<Lie> lies) {
+        this.lies = lies;
         this.workload = workload;
         this.ledger = ledger;
         budget = new FaultBudget(ledger);
@@ -43,6 +45,10 @@ final class Storm {
 
     Simulation ledger() {
         return ledger;
+    }
+
+    Lie anyLie() {
+        return oneOf(lies);
     }
 
     Workload workload() {

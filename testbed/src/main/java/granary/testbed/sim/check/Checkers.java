@@ -25,6 +25,7 @@ public final class Checkers {
     private final KeptPieces pieces;
     private final HonestRoots roots;
     private final RightAnswers answers;
+    private final RightReads reads;
 
     public Checkers(World world) {
         Verifier verifier = world.keys().verifier();
@@ -32,12 +33,13 @@ public final class Checkers {
         batches = new Batches(verifier);
         var votes = new Votes(verifier);
         chain = new OneChain(world.genesis());
-        model = new Model(world.genesis().timing(), world.keys().accounts());
+        model = new Model(world.genesis(), world.keys().accounts());
         ordered = new OrderedCertificates(verifier);
         honestVotes = new HonestVotes(world, disks, chain);
         pieces = new KeptPieces(world, disks, batches, ordered, chain);
         roots = new HonestRoots(chain, model);
         answers = new RightAnswers(verifier, chain, model, roots);
+        reads = new RightReads(verifier, model, roots);
 
         votes.onVote(honestVotes::onVote);
         votes.onQuorum(chain::onQuorum);
@@ -73,6 +75,10 @@ public final class Checkers {
 
     public RightAnswers answers() {
         return answers;
+    }
+
+    public RightReads reads() {
+        return reads;
     }
 
     /** What the honest executors signed for this height, if any has yet. */

@@ -13,7 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
-/** Honest executors attest only final blocks, with the model's results, and all sign one state root for each height. */
+/** Honest executors attest only final blocks, with the model's results and state, and so all sign one root for each height. */
 final class HonestRoots {
     private final OneChain chain;
     private final Model model;
@@ -55,5 +55,8 @@ final class HonestRoots {
         Violation.unless(
                 attestation.resultsRoot().equals(model.resultsRoot(height)),
                 () -> from + " has other results than the model at height " + height);
+        Violation.unless(
+                attestation.stateRoot().equals(model.state(height).root()),
+                () -> from + " has another state than the model at height " + height);
     }
 }

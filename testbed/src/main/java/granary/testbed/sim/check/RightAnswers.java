@@ -107,17 +107,17 @@ public final class RightAnswers {
 
     private void checkAccounts(SimProcess speaker, AccountRange range, List<AccountRow> accounts, long height) {
         List<Long> numbers = LongStream.range(range.first(), range.first() + (1L << range.level()))
-                .takeWhile(model::exists)
+                .takeWhile(model::hasRow)
                 .boxed()
                 .toList();
         Violation.unless(
                 accounts.stream().map(AccountRow::number).toList().equals(numbers),
                 () -> speaker + " has the wrong accounts for " + range);
         for (AccountRow account : accounts) {
-            long balance = model.balance(account.number(), height);
+            AccountRow right = model.records().row(account.number(), height);
             Violation.unless(
-                    account.balance() == balance,
-                    () -> speaker + " has " + account + " at height " + height + ", but the model has " + balance);
+                    account.equals(right),
+                    () -> speaker + " has " + account + " at height " + height + ", but the model has " + right);
         }
     }
 }

@@ -1,25 +1,38 @@
 package granary.testbed.sim.ledger;
 
+import granary.client.AccountReading;
 import granary.client.Answer;
 import granary.client.ClientMachine;
 import granary.client.Reading;
+import granary.client.RecordReading;
+import granary.client.StatementAnswer;
+import granary.protocol.register.AccountProof;
+import granary.protocol.register.Filed;
+import granary.protocol.register.RecordKey;
 import granary.protocol.state.AccountRange;
+import granary.protocol.statement.AccountStatement;
+import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionKey;
 import granary.testbed.sim.SimClient;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.Violation;
 import granary.testbed.sim.World;
+import granary.testbed.sim.check.Checkers;
 import granary.testbed.sim.check.RightAnswers;
+import granary.testbed.sim.check.RightReads;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** The real client, with every answer checked before it is passed on. */
 public final class CheckedClient {
     private final SimClient<ClientMachine> process;
     private final RightAnswers answers;
+    private final RightReads reads;
 
     /** For each open call, how to end it if the process dies first. */
     private final SortedMap<Long, Runnable> openCalls = new TreeMap<>();
@@ -27,8 +40,12 @@ public final class CheckedClient {
     private long calls;
     private long seenSavedHeight;
 
-    CheckedClient(World world, int member, RightAnswers answers) {
-        this.answers = answers;
+    /** In this life of the process. */
+    private long seenReadHeight;
+
+    CheckedClient(World world, int member, Checkers checkers) {
+        answers = checkers.answers();
+        reads = checkers.reads();
         process =
                 world.startClient(member, host -> new ClientMachine(world.keys().verifier(), member, host));
     }
@@ -38,42 +55,121 @@ public final class CheckedClient {
     }
 
     public void submit(Transaction transaction, long timeoutMillis, Consumer<Answer> done) {
-        long call = open(() -> done.accept(new Answer.Unknown(transaction.key())));
-        process.run(() -> process.machine().submit(transaction, timeoutMillis, answer -> {
-            close(call);
-            answers.checkAnswer(process, transaction.key(), answer);
-            if (answer instanceof Answer.Saved saved) {
-                seenSavedHeight = Math.max(seenSavedHeight, saved.height());
-            }
-            done.accept(answer);
-        }));
+        learn(transaction.key(), answer -> process.machine().submit(transaction, timeoutMillis, answer), done);
+    }
+
+    public void outcome(TransactionKey key, long timeoutMillis, Consumer<Answer> done) {
+        learn(key, answer -> process.machine().outcome(key, timeoutMillis, answer), done);
     }
 
     public void read(AccountRange range, long timeoutMillis, Consumer<Optional<Reading>> done) {
-        long call = open(() -> done.accept(Optional.empty()));
-        long floorHeight = seenSavedHeight;
-        process.run(() -> process.machine().read(range, timeoutMillis, answer -> {
-            close(call);
-            answer.ifPresent(reading -> answers.checkReading(process, range, floorHeight, reading));
-            done.accept(answer);
-        }));
+        ask(
+                answer -> process.machine().read(range, timeoutMillis, answer),
+                (reader, reading) -> {
+                    answers.checkReading(process, range, reader.floorHeight(), reading);
+                    return reading.height();
+                },
+                done);
+    }
+
+    public void account(long number, long timeoutMillis, Consumer<Optional<AccountReading>> done) {
+        ask(
+                answer -> process.machine().account(number, timeoutMillis, answer),
+                (reader, reading) -> {
+                    reads.checkAccount(reader, number, reading.proof());
+                    return reading.height();
+                },
+                done);
+    }
+
+    public void lookup(RecordKey key, long timeoutMillis, Consumer<Optional<RecordReading<Filed>>> done) {
+        ask(
+                answer -> process.machine().lookup(key, Filed.class, timeoutMillis, answer),
+                (reader, reading) -> {
+                    reads.checkRecord(reader, key, reading);
+                    return reading.height();
+                },
+                done);
+    }
+
+    public void feed(int member, long cursor, long waitMillis, long timeoutMillis, Consumer<Optional<FeedPage>> done) {
+        ask(
+                answer -> process.machine().feed(member, cursor, waitMillis, timeoutMillis, answer),
+                (reader, page) -> {
+                    reads.checkFeed(reader, member, cursor, page);
+                    return page.seal().height();
+                },
+                done);
+    }
+
+    public void statement(
+            long account, long fromMillis, long toMillis, long timeoutMillis, Consumer<StatementAnswer> done) {
+        RightReads.Reader reader = reader();
+        call(
+                answer -> process.machine().statement(account, fromMillis, toMillis, timeoutMillis, answer),
+                answer -> {
+                    switch (answer) {
+                        case StatementAnswer.Proven(AccountStatement statement) ->
+                            reads.checkStatement(reader, account, fromMillis, toMillis, statement);
+                        case StatementAnswer.NoSuchAccount(AccountProof proof) -> {
+                            reads.checkAccount(reader, account, proof);
+                            Violation.unless(proof.account().isEmpty(), () -> process + " denies account " + account);
+                        }
+                        case StatementAnswer.Unanswered _ -> {}
+                    }
+                },
+                new StatementAnswer.Unanswered(),
+                done);
     }
 
     /** The new process is told only its floor, as an application would tell it. Open calls end without an outcome. */
     public void restart() {
         process.restart();
+        seenReadHeight = 0;
         process.machine().raiseFloor(seenSavedHeight);
         List<Runnable> interrupted = List.copyOf(openCalls.values());
         openCalls.clear();
         interrupted.forEach(Runnable::run);
     }
 
-    private long open(Runnable interrupt) {
-        openCalls.put(++calls, interrupt);
-        return calls;
+    private void learn(TransactionKey key, Consumer<Consumer<Answer>> request, Consumer<Answer> done) {
+        call(
+                request,
+                answer -> {
+                    answers.checkAnswer(process, key, answer);
+                    if (answer instanceof Answer.Saved saved) {
+                        seenSavedHeight = Math.max(seenSavedHeight, saved.height());
+                    }
+                },
+                new Answer.Unknown(key),
+                done);
     }
 
-    private void close(long call) {
-        Violation.unless(openCalls.remove(call) != null, () -> process + " answered one call twice");
+    /** The check returns the height that was read. */
+    private <T> void ask(
+            Consumer<Consumer<Optional<T>>> request,
+            BiFunction<RightReads.Reader, T, Long> check,
+            Consumer<Optional<T>> done) {
+        RightReads.Reader reader = reader();
+        call(
+                request,
+                answer -> answer.ifPresent(
+                        found -> seenReadHeight = Math.max(seenReadHeight, check.apply(reader, found))),
+                Optional.empty(),
+                done);
+    }
+
+    private <T> void call(Consumer<Consumer<T>> request, Consumer<T> check, T ifInterrupted, Consumer<T> done) {
+        long call = ++calls;
+        openCalls.put(call, () -> done.accept(ifInterrupted));
+        process.run(() -> request.accept(answer -> {
+            Violation.unless(openCalls.remove(call) != null, () -> process + " answered one call twice");
+            check.accept(answer);
+            done.accept(answer);
+        }));
+    }
+
+    private RightReads.Reader reader() {
+        return new RightReads.Reader(process, Math.max(seenSavedHeight, seenReadHeight));
     }
 }

@@ -49,7 +49,7 @@ public final class Simulation {
         world.genesis().nodes().forEach(node -> world.create(node, honestProgram(node.layer(), tuning)));
         checkers = new Checkers(world);
         clients = IntStream.range(0, TestGenesis.MEMBERS)
-                .mapToObj(member -> new CheckedClient(world, member, checkers.answers()))
+                .mapToObj(member -> new CheckedClient(world, member, checkers))
                 .toList();
     }
 

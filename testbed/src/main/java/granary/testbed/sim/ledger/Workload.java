@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -35,7 +36,7 @@ public final class Workload {
     /** Members act at random, about this often, until {@link #stop}. */
     public Workload start(int meanGapMillis) {
         running = true;
-        actAfter(meanGapMillis);
+        repeat(meanGapMillis, this::act);
         return this;
     }
 
@@ -68,13 +69,17 @@ public final class Workload {
         return Collections.unmodifiableSortedMap(tally);
     }
 
-    private void actAfter(int meanGapMillis) {
+    void count(String what) {
+        tally.merge(what, 1L, Long::sum);
+    }
+
+    void repeat(int meanGapMillis, Runnable action) {
         // Bursts and lulls, since a busy ledger and an idle one take different paths.
         int longestMillis = random.nextInt(8) == 0 ? 9 * meanGapMillis : meanGapMillis;
         world.after(random.nextInt(longestMillis + 1), () -> {
             if (running) {
-                act();
-                actAfter(meanGapMillis);
+                action.run();
+                repeat(meanGapMillis, action);
             }
         });
     }
@@ -83,12 +88,13 @@ public final class Workload {
         switch (random.nextInt(10)) {
             case 0 -> read(anyClient(), new AccountRange(random.nextInt(7), random.nextInt(3)));
             case 1 -> retryOld(1);
-            default -> transactions.draw().forEach(this::send);
+            default -> transactions.draw().forEach(transaction -> send(transaction, _ -> {}));
         }
     }
 
-    private void send(Transaction transaction) {
-        pursue(transaction);
+    /** The sequel is given the first client, once that has the outcome. */
+    void send(Transaction transaction, Consumer<CheckedClient> sequel) {
+        pursue(transaction, sequel);
         if (random.nextInt(4) == 0) {
             long windowMillis = world.genesis().timing().idWindowMillis();
             Transaction again = random.nextBoolean() ? transaction : transactions.signedAgain(transaction);
@@ -101,28 +107,37 @@ public final class Workload {
     }
 
     private void pursue(Transaction transaction) {
+        pursue(transaction, _ -> {});
+    }
+
+    private void pursue(Transaction transaction, Consumer<CheckedClient> sequel) {
         CheckedClient client = anyClient();
         open.add(transaction);
         long timeoutMillis = random.nextInt(4) == 0 ? random.nextInt(3_000) : Simulation.PATIENCE_MILLIS;
         client.submit(
-                transaction, timeoutMillis, answer -> world.after(0, () -> onAnswer(client, transaction, answer)));
+                transaction,
+                timeoutMillis,
+                answer -> world.after(0, () -> onAnswer(client, transaction, answer, sequel)));
     }
 
-    private void onAnswer(CheckedClient client, Transaction transaction, Answer answer) {
+    private void onAnswer(
+            CheckedClient client, Transaction transaction, Answer answer, Consumer<CheckedClient> sequel) {
         open.remove(transaction);
-        tally.merge(answer.toString(), 1L, Long::sum);
+        count(answer.toString());
         if (answer instanceof Answer.Unknown) {
-            pursue(transaction);
+            pursue(transaction, sequel);
             return;
         }
         concluded.add(transaction);
-        if (random.nextInt(5) == 0) {
+        sequel.accept(client);
+        if (random.nextInt(5) == 0
+                && transaction.key().origin() <= world.keys().accounts().count()) {
             read(client, AccountRange.of(transaction.key().origin()));
         }
     }
 
     private void read(CheckedClient client, AccountRange range) {
-        client.read(range, 5_000, reading -> tally.merge(reading.isPresent() ? "read" : "unread", 1L, Long::sum));
+        client.read(range, 5_000, reading -> count(reading.isPresent() ? "read" : "unread"));
     }
 
     private CheckedClient anyClient() {

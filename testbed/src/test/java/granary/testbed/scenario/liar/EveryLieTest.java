@@ -15,6 +15,7 @@ import granary.testbed.sim.SimNode;
 import granary.testbed.sim.Size;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
+import granary.testbed.sim.ledger.Trading;
 import granary.testbed.sim.ledger.Workload;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +51,21 @@ class EveryLieTest {
         long told = siege.liars().told(lie);
         siege.everyMemberPays();
         assertThat(siege.liars().told(lie)).isEqualTo(told);
+    }
+
+    @Test
+    void falseEntriesAreToldAndCaughtWhileMembersFollowTheirFeeds() {
+        var siege = Siege.of(1, MIDDLING);
+        siege.atFullStrength(Lie.FALSE_ENTRIES);
+
+        Workload members = new Workload(siege.ledger()).start(40);
+        Trading trading = new Trading(siege.ledger(), members).start(40);
+        siege.world().runFor(3000);
+        members.finish();
+        trading.finishFeeds(siege.ledger().execution());
+
+        assertThat(siege.liars().told(Lie.FALSE_ENTRIES)).isPositive();
+        assertThat(siege.liars().caught(Lie.FALSE_ENTRIES)).isPositive();
     }
 
     @Test

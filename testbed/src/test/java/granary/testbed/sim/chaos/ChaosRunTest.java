@@ -2,6 +2,7 @@ package granary.testbed.sim.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.state.Entry;
 import granary.protocol.state.Outcome;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,9 +30,13 @@ class ChaosRunTest {
                         "partition",
                         "one-way-partition",
                         "twins",
-                        "mutated-message");
+                        "mutated-message",
+                        "lie:execution:false-entries");
         assertThat(summary.answers())
-                .containsKeys("expired", "unknown", "read")
+                .containsKeys("expired", "unknown", "read", "account", "record", "feed", "statement", "payee's receipt")
+                .containsKeys(Stream.of(Entry.Kind.values())
+                        .map(kind -> "entry:" + kind)
+                        .toArray(String[]::new))
                 .containsKeys(Stream.of(Outcome.values()).map(Outcome::toString).toArray(String[]::new));
     }
 
@@ -50,7 +55,8 @@ class ChaosRunTest {
     @ParameterizedTest(name = "{0} {1}: {2}")
     @CsvFileSource(resources = "failed-seeds.csv", numLinesToSkip = 1)
     void seedThatOnceFailedPasses(Sizes sizes, long seed, String found) {
-        RunReport report = new ChaosRun(seed, sizes).run();
+        // These were found with plain transfers, and tell their stories only with those.
+        RunReport report = new ChaosRun(seed, sizes, ChaosRun.Business.TRANSFERS).run();
 
         assertThat(report.failure()).as(report::describe).isNull();
     }

@@ -1,0 +1,108 @@
+package granary.testbed.model;
+
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.register.Account;
+import granary.protocol.register.Asset;
+import granary.protocol.register.Catalogue;
+import granary.protocol.register.MemberBook;
+import granary.protocol.register.RecordKey;
+import granary.protocol.state.Entry;
+import granary.protocol.state.Outcome;
+import granary.protocol.transaction.AccountStatus;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Keyring;
+import granary.protocol.transaction.Operation;
+import java.util.stream.Stream;
+
+/** Opening accounts, changing their status and keys, and making one the issuer of an asset. */
+record AccountRules(Genesis genesis, Attempt attempt, Consent consent) {
+    void define(Operation.DefineAsset define) throws Refusal {
+        Account issuer = attempt.account(define.issuer());
+        int member = issuer.member();
+        Refusal.unless(define.asset().member() == member, Outcome.NOT_PERMITTED);
+        Refusal.unless(consent.ofMember(member) && consent.ofAccount(issuer.number()), Outcome.MISSING_SIGNER);
+        Refusal.unlessOpen(issuer);
+        Refusal.unless(attempt.find(new RecordKey.OfAsset(define.asset())).isEmpty(), Outcome.ALREADY_EXISTS);
+        var catalogue =
+                (Catalogue) attempt.find(new RecordKey.OfCatalogue(member)).orElse(Catalogue.empty(member));
+        Refusal.unless(catalogue.assets().size() < Catalogue.MAX_ASSETS, Outcome.REGISTER_FULL);
+        attempt.claimRecords(member, 1 + attempt.moveToRegister(issuer));
+
+        attempt.put(new Catalogue(
+                member,
+                Stream.concat(catalogue.assets().stream(), Stream.of(define.asset()))
+                        .toList()));
+        attempt.put(new Asset(define.asset(), define.goods(), issuer.number(), 0));
+        attempt.put(changed(issuer, issuer.status(), true, issuer.keys()));
+    }
+
+    void open(Operation.OpenAccount open) throws Refusal {
+        long number = open.account();
+        Refusal.unless(number >= genesis.accounts().count() && number < 1L << 53, Outcome.NOT_PERMITTED);
+        int member = (int) (number % genesis.members().size());
+        Refusal.unless(
+                open.asset().equals(AssetId.UNIT)
+                        || attempt.find(new RecordKey.OfAsset(open.asset())).isPresent(),
+                Outcome.UNKNOWN_ASSET);
+        Refusal.unless(consent.ofMember(member), Outcome.MISSING_SIGNER);
+        Refusal.unless(attempt.find(new RecordKey.OfAccount(number)).isEmpty(), Outcome.ALREADY_EXISTS);
+        attempt.claimRecords(member, 1);
+
+        MemberBook book = attempt.book(member);
+        attempt.put(new MemberBook(member, book.entries(), book.records(), Math.max(book.highestAccount(), number)));
+        consent.opened(number, open.keys());
+        note(
+                new Account(number, member, open.asset(), AccountStatus.OPEN, false, open.keys(), 0, 0, Hash.ZERO),
+                Entry.Kind.OPEN);
+    }
+
+    void setStatus(Operation.SetStatus set) throws Refusal {
+        Account account = attempt.account(set.account());
+        Refusal.unless(consent.ofMember(account.member()), Outcome.MISSING_SIGNER);
+        Refusal.unless(
+                account.status() != AccountStatus.CLOSED || set.status() == AccountStatus.CLOSED,
+                Outcome.ACCOUNT_CLOSED);
+        Entry.Kind kind = switch (set.status()) {
+            case OPEN -> Entry.Kind.THAW;
+            case FROZEN -> {
+                attempt.countRecords(account.member(), attempt.moveToRegister(account));
+                yield Entry.Kind.FREEZE;
+            }
+            case CLOSED -> {
+                Refusal.unless(
+                        account.balance() == 0 && account.held() == 0 && !account.issuer(), Outcome.ACCOUNT_IN_USE);
+                attempt.claimRecords(account.member(), attempt.moveToRegister(account));
+                yield Entry.Kind.CLOSE;
+            }
+        };
+        note(changed(account, set.status(), account.issuer(), account.keys()), kind);
+    }
+
+    void rekey(Operation.Rekey rekey) throws Refusal {
+        Account account = attempt.account(rekey.account());
+        Refusal.unless(consent.ofAccount(account.number()), Outcome.MISSING_SIGNER);
+        Refusal.unless(account.status() != AccountStatus.CLOSED, Outcome.ACCOUNT_CLOSED);
+        Refusal.unless(
+                account.status() != AccountStatus.FROZEN || consent.ofMember(account.member()), Outcome.ACCOUNT_FROZEN);
+        attempt.claimRecords(account.member(), attempt.moveToRegister(account));
+        note(changed(account, account.status(), account.issuer(), rekey.keys()), Entry.Kind.REKEY);
+    }
+
+    private void note(Account account, Entry.Kind kind) {
+        attempt.enter(account, kind, Entry.NOBODY, 0, 0);
+    }
+
+    private static Account changed(Account account, AccountStatus status, boolean issuer, Keyring keys) {
+        return new Account(
+                account.number(),
+                account.member(),
+                account.asset(),
+                status,
+                issuer,
+                keys,
+                account.balance(),
+                account.held(),
+                account.entries());
+    }
+}

@@ -1,0 +1,125 @@
+package granary.testbed.model;
+
+import granary.protocol.register.Account;
+import granary.protocol.register.Filed;
+import granary.protocol.register.MemberBook;
+import granary.protocol.register.RecordKey;
+import granary.protocol.state.Entry;
+import granary.protocol.state.Outcome;
+import granary.protocol.transaction.TransactionKey;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What one transaction, or the expiry of one hold, would change. None of it counts until {@link #commit}. */
+final class Attempt {
+    private final Records records;
+    private final Moment moment;
+    private final int position;
+    private final TransactionKey transaction;
+    private final Map<RecordKey, Filed> changed = new LinkedHashMap<>();
+    private final Map<Long, Account> moved = new LinkedHashMap<>();
+    private final List<Entry> entries = new ArrayList<>();
+    private int step;
+
+    Attempt(Records records, Moment moment, int position, TransactionKey transaction) {
+        this.records = records;
+        this.moment = moment;
+        this.position = position;
+        this.transaction = transaction;
+    }
+
+    void beginStep(int next) {
+        step = next;
+    }
+
+    int step() {
+        return step;
+    }
+
+    long timeMillis() {
+        return moment.timeMillis();
+    }
+
+    TransactionKey transaction() {
+        return transaction;
+    }
+
+    Optional<Filed> find(RecordKey key) {
+        return Optional.ofNullable(changed.get(key)).or(() -> records.latest(key));
+    }
+
+    Account account(long number) throws Refusal {
+        return (Account) find(new RecordKey.OfAccount(number)).orElseThrow(() -> new Refusal(Outcome.UNKNOWN_ACCOUNT));
+    }
+
+    MemberBook book(int member) {
+        return (MemberBook) find(new RecordKey.OfBook(member)).orElse(MemberBook.empty(member));
+    }
+
+    void put(Filed record) {
+        changed.put(record.key(), record);
+    }
+
+    /** Gives the account a record of its own, if it is still a row. Returns how many records that made. */
+    int moveToRegister(Account account) {
+        if (!records.isRow(account.number(), moment.height()) || moved.containsKey(account.number())) {
+            return 0;
+        }
+        moved.put(account.number(), account);
+        return 1;
+    }
+
+    void countRecords(int member, int more) {
+        if (more != 0) {
+            MemberBook book = book(member);
+            put(new MemberBook(member, book.entries(), book.records() + more, book.highestAccount()));
+        }
+    }
+
+    void claimRecords(int member, int more) throws Refusal {
+        countRecords(member, more);
+        Refusal.unless(more == 0 || book(member).records() <= MemberBook.MAX_RECORDS, Outcome.REGISTER_FULL);
+    }
+
+    /** Files the account with these changes, and with an entry for them. */
+    void enter(Account account, Entry.Kind kind, long counterparty, long amount, long heldAmount) {
+        MemberBook book = book(account.member());
+        var entry = new Entry(
+                account.entries(),
+                account.number(),
+                account.member(),
+                book.entries(),
+                moment.height(),
+                moment.timeMillis(),
+                position,
+                transaction,
+                step,
+                kind,
+                counterparty,
+                amount,
+                heldAmount,
+                Math.addExact(account.balance(), amount),
+                Math.addExact(account.held(), heldAmount));
+        entries.add(entry);
+        put(new MemberBook(book.member(), book.entries() + 1, book.records(), book.highestAccount()));
+        put(new Account(
+                account.number(),
+                account.member(),
+                account.asset(),
+                account.status(),
+                account.issuer(),
+                account.keys(),
+                entry.balance(),
+                entry.held(),
+                entry.hash()));
+    }
+
+    void commit() {
+        moved.values().forEach(before -> records.move(before, moment.height()));
+        changed.values().forEach(record -> records.put(record, moment.height()));
+        entries.forEach(records::add);
+    }
+}

@@ -1,0 +1,141 @@
+package granary.testbed.model;
+
+import granary.protocol.register.Account;
+import granary.protocol.register.Filed;
+import granary.protocol.register.Hold;
+import granary.protocol.register.RecordKey;
+import granary.protocol.state.AccountRow;
+import granary.protocol.state.Entry;
+import granary.protocol.transaction.HoldId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Every version of every record, and every entry. A founding account is a record like any other, row or not. */
+public final class Records {
+    private final long foundingAccounts;
+    private final Map<RecordKey, NavigableMap<Long, Optional<Filed>>> versions = new LinkedHashMap<>();
+    private final Map<HoldId, Hold> holds = new LinkedHashMap<>();
+    private final Map<Long, Move> moves = new HashMap<>();
+    private final Map<Integer, List<Entry>> feeds = new HashMap<>();
+    private final Map<Long, List<Entry>> chains = new HashMap<>();
+    private final Map<Long, List<Entry>> blocks = new HashMap<>();
+    private long changedHeight;
+
+    private record Move(long height, AccountRow lastRow) {}
+
+    public Records(long foundingAccounts) {
+        this.foundingAccounts = foundingAccounts;
+    }
+
+    public Optional<Filed> at(RecordKey key, long height) {
+        return Optional.ofNullable(versions.get(key))
+                .map(history -> history.floorEntry(height))
+                .flatMap(Map.Entry::getValue);
+    }
+
+    public Optional<Filed> latest(RecordKey key) {
+        return at(key, Long.MAX_VALUE);
+    }
+
+    public Optional<Account> account(long number, long height) {
+        return at(new RecordKey.OfAccount(number), height).map(Account.class::cast);
+    }
+
+    public List<Filed> all(long height) {
+        return versions.keySet().stream()
+                .flatMap(key -> at(key, height).stream())
+                .toList();
+    }
+
+    /** As {@link #at}, but without the accounts that are still rows. */
+    public Optional<Filed> inRegister(RecordKey key, long height) {
+        return at(key, height).filter(record -> isInRegister(record, height));
+    }
+
+    public List<Filed> register(long height) {
+        return all(height).stream()
+                .filter(record -> isInRegister(record, height))
+                .toList();
+    }
+
+    public AccountRow row(long number, long height) {
+        return isRow(number, height)
+                ? rowOf(account(number, height).orElseThrow(), false)
+                : Objects.requireNonNull(moves.get(number)).lastRow();
+    }
+
+    public List<Entry> entriesOfMember(int member) {
+        return Collections.unmodifiableList(feeds.getOrDefault(member, List.of()));
+    }
+
+    public List<Entry> entriesOfAccount(long number) {
+        return Collections.unmodifiableList(chains.getOrDefault(number, List.of()));
+    }
+
+    public List<Entry> entriesOfBlock(long height) {
+        return Collections.unmodifiableList(blocks.getOrDefault(height, List.of()));
+    }
+
+    /** The last height at which any record changed. */
+    public long changedHeight() {
+        return changedHeight;
+    }
+
+    public void put(Filed record, long height) {
+        write(record.key(), Optional.of(record), height);
+        if (record instanceof Hold hold) {
+            holds.put(hold.id(), hold);
+        }
+    }
+
+    void remove(Hold hold, long height) {
+        write(hold.key(), Optional.empty(), height);
+        holds.remove(hold.id());
+    }
+
+    void move(Account before, long height) {
+        moves.put(before.number(), new Move(height, rowOf(before, true)));
+    }
+
+    void add(Entry entry) {
+        feeds.computeIfAbsent(entry.member(), _ -> new ArrayList<>()).add(entry);
+        chains.computeIfAbsent(entry.account(), _ -> new ArrayList<>()).add(entry);
+        blocks.computeIfAbsent(entry.height(), _ -> new ArrayList<>()).add(entry);
+    }
+
+    Collection<Hold> holds() {
+        return holds.values();
+    }
+
+    boolean isRow(long number, long height) {
+        Move move = moves.get(number);
+        return number >= 0 && number < foundingAccounts && (move == null || move.height() > height);
+    }
+
+    private boolean isInRegister(Filed record, long height) {
+        return !(record instanceof Account account && isRow(account.number(), height));
+    }
+
+    private void write(RecordKey key, Optional<Filed> record, long height) {
+        versions.computeIfAbsent(key, _ -> new TreeMap<>()).put(height, record);
+        changedHeight = height;
+    }
+
+    private static AccountRow rowOf(Account account, boolean moved) {
+        return new AccountRow(
+                account.number(),
+                account.member(),
+                account.keys().keys().getFirst(),
+                moved ? AccountRow.MOVED : account.balance(),
+                account.entries());
+    }
+}

@@ -1,0 +1,124 @@
+package granary.testbed.model;
+
+import granary.protocol.genesis.Genesis;
+import granary.protocol.register.Hold;
+import granary.protocol.register.RecordKey;
+import granary.protocol.state.Entry;
+import granary.protocol.state.Outcome;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.TransactionId;
+import granary.protocol.transaction.TransactionKey;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Runs blocks on the records: first the holds that are due, and then each transaction, wholly or not at all. */
+public final class Rules {
+    private static final int SWEPT_IN_A_BLOCK = 4096;
+    private static final long DAY_MILLIS = 86_400_000;
+
+    private final Genesis genesis;
+    private final Records records;
+    private final Map<UsedId, TransactionKey> usedIds = new HashMap<>();
+
+    private record UsedId(long origin, TransactionId id) {}
+
+    public Rules(Genesis genesis, Records records) {
+        this.genesis = genesis;
+        this.records = records;
+    }
+
+    /** The transaction that used up this one's id, which may be itself. */
+    public Optional<TransactionKey> userOfId(TransactionKey key) {
+        return Optional.ofNullable(usedIds.get(new UsedId(key.origin(), key.id())));
+    }
+
+    public boolean isInWindow(TransactionId id, Moment moment) {
+        return moment.timeMillis() >= id.timeMillis() - genesis.timing().idSkewMillis()
+                && moment.timeMillis() <= id.timeMillis() + genesis.timing().idWindowMillis();
+    }
+
+    /** Every block begins with this. */
+    public void sweep(Moment moment) {
+        records.holds().stream()
+                .filter(hold -> dueMillis(hold) < moment.timeMillis())
+                .sorted(Comparator.comparingLong(Rules::dueMillis).thenComparing(Hold::id))
+                .limit(SWEPT_IN_A_BLOCK)
+                .toList()
+                .forEach(hold -> sweep(hold, moment));
+    }
+
+    /** For a body that is in its window, and has had no result before. */
+    public Outcome run(Body body, Moment moment, int position) {
+        var key = new TransactionKey(body.origin(), body.id(), body.hash());
+        var consent = new Consent(genesis, records, body.signers());
+        var attempt = new Attempt(records, moment, position, key);
+        try {
+            checkOrigin(body.origin(), consent);
+            Refusal.unless(usedIds.putIfAbsent(new UsedId(key.origin(), key.id()), key) == null, Outcome.CONFLICT);
+            for (int step = 0; step < body.operations().size(); step++) {
+                attempt.beginStep(step);
+                apply(body.operations().get(step), attempt, consent);
+            }
+        } catch (Refusal refusal) {
+            return refusal.outcome();
+        }
+        attempt.commit();
+        return Outcome.SETTLED;
+    }
+
+    private void checkOrigin(long origin, Consent consent) throws Refusal {
+        long first = 1L << 62;
+        if (origin >= first && origin - first < genesis.members().size()) {
+            Refusal.unless(consent.ofMember((int) (origin - first)), Outcome.WRONG_KEY);
+        } else {
+            Refusal.unless(records.latest(new RecordKey.OfAccount(origin)).isPresent(), Outcome.UNKNOWN_ORIGIN);
+            Refusal.unless(consent.ofAccount(origin), Outcome.WRONG_KEY);
+        }
+    }
+
+    private void apply(Operation operation, Attempt attempt, Consent consent) throws Refusal {
+        var money = new MoneyRules(attempt, consent);
+        var accounts = new AccountRules(genesis, attempt, consent);
+        var holds = new HoldRules(attempt, consent);
+        switch (operation) {
+            case Operation.Transfer transfer -> money.transfer(transfer);
+            case Operation.Issue issue -> money.issue(issue);
+            case Operation.Redeem redeem -> money.redeem(redeem);
+            case Operation.DefineAsset define -> accounts.define(define);
+            case Operation.OpenAccount open -> accounts.open(open);
+            case Operation.SetStatus set -> accounts.setStatus(set);
+            case Operation.Rekey rekey -> accounts.rekey(rekey);
+            case Operation.PlaceHold terms -> holds.place(terms);
+            case Operation.PostHold post -> holds.post(post);
+            case Operation.ReleaseHold release -> holds.release(release);
+        }
+    }
+
+    private void sweep(Hold hold, Moment moment) {
+        var placing = new TransactionKey(hold.id().origin(), hold.id().id(), hold.bodyHash());
+        var attempt = new Attempt(records, moment, Entry.NO_POSITION, placing);
+        attempt.beginStep(hold.id().step());
+        if (hold.state() == Hold.State.ACTIVE) {
+            HoldRules.giveBack(attempt, hold, Hold.State.EXPIRED, Entry.Kind.EXPIRY);
+        } else {
+            attempt.countRecords(
+                    records.account(hold.terms().from(), moment.height())
+                            .orElseThrow()
+                            .member(),
+                    -1);
+            records.remove(hold, moment.height());
+        }
+        attempt.commit();
+    }
+
+    private static long dueMillis(Hold hold) {
+        if (hold.state() != Hold.State.ACTIVE) {
+            return hold.endedMillis() + DAY_MILLIS;
+        }
+        long expiresMillis = hold.terms().expiresMillis();
+        return expiresMillis == Operation.PlaceHold.NEVER ? Long.MAX_VALUE : expiresMillis;
+    }
+}
