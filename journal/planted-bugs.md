@@ -62,6 +62,18 @@ means that something the storm waited for never came. Seeds shift with any chang
 | suspicion-feeds-itself | none in 20 | `BadLeaderTest.viewsCutShortAreNoEvidenceSoOneTimelyProposalStillClearsTheLeader` |
 | full-batch-waits | none in 20 | `FloodingTest.aFullBatchIsSignedAlthoughSmallOnesHaveSpentTheBatchRate` |
 
+## Against assets and holds (10 storms each, while storms had only transfers)
+
+| Bug | First storm that fails | Named tests that fail |
+|---|---|---|
+| refused-trade-keeps-its-first-legs | seed 2, `RightAnswers` | `AssetRulesTest.deliveryAndPaymentMoveTogetherOrNotAtAll` |
+| anybody-issues | none in 10 | `AssetRulesTest.onlyTheIssuerIssues` |
+| hold-draws-on-another | none in 10 | `HoldRulesTest.oneHoldCannotDrawOnAnother` |
+| lapsed-hold-pays-until-swept | none in 10 | `HoldRulesTest.oneBlockEndsOnlySoManyHoldsEarliestFirstAndTheRestCannotBeUsed` |
+| expiries-forgotten-at-restart | none in 10 | `TradePropertiesTest.neitherSlicesNorRestartsChangeARoot` |
+| moved-row-breaks-its-chain | none in 10 | `AccountRulesTest.rowThatMovesInTheMiddleOfABlockKeepsOneChain` |
+| large-origins-share-ids | none in 10 | `AccountRulesTest.everyKindOfOriginUsesAnIdOnceAndOnlyItsOwn` |
+
 ## What it showed
 
 - `full-batch-waits` had survived storage's own tests, and survived the first test written for it. That test spent the

@@ -5,6 +5,7 @@ All need a record to change behind the store's checksums. No input from the netw
 | Symptom | Cause | Fix | Found by |
 |---|---|---|---|
 | A stored batch with an unknown state byte was read as not ordered, so its piece would have been deleted | Every value but 1 meant "held" | It is damage | `layouts`: the record did not encode back to its bytes |
+| A checkpoint had 255 spellings. No harm followed | Every value but 0 meant that a finalization follows | It is damage | `layouts`, once the vectors of trades and statements were among its seeds |
 | An orderer never finished starting | It walks down its recent blocks by the height inside each, so one filed under a lower height is met for ever | A step that does not go down is damage | `disks`, with random edits |
 | An executor stopped on a late retry, and would have again after each restart | The id index trusted the length of its runs, the positions in them, and the result found there | All three are damage | `disks`, with random edits |
 | An orderer stopped at each start | A stored certificate named a voter that does not exist | It is damage | `disks`, with random edits |
@@ -12,6 +13,9 @@ All need a record to change behind the store's checksums. No input from the netw
 The first form of `disks` changed one record after a short run, and some 1,000 coverage-guided inputs found nothing. The
 last three came from random edits (1,592 inputs, besides the run that hung) once it also changed whole tables, after a
 longer run. That form has not had a coverage-guided run yet, and probably has more to find.
+
+The script itself had stopped working: `layouts` loads every class, the vector kernels among them, and only the tests were
+given that module. It was noticed when the `rules` target was added.
 
 One finding was the target's own mistake: it held that a changed genesis file can never be accepted, and Jazzer wrote a
 valid one for another network by copying the hash out of the comparison. It now checks that what is read can be written

@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 /** Where a restart begins. The finalization lets it seal that height again, should ordering be at a standstill. */
 public record Checkpoint(Head head, @Nullable VoteCertificate finalization, Deltas deltas) implements Encodable {
     static Checkpoint read(Reader in) {
-        return new Checkpoint(Head.read(in), in.u8() == 0 ? null : VoteCertificate.read(in), Deltas.read(in));
+        return new Checkpoint(Head.read(in), in.flag() ? VoteCertificate.read(in) : null, Deltas.read(in));
     }
 
     @Override
     public void write(Writer out) {
-        out.put(head).u8(finalization == null ? 0 : 1);
+        out.put(head).flag(finalization != null);
         if (finalization != null) {
             out.put(finalization);
         }
