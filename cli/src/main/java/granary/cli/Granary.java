@@ -36,6 +36,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             TradeCommand.class,
             StatementCommand.class,
             FeedCommand.class,
+            PayCommand.class,
+            ReceiptCommand.class,
             VerifyCommand.class,
             AuditCommand.class,
             EvidenceCommand.class,

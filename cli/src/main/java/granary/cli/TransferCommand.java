@@ -12,7 +12,6 @@ import granary.protocol.register.Account;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Body;
-import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.runtime.SetupException;
@@ -126,30 +125,20 @@ final class TransferCommand implements Callable<Integer> {
 
     private List<Signer> signers(Sending.Desk desk) {
         List<Signer> given = sending.givenKeys(desk.names());
-        Optional<Keyring> keys = from < 0
-                ? Optional.empty()
-                : desk.dossier().proofOf(from).account().map(Account::keys);
-        if (keys.isEmpty() || keys.get().keys().size() == 1) {
-            return given.isEmpty() ? List.of(soleSigner(keys, desk.ledger())) : given;
+        Optional<Account> payer =
+                from < 0 ? Optional.empty() : desk.dossier().proofOf(from).account();
+        List<Signer> found =
+                payer.map(desk.ledger().wallet().with(given)::signersFor).orElse(List.of());
+        if (payer.isPresent() && payer.get().keys().keys().size() > 1) {
+            int needed = payer.get().keys().threshold();
+            if (found.size() < needed) {
+                throw Sending.missing("%d keys that account %d needs".formatted(needed, from));
+            }
+            return found;
         }
-        List<Signer> found = keys.get().keys().stream()
-                .flatMap(key -> given.stream()
-                        .filter(signer -> signer.publicKey().equals(key))
-                        .findFirst()
-                        .or(() -> desk.ledger().wallet().signer(from, key))
-                        .stream())
-                .limit(keys.get().threshold())
-                .toList();
-        if (found.size() < keys.get().threshold()) {
-            throw Sending.missing(
-                    "%d keys that account %d needs".formatted(keys.get().threshold(), from));
+        if (!given.isEmpty()) {
+            return given;
         }
-        return found;
-    }
-
-    private Signer soleSigner(Optional<Keyring> keys, Ledger ledger) {
-        return keys.flatMap(
-                        keyring -> ledger.wallet().signer(from, keyring.keys().getFirst()))
-                .orElseGet(() -> ledger.accountKey(from));
+        return found.isEmpty() ? List.of(desk.ledger().accountKey(from)) : found;
     }
 }

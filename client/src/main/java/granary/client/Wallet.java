@@ -2,6 +2,8 @@ package granary.client;
 
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
+import granary.protocol.register.Account;
+import java.util.List;
 import java.util.Optional;
 
 /** The private keys that one party has at hand. Safe to share between threads. */
@@ -11,4 +13,31 @@ public interface Wallet {
 
     /** The key with which a member opens, freezes and closes its accounts, and defines assets. */
     Optional<Signer> memberKey(int member);
+
+    /** As many of the account's keys as it needs, or as the wallet has if that is fewer. */
+    default List<Signer> signersFor(Account account) {
+        return account.keys().keys().stream()
+                .flatMap(key -> signer(account.number(), key).stream())
+                .limit(account.keys().threshold())
+                .toList();
+    }
+
+    /** A wallet that has these accounts' keys too. */
+    default Wallet with(List<Signer> more) {
+        Wallet own = this;
+        return new Wallet() {
+            @Override
+            public Optional<Signer> signer(long account, PublicKey key) {
+                return more.stream()
+                        .filter(signer -> signer.publicKey().equals(key))
+                        .findFirst()
+                        .or(() -> own.signer(account, key));
+            }
+
+            @Override
+            public Optional<Signer> memberKey(int member) {
+                return own.memberKey(member);
+            }
+        };
+    }
 }

@@ -1,0 +1,30 @@
+package granary.cli.pay;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** All that is wrong with a file, so that it can be put right in one go. */
+public final class Problems {
+    /** Line 0 stands for the file as a whole. */
+    public record Problem(long line, String problem) {
+        @Override
+        public String toString() {
+            return line == 0 ? problem : "line " + line + ": " + problem;
+        }
+    }
+
+    private final List<Problem> found = new ArrayList<>();
+
+    void add(long line, String problem) {
+        found.add(new Problem(line, problem));
+    }
+
+    public boolean isEmpty() {
+        return found.isEmpty();
+    }
+
+    public List<Problem> byLine() {
+        return found.stream().sorted(Comparator.comparingLong(Problem::line)).toList();
+    }
+}

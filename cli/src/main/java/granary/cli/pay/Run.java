@@ -1,0 +1,163 @@
+package granary.cli.pay;
+
+import granary.client.Answer;
+import granary.client.GranaryClient;
+import granary.client.journal.Journal;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.transaction.Authorisation;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import granary.protocol.transaction.TransactionKey;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The transactions that have been signed under one name. The journal has them in lots, numbered from 0 with no gap. */
+public final class Run {
+    private static final int LOT = 512;
+    private static final int LOTS_AT_ONCE = 16;
+
+    private final String name;
+    private final Journal journal;
+    private final Genesis genesis;
+    private final SecureRandom random = new SecureRandom();
+    private final Map<TransactionKey, Attempt> attempts = new LinkedHashMap<>();
+    private int lots;
+
+    public Run(String name, Journal journal, Genesis genesis) {
+        this.name = name;
+        this.journal = journal;
+        this.genesis = genesis;
+        for (var lot = journal.signed(key(0)); lot.isPresent(); lot = journal.signed(key(++lots))) {
+            for (Transaction transaction : lot.get()) {
+                Optional<Answer> answer = journal.answer(transaction.key());
+                note(answer.map(known -> Attempt.of(transaction, known)).orElseGet(() -> Attempt.open(transaction)));
+            }
+        }
+    }
+
+    public Tally tally(List<Row> rows) {
+        return new Tally(rows, attempts.values());
+    }
+
+    /**
+     * Finds out, without sending them, what became of transactions whose rows have left the file. That can be known for
+     * sure only once their window has closed.
+     */
+    public void traceStrays(List<Row> rows, GranaryClient client, Duration timeout) {
+        List<Attempt> open = tally(rows).strays().stream()
+                .filter(attempt -> attempt.state() == Attempt.State.OPEN)
+                .toList();
+        List<Answer> answers =
+                open.stream()
+                        .map(attempt -> client.outcome(attempt.transaction().key(), timeout))
+                        .toList()
+                        .stream()
+                        .map(CompletableFuture::join)
+                        .toList();
+        journal.remember(answers);
+        IntStream.range(0, open.size())
+                .forEach(index -> note(Attempt.of(open.get(index).transaction(), answers.get(index))));
+    }
+
+    /** A refusal is final and moved nothing, so its row may be signed anew. */
+    public void forgetRefusals() {
+        attempts.values().removeIf(attempt -> attempt.state() == Attempt.State.REFUSED);
+    }
+
+    /**
+     * Sends again what has no outcome, and then signs and sends these. It signs no more once an answer is overdue.
+     *
+     * @param answered told, as it goes, how many more have settled or been refused
+     * @return false if it stopped for that reason
+     */
+    public boolean pay(List<Vetting.Vetted> payments, GranaryClient client, Duration timeout, IntConsumer answered) {
+        var overdue = new AtomicBoolean();
+        List<Transaction> open = attempts.values().stream()
+                .filter(attempt -> attempt.state() == Attempt.State.OPEN)
+                .map(Attempt::transaction)
+                .toList();
+        Stream.concat(
+                        open.stream().gather(Gatherers.windowFixed(LOT)),
+                        payments.stream()
+                                .gather(Gatherers.windowFixed(LOT))
+                                .takeWhile(_ -> !overdue.get())
+                                .map(this::file))
+                .gather(Gatherers.mapConcurrent(LOTS_AT_ONCE, lot -> send(lot, client, timeout, overdue)))
+                .forEach(lot -> {
+                    lot.forEach(this::note);
+                    answered.accept((int)
+                            lot.stream().filter(attempt -> attempt.height() > 0).count());
+                });
+        return !overdue.get();
+    }
+
+    private List<Attempt> send(List<Transaction> lot, GranaryClient client, Duration timeout, AtomicBoolean overdue) {
+        List<Answer> answers = journal.send(client, lot, timeout);
+        if (answers.stream().anyMatch(Answer.Unknown.class::isInstance)) {
+            overdue.set(true);
+        }
+        return IntStream.range(0, lot.size())
+                .mapToObj(index -> Attempt.of(lot.get(index), answers.get(index)))
+                .toList();
+    }
+
+    /** One lot after another, never two at once: a crash must not leave a gap with signed payments beyond it. */
+    private List<Transaction> file(List<Vetting.Vetted> lot) {
+        return journal.signOnce(
+                key(lots++),
+                new byte[0],
+                () -> lot.stream()
+                        .collect(
+                                Collectors.groupingBy(Vetting.Vetted::signers, LinkedHashMap::new, Collectors.toList()))
+                        .values()
+                        .stream()
+                        .flatMap(alike -> alike.stream().gather(Gatherers.windowFixed(Authorisation.MAX_BODIES)))
+                        .flatMap(this::signTogether)
+                        .toList());
+    }
+
+    private Stream<Transaction> signTogether(List<Vetting.Vetted> payments) {
+        List<Body> bodies = payments.stream().map(this::body).toList();
+        List<Hash> hashes = bodies.stream().map(Body::hash).toList();
+        List<List<Authorisation>> bySigner = payments.getFirst().signers().stream()
+                .map(signer -> Authorisation.sign(genesis, signer, hashes))
+                .toList();
+        return IntStream.range(0, bodies.size())
+                .mapToObj(index -> Transaction.of(
+                        bodies.get(index),
+                        bySigner.stream().map(all -> all.get(index)).toList()));
+    }
+
+    private Body body(Vetting.Vetted vetted) {
+        Payment payment = vetted.payment();
+        return new Body(
+                Body.networkTag(genesis),
+                TransactionId.at(System.currentTimeMillis(), random),
+                payment.from(),
+                vetted.signers().stream().map(Signer::publicKey).toList(),
+                List.of(payment.transfer()),
+                payment.memo());
+    }
+
+    private void note(Attempt attempt) {
+        attempts.put(attempt.transaction().key(), attempt);
+    }
+
+    private String key(int lot) {
+        return name + "/" + lot;
+    }
+}

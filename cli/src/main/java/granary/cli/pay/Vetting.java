@@ -1,0 +1,108 @@
+package granary.cli.pay;
+
+import granary.client.GranaryClient;
+import granary.client.Wallet;
+import granary.client.trade.Amounts;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.register.Account;
+import granary.protocol.transaction.AccountStatus;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Checks rows against the ledger as it stands, and finds the keys that will sign them. */
+public final class Vetting {
+    /** A row that passed, with its payer's keys. */
+    public record Vetted(Payment payment, List<Signer> signers) {}
+
+    private final Directory directory;
+    private final Wallet wallet;
+
+    public Vetting(Genesis genesis, GranaryClient client, Duration timeout, Wallet wallet) {
+        directory = new Directory(client, genesis.accounts().count(), timeout);
+        this.wallet = wallet;
+    }
+
+    /** Only if it adds no problem may the result be paid. */
+    public List<Vetted> vet(List<Row> rows, Problems problems) {
+        Map<Long, Account> accounts = accountsOf(rows);
+        Map<Long, List<Row>> byPayer = rows.stream()
+                .filter(row -> isSound(row, accounts, problems))
+                .collect(Collectors.groupingBy(row -> row.payment().from(), LinkedHashMap::new, Collectors.toList()));
+        var vetted = new ArrayList<Vetted>();
+        byPayer.forEach((number, owed) -> {
+            Account payer = Objects.requireNonNull(accounts.get(number));
+            requireFunds(payer, owed, problems);
+            List<Signer> signers = signers(payer, owed.getFirst(), problems);
+            owed.forEach(row -> vetted.add(new Vetted(row.payment(), signers)));
+        });
+        return vetted;
+    }
+
+    /** Only what does not depend on how much of the file has been paid already. */
+    public void vetAccounts(List<Row> rows, Problems problems) {
+        Map<Long, Account> accounts = accountsOf(rows);
+        rows.forEach(row -> isSound(row, accounts, problems));
+    }
+
+    private Map<Long, Account> accountsOf(List<Row> rows) {
+        Set<Long> numbers = rows.stream()
+                .flatMap(row -> Stream.of(row.payment().from(), row.payment().to()))
+                .collect(Collectors.toSet());
+        return directory.read(numbers);
+    }
+
+    private static boolean isSound(Row row, Map<Long, Account> accounts, Problems problems) {
+        boolean sound = true;
+        for (long number : List.of(row.payment().from(), row.payment().to())) {
+            Account account = accounts.get(number);
+            if (account == null) {
+                problems.add(row.line(), "there is no account " + number);
+            } else if (!account.asset().equals(row.asset())) {
+                problems.add(row.line(), "account %d holds %s, not %s".formatted(number, account.asset(), row.asset()));
+            } else if (account.status() != AccountStatus.OPEN) {
+                problems.add(row.line(), "account " + number + " is " + account.status());
+            } else {
+                continue;
+            }
+            sound = false;
+        }
+        return sound;
+    }
+
+    /** Rows run in no particular order, so a payer cannot count on what other rows pay it. */
+    private static void requireFunds(Account payer, List<Row> owed, Problems problems) {
+        BigInteger total = owed.stream()
+                .map(row -> BigInteger.valueOf(row.payment().transfer().amount()))
+                .reduce(BigInteger.ZERO, BigInteger::add);
+        if (total.compareTo(BigInteger.valueOf(payer.balance())) > 0) {
+            int scale = owed.getFirst().scale();
+            problems.add(
+                    owed.getFirst().line(),
+                    "from here on account %d is to pay %s %s in all, and has %s"
+                            .formatted(
+                                    payer.number(),
+                                    Amounts.grouped(total, scale),
+                                    payer.asset(),
+                                    Amounts.grouped(payer.balance(), scale)));
+        }
+    }
+
+    private List<Signer> signers(Account payer, Row first, Problems problems) {
+        List<Signer> signers = wallet.signersFor(payer);
+        if (signers.size() < payer.keys().threshold()) {
+            problems.add(
+                    first.line(),
+                    "this folder cannot sign for account " + payer.number() + ". Give its keys with --key");
+        }
+        return signers;
+    }
+}

@@ -1,0 +1,131 @@
+package granary.client;
+
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.register.Account;
+import granary.protocol.register.AccountProof;
+import granary.protocol.register.Asset;
+import granary.protocol.register.RecordKey;
+import granary.protocol.register.RecordProof;
+import granary.protocol.state.Entry;
+import granary.protocol.statement.EntryProof;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.verify.Verifier;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A payee's receipt. A payee has never seen the transaction, so in its place stand the entries that it made in the
+ * payee's account, each under a seal. The proofs of the account and its asset say what the amounts are amounts of.
+ */
+public record PaymentFile(List<EntryProof> entries, AccountProof account, Optional<RecordProof> asset) {
+    public static final String FORMAT = "granary-payment-1";
+
+    public PaymentFile {
+        entries = List.copyOf(entries);
+        MalformedException.require(!entries.isEmpty(), "it shows no entry");
+        Entry first = entries.getFirst().entry();
+        long sequence = -1;
+        for (EntryProof proof : entries) {
+            Entry entry = proof.entry();
+            MalformedException.require(
+                    entry.account() == account.number()
+                            && entry.transaction()
+                                    .id()
+                                    .equals(first.transaction().id()),
+                    "an entry is of another account or transaction");
+            MalformedException.require(entry.sequence() > sequence, "an entry is repeated, or out of order");
+            sequence = entry.sequence();
+        }
+        MalformedException.require(account.account().isPresent(), "the account is not shown to exist");
+        AssetId id = account.account().orElseThrow().asset();
+        MalformedException.require(
+                asset.map(proof -> proof.key().equals(new RecordKey.OfAsset(id))
+                                && proof.record().isPresent())
+                        .orElse(id.equals(AssetId.UNIT)),
+                "the account's asset is not shown");
+    }
+
+    /** Needs no network. Throws {@link MalformedException} only if the text is not a JSON object at all. */
+    public static Finding<PaymentFile> check(String json, Verifier verifier) {
+        return ProofJson.check(
+                json,
+                FORMAT,
+                verifier.genesis(),
+                proof -> Reader.decode(ProofJson.bytes(proof, "payment"), PaymentFile::read)
+                        .verify(verifier),
+                PaymentFile::toJson);
+    }
+
+    public AssetId assetId() {
+        return account.account().map(Account::asset).orElseThrow();
+    }
+
+    public int scale() {
+        return asset.flatMap(RecordProof::record)
+                .map(record -> ((Asset) record).goods().scale())
+                .orElse(0);
+    }
+
+    /** What it proves, for people and programs. */
+    public ObjectNode fields() {
+        ObjectNode json = JsonNodeFactory.instance
+                .objectNode()
+                .put("id", entries.getFirst().entry().transaction().id().toString())
+                .put("outcome", "settled")
+                .put("account", account.number())
+                .put("asset", assetId().toString());
+        ArrayNode list = json.putArray("entries");
+        entries.stream()
+                .map(EntryProof::entry)
+                .forEach(entry -> list.addObject()
+                        .put("kind", entry.kind().toString())
+                        .put("counterparty", entry.counterparty())
+                        .put(
+                                "amount",
+                                BigDecimal.valueOf(entry.amount(), scale()).toPlainString())
+                        .put(
+                                "held_amount",
+                                BigDecimal.valueOf(entry.heldAmount(), scale()).toPlainString())
+                        .put("origin", Long.toString(entry.transaction().origin()))
+                        .put("height", entry.height())
+                        .put("position", entry.position())
+                        .put("time", Instant.ofEpochMilli(entry.timeMillis()).toString()));
+        return json;
+    }
+
+    public String toJson(Genesis genesis) {
+        var proof = new Writer().u16(entries.size()).each(entries).put(account).flag(asset.isPresent());
+        asset.ifPresent(proof::put);
+        ObjectNode json = ProofJson.begin(FORMAT, genesis).setAll(fields());
+        json.putObject("proof").put("payment", HexFormat.of().formatHex(proof.toArray()));
+        return json.toPrettyString() + "\n";
+    }
+
+    private static PaymentFile read(Reader in) {
+        return new PaymentFile(
+                in.each(in.u16(), EntryProof::read),
+                AccountProof.read(in),
+                in.flag() ? Optional.of(RecordProof.read(in)) : Optional.empty());
+    }
+
+    private PaymentFile verify(Verifier verifier) {
+        for (EntryProof entry : entries) {
+            var seal = verifier.execution().seal(entry.seal()).orThrow();
+            verifier.execution()
+                    .entries(seal, entry.block(), List.of(entry.proven()))
+                    .orThrow();
+        }
+        verifier.register().account(account).orThrow();
+        asset.ifPresent(proof -> verifier.register().record(proof).orThrow());
+        return this;
+    }
+}
