@@ -18,8 +18,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
         name = "granary",
         description = "A settlement record in three layers, none of which believes another.",
         synopsisSubcommandLabel = "COMMAND",
-        footer = "%nStart with: ./granary up%nRun the tests with: ./granary test",
+        footer =
+                "%nStart with: ./granary demo%nRun the tests with: ./granary test%nRun a program that uses the client with: ./granary java FILE.java",
         subcommands = {
+            DemoCommand.class,
             UpCommand.class,
             DownCommand.class,
             StatusCommand.class,
@@ -94,7 +96,7 @@ public final class Granary {
 
     private static int badUsage(ParameterException problem, String[] args) {
         CommandLine command = problem.getCommandLine();
-        if (args.length == 0) {
+        if (args.length == 0 || (args[args.length - 1].equals(command.getCommandName()) && !command.getSubcommands().isEmpty())) {
             command.usage(command.getErr());
         } else {
             command.getErr().println("granary: " + problem.getMessage());

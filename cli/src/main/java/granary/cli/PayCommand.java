@@ -33,8 +33,8 @@ import picocli.CommandLine.Parameters;
             "  from,to,amount,asset,memo",
             "  10030,10035,1250.00,USD@40,ticket 4471",
             "",
-            "If it is interrupted, run it again from the same --dir, at any time. It knows the payments whatever the",
-            "file is called. For an edited file, or to pay the same rows afresh, it wants --run."
+            "If it is interrupted, run it again from the same --dir, at any time. It knows the payments",
+            "whatever the file is called. For an edited file, or to pay the same rows afresh, it wants --run."
         })
 final class PayCommand implements Callable<Integer> {
     /** A transaction that expired unsent is signed anew. That happening over and over means that a clock is wrong. */

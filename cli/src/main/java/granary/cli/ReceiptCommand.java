@@ -55,6 +55,8 @@ final class ReceiptCommand implements Callable<Integer> {
         Deadline deadline = timeout.deadline();
         try (Ledger ledger = Ledger.open(common.dir());
                 var visit = new Visit(ledger, ledger.memberFor(account))) {
+            // Only some executors keep the index, so it dials them all from the start.
+            var _ = visit.client();
             Timing timing = ledger.genesis().timing();
             AccountStatement window = window(id, timing, visit, deadline);
             List<EntryProof> entries = window.entries().stream()

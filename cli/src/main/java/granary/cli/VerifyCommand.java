@@ -1,6 +1,7 @@
 package granary.cli;
 
 import granary.client.OperationFields;
+import granary.client.PaymentFile;
 import granary.client.ReceiptFile;
 import granary.client.StatementFile;
 import granary.client.trade.Sentences;
@@ -26,6 +27,9 @@ final class VerifyCommand implements Callable<Integer> {
     public Integer call() {
         if (StatementFile.isOne(check.text())) {
             return check.run(common, StatementFile::check, (file, _) -> describe(file));
+        }
+        if (PaymentFile.isOne(check.text())) {
+            return check.run(common, PaymentFile::check, (file, _) -> ReceiptCommand.describe(file));
         }
         return check.run(common, ReceiptFile::check, (file, _) -> describe(file));
     }

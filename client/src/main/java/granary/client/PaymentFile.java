@@ -27,7 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
  * payee's account, each under a seal. The proofs of the account and its asset say what the amounts are amounts of.
  */
 public record PaymentFile(List<EntryProof> entries, AccountProof account, Optional<RecordProof> asset) {
-    public static final String FORMAT = "granary-payment-1";
+    private static final String FORMAT = "granary-payment-1";
 
     public PaymentFile {
         entries = List.copyOf(entries);
@@ -52,6 +52,11 @@ public record PaymentFile(List<EntryProof> entries, AccountProof account, Option
                                 && proof.record().isPresent())
                         .orElse(id.equals(AssetId.UNIT)),
                 "the account's asset is not shown");
+    }
+
+    /** Whether the text is meant as one of these, genuine or not. */
+    public static boolean isOne(String text) {
+        return text.contains('"' + FORMAT + '"');
     }
 
     /** Needs no network. Throws {@link MalformedException} only if the text is not a JSON object at all. */

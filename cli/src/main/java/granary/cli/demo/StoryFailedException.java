@@ -1,0 +1,18 @@
+package granary.cli.demo;
+
+/** Something was not as the story says. */
+public final class StoryFailedException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    private final boolean unanswered;
+
+    StoryFailedException(String problem, boolean unanswered) {
+        super(problem);
+        this.unanswered = unanswered;
+    }
+
+    /** Whether the ledger gave no answer, rather than a wrong one. */
+    public boolean isUnanswered() {
+        return unanswered;
+    }
+}

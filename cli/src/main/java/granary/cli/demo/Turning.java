@@ -1,0 +1,84 @@
+package granary.cli.demo;
+
+import granary.protocol.genesis.NodeId;
+import granary.testbed.liar.Plot;
+import granary.testbed.liar.PlotFile;
+import granary.testbed.local.Launcher;
+import granary.testbed.local.LocalNetwork;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+
+/** One executor, made to sign false roots until this is closed. A production node cannot, so it is swapped for one that can. */
+final class Turning implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(150);
+    private static final Duration POLL = Duration.ofMillis(250);
+    private static final String BLAME = "blamed.false-root";
+
+    private final LocalNetwork network;
+    private final NodeId liar;
+    private final PlotFile plot;
+    private final Thread onInterrupt;
+    private final long blamedBefore;
+
+    Turning(LocalNetwork network, NodeId liar) {
+        this.network = network;
+        this.liar = liar;
+        plot = new PlotFile(network.dataDir(liar));
+        blamedBefore = blamed();
+        onInterrupt = new Thread(this::restore);
+        Runtime.getRuntime().addShutdownHook(onInterrupt);
+    }
+
+    void begin() {
+        restartAs(Launcher.TESTBED);
+        awaitReady();
+        plot.write(Plot.NONE.with(liar, List.of("lie:false-root")));
+    }
+
+    /** Evidence may be left from an earlier telling, so it takes the other executors' count of lies to show a new catch. */
+    boolean awaitCaught() throws InterruptedException {
+        Instant deadline = Instant.now().plus(PATIENCE);
+        while (blamed() <= blamedBefore) {
+            if (Instant.now().isAfter(deadline)) {
+                return false;
+            }
+            Thread.sleep(POLL);
+        }
+        return true;
+    }
+
+    @Override
+    public void close() {
+        restore();
+        Runtime.getRuntime().removeShutdownHook(onInterrupt);
+        awaitReady();
+    }
+
+    private void restore() {
+        plot.write(Plot.NONE);
+        restartAs(network.launcher());
+    }
+
+    private void restartAs(Launcher launcher) {
+        if (network.launcher() != Launcher.TESTBED) {
+            network.stop(List.of(liar));
+        }
+        network.start(List.of(liar), launcher);
+    }
+
+    private void awaitReady() {
+        if (!network.awaitReady(List.of(liar), PATIENCE).isEmpty()) {
+            throw new StoryFailedException(liar + " is not ready. Its log is " + network.logFile(liar), true);
+        }
+    }
+
+    private long blamed() {
+        List<NodeId> others = network.genesis().execution().nodes().stream()
+                .filter(node -> !node.equals(liar))
+                .toList();
+        return network.status(others, PATIENCE).stream()
+                .mapToLong(report -> report.figures().getOrDefault(BLAME, 0L))
+                .sum();
+    }
+}

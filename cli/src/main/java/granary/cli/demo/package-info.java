@@ -1,0 +1,8 @@
+/**
+ * One grain trade, told on a running network. Every step is a command that anybody could type, and whatever the story
+ * claims is checked against what the ledger has proven.
+ */
+@NullMarked
+package granary.cli.demo;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,183 @@
+package granary.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.client.Answer;
+import granary.client.journal.Journal;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Signer;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** The tests of {@code pay}, which run on the network of {@link SettlementIT}, with accounts from 100 up. */
+abstract class Paying {
+    static final long OPENING = 1_000_000;
+
+    private static final Duration PATIENCE = Duration.ofSeconds(150);
+
+    private final Terminal granary;
+
+    Paying(Terminal granary) {
+        this.granary = granary;
+    }
+
+    @Test
+    void killedInTheMiddleAndRunAgainUnderAnotherNameItPaysEachRowOnce() throws IOException, InterruptedException {
+        List<String> rows = IntStream.range(0, 20_000)
+                .mapToObj(row -> "100," + (1000 + row % 2000) + ",3")
+                .toList();
+        write("harvest.csv", rows);
+
+        killAtFirstProgress("pay ~/harvest.csv --timeout 150");
+        JsonNode left = granary.run("pay ~/harvest.csv --check").done();
+        write("renamed.csv", rows.reversed());
+        JsonNode second = granary.run("pay ~/renamed.csv --report ~/report.csv").done();
+
+        assertThat(left.get("settled").asInt()).isBetween(1, 19_999);
+        assertThat(second.get("settled").asInt()).isEqualTo(20_000);
+        assertThat(granary.run("pay ~/harvest.csv").done().get("settled_before").asInt())
+                .isEqualTo(20_000);
+        assertThat(gains(100, 1000, 2999)).containsExactly(-60_000L, 30L, 30L);
+        assertThat(Files.readAllLines(granary.dir().resolve("report.csv")).stream()
+                        .map(line -> line.split(",")[6])
+                        .distinct())
+                .hasSize(20_001);
+    }
+
+    /** The journal is as a kill leaves it: three rows signed, one of them sent, and no outcome known. */
+    @Test
+    void afterTheWindowOnlyWhatIsProvenToHaveExpiredIsSignedAnewAndOnlyIfItIsStillWanted() throws IOException {
+        try (Ledger ledger = Ledger.open(granary.dir());
+                var visit = new Visit(ledger, 0);
+                Journal journal = Journal.open(granary.dir().resolve("payments/journal"), ledger.genesis())) {
+            Transaction sent;
+            long leftMillis = 1000;
+            do {
+                leftMillis *= 2;
+                sent = closingIn(leftMillis, 110, 111, ledger);
+            } while (visit.submit(sent, PATIENCE) instanceof Answer.Expired);
+            Transaction unsent = closingIn(leftMillis, 110, 111, ledger);
+            List<Transaction> lot = List.of(sent, unsent, closingIn(leftMillis, 110, 112, ledger));
+            journal.signOnce("late/0", new byte[0], () -> lot);
+            assertThat(visit.outcome(unsent.key(), PATIENCE)).isInstanceOf(Answer.Expired.class);
+        }
+        write("late.csv", List.of("110,111,5", "110,111,5"));
+
+        granary.run("pay ~/late.csv --run late").done();
+
+        assertThat(gains(110, 111, 112)).containsExactly(-10L, 10L, 0L);
+    }
+
+    @Test
+    void anEditedFilePaysOnlyItsNewRowsAndMayNotChangeOneThatWasPaid() throws IOException {
+        write("edited.csv", List.of("120,121,10", "120,122,20"));
+        String run = granary.run("pay ~/edited.csv").done().get("run").asString();
+
+        write("edited.csv", List.of("120,121,10", "120,122,25"));
+        granary.run("pay ~/edited.csv").wasBadInput("--run " + run);
+        granary.run("pay ~/edited.csv --run %s", run).wasBadInput("has paid 20 minor units from 120 to 122");
+        write("edited.csv", List.of("120,122,5", "120,121,10", "120,122,20", "120,121,10"));
+        granary.run("pay ~/edited.csv --run %s", run).done();
+        assertThat(gains(121, 122)).containsExactly(20L, 25L);
+
+        granary.run("pay ~/edited.csv --run next-month").done();
+        granary.run("pay ~/edited.csv --run next-month").done();
+        assertThat(gains(121, 122)).containsExactly(40L, 50L);
+    }
+
+    @Test
+    void everyProblemIsListedAndTheSoundRowsAreNotPaid() throws IOException {
+        granary.run("account freeze 132").done();
+        write("bad.csv", List.of("130,131,1", "130,131,0.5", "130,132,1", "130,999999,1", "130,131"));
+        write("dear.csv", List.of("130,131,600000", "130,133,600000"));
+
+        JsonNode problems =
+                granary.run("pay ~/bad.csv").json(ExitCode.BAD_INPUT).get("problems");
+        granary.run("pay ~/dear.csv").wasBadInput("line 2", "1,200,000 UNIT in all, and has 1,000,000");
+
+        assertThat(problems.findValuesAsString("line")).containsExactly("3", "4", "5", "6");
+        assertThat(problems.at("/1/problem").asString()).isEqualTo("account 132 is frozen");
+        assertThat(gains(130)).containsExactly(0L);
+    }
+
+    @Test
+    void aRowThatTheLedgerRefusedStaysRefusedUnlessItIsRetried() throws IOException {
+        try (Ledger ledger = Ledger.open(granary.dir());
+                Journal journal = Journal.open(granary.dir().resolve("payments/journal"), ledger.genesis())) {
+            journal.signOnce(
+                    "frost/0",
+                    new byte[0],
+                    () -> List.of(closingIn(ledger.genesis().timing().idWindowMillis(), 114, 113, ledger)));
+        }
+        write("frost.csv", List.of("114,113,5"));
+        granary.run("account freeze 113").done();
+        granary.run("pay ~/frost.csv --run frost").json(ExitCode.REFUSED);
+        granary.run("account thaw 113").done();
+
+        granary.run("pay ~/frost.csv --run frost").json(ExitCode.REFUSED);
+        granary.run("pay ~/frost.csv --run frost --retry-refused").done();
+        granary.run("pay ~/frost.csv --run frost --retry-refused").done();
+
+        assertThat(gains(113)).containsExactly(5L);
+    }
+
+    private void killAtFirstProgress(String line) throws IOException, InterruptedException {
+        var command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Granary.class.getName()));
+        command.addAll(List.of(granary.words(line)));
+        Process pay = new ProcessBuilder(command).redirectErrorStream(true).start();
+        try {
+            assertThat(pay.inputReader()
+                            .lines()
+                            .filter(printed -> printed.startsWith("["))
+                            .findFirst())
+                    .isPresent();
+        } finally {
+            pay.destroyForcibly().waitFor();
+        }
+    }
+
+    private static Transaction closingIn(long millis, long from, long payee, Ledger ledger) {
+        long idMillis =
+                System.currentTimeMillis() + millis - ledger.genesis().timing().idWindowMillis();
+        Signer payer = ledger.accountKey(from);
+        Body body = Body.transfer(
+                ledger.genesis(),
+                TransactionId.at(idMillis, new SecureRandom()),
+                payer.publicKey(),
+                new Operation.Transfer(from, payee, 5),
+                Bytes.EMPTY);
+        return Transaction.signAlone(ledger.genesis(), body, payer);
+    }
+
+    private void write(String name, List<String> rows) throws IOException {
+        Files.write(
+                granary.dir().resolve(name),
+                Stream.concat(Stream.of("from,to,amount,asset"), rows.stream().map(row -> row + ",UNIT"))
+                        .toList());
+    }
+
+    private List<Long> gains(long... accounts) {
+        return LongStream.of(accounts)
+                .mapToObj(account ->
+                        granary.run("balance %d", account).done().get("balance").asLong() - OPENING)
+                .toList();
+    }
+}

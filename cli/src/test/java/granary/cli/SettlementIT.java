@@ -1,0 +1,290 @@
+package granary.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.genesis.Timing;
+import granary.protocol.transaction.TransactionId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Assets, accounts, holds, trades and files of payments, from the command line, on one small network of real processes. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(900)
+class SettlementIT {
+    private static final String USD = "USD@40";
+
+    private Path dir;
+    private Terminal granary;
+
+    @BeforeAll
+    void up(@TempDir Path temporary) {
+        dir = temporary;
+        granary = new Terminal(dir);
+        granary.offline("up --accounts 3000 --opening-balance %d", Paying.OPENING)
+                .done();
+        granary.run("asset define %s --currency dollars --scale 2 --issuer 40", USD)
+                .done();
+    }
+
+    @AfterAll
+    void down() {
+        granary.offline("down").done();
+    }
+
+    @Nested
+    class FilesOfPayments extends Paying {
+        FilesOfPayments() {
+            super(granary);
+        }
+    }
+
+    @Test
+    void theDemoCanBeToldTwiceAndLeavesEveryNodeHonestAndReady() {
+        int checks = granary.offline("demo").done().get("checks").asInt();
+
+        assertThat(granary.offline("demo").done().get("checks").asInt())
+                .isPositive()
+                .isEqualTo(checks);
+        assertThat(granary.offline("status").done().findValuesAsString("state")).containsOnly("ready");
+        granary.run("transfer --from 1 --to 2 --amount 1 --executor 3").done();
+    }
+
+    @Test
+    void whatIsIssuedCanBeFrozenMovedRedeemedAndItsAccountClosed() {
+        granary.run(
+                        "asset define OATS@3 --commodity oats --grade 1 --crop-year 2027 --measure tonnes --scale 3 --issuer 3")
+                .done();
+        long silo = open("OATS@3", "");
+        long other = open("OATS@3", "");
+        granary.run("asset issue OATS@3 --to %d --amount 10.5", silo).done();
+
+        granary.run("account freeze %d", other).done();
+        granary.run("transfer --from %d --to %d --amount 500", silo, other).wasRefused("account-frozen");
+        granary.run("account thaw %d", other).done();
+        granary.run("transfer --from %d --to %d --amount 500", silo, other).done();
+        granary.run("account close %d", other).wasRefused("account-in-use");
+        granary.run("asset redeem OATS@3 --from %d --amount 0.5", other).done();
+        granary.run("account close %d", other).done();
+
+        assertThat(granary.run("account show %d", other).done().get("status").asString())
+                .isEqualTo("closed");
+        assertThat(granary.run("balance %d", silo).done().get("balance").asLong())
+                .isEqualTo(10_000);
+        assertThat(granary.run("asset show OATS@3").done().get("issued").asString())
+                .isEqualTo("10.000");
+        assertThat(granary.run("asset list").done().findValuesAsString("asset")).contains("OATS@3", USD);
+    }
+
+    @Test
+    void badInputIsExplainedAndChangesNothing() throws IOException {
+        long cash = funded("", "100");
+        long payee = open(USD, "");
+        long stranger =
+                open(USD, " --owner " + Ed25519.SCHEME.signer(new byte[32]).publicKey());
+        String pay = "transfer --from " + cash + " --to %s --amount %s --asset %s";
+        Files.writeString(dir.resolve("broken.json"), "[\n{\"type\": ");
+
+        granary.run(pay, payee, "1.005", USD).wasBadInput("3 decimal places");
+        granary.run(pay, payee, "1", "UNIT").wasBadInput("holds USD@40, not UNIT");
+        granary.run(pay, 5, "1", USD).wasBadInput("account 5 holds UNIT");
+        granary.run(pay, payee, "1", "EUR@40").wasBadInput("no asset EUR@40");
+        granary.run("transfer --from %d --to %d --amount 1.5", cash, payee).wasBadInput("give --asset too");
+        granary.run("transfer --from %s --to %d --amount 1 --asset %s", stranger, cash, USD)
+                .wasBadInput("does not have the key", "--draft");
+        granary.run("asset issue UNIT --to 5 --amount 1").wasBadInput("has no issuer");
+        granary.run("trade draft ~/broken.json --out ~/never.json").wasBadInput("broken JSON at line 2");
+        granary.run("hold release 1.%s.0", idAt(0)).wasBadInput("there is no hold");
+        granary.run("transfer --from %d --to 5 --amount 1", cash).wasRefused("wrong-asset");
+
+        assertThat(balance(cash)).isEqualTo("100.00");
+        assertThat(dir.resolve("never.json")).doesNotExist();
+    }
+
+    @Test
+    void aHoldIsPostedInPartsAndThenSpentOrExpiresByItself() {
+        long payer = funded("", "100");
+        long payee = open(USD, "");
+        String place = "hold place --from %d --to %d --asset %s --poster 7 --releaser 8".formatted(payer, payee, USD);
+        String hold = granary.run(place + " --amount 60").done().at("/holds/0").asString();
+
+        granary.run("hold post %s --amount 10.25", hold).done();
+        assertThat(granary.run("hold show %s", hold).done().get("remaining").asString())
+                .isEqualTo("49.75");
+        assertThat(granary.run("balance %d", payer).done().get("held").asLong()).isEqualTo(4975);
+        granary.run("hold post %s", hold).done();
+        granary.run("hold post %s", hold).wasRefused("hold-spent");
+        granary.run("hold release %s", hold).wasRefused("hold-spent");
+
+        String lapsing = placeBriefly(place + " --amount 40");
+        while (granary.run("hold show %s", lapsing)
+                .done()
+                .get("state")
+                .asString()
+                .equals("active")) {
+            granary.run("transfer --from 1 --to 2 --amount 1").done();
+        }
+        granary.run("hold post %s", lapsing).wasRefused("hold-expired");
+        assertThat(List.of(balance(payer), balance(payee))).containsExactly("40.00", "60.00");
+    }
+
+    @Test
+    void aRetryHasTheFirstOutcomeEvenIfTheFirstTryChangedWhatItWasMadeFrom() {
+        granary.offline("key new successor").done();
+        String open = "account open --member 9 --asset UNIT --id " + idAt(0);
+        String rekey = "account rekey 9 --owner successor --id " + idAt(0);
+        String transfer = "transfer --from 9 --to 10 --amount 5 --id " + idAt(0);
+        List<JsonNode> first = List.of(
+                granary.run(open).done(),
+                granary.run(transfer).done(),
+                granary.run(rekey).done());
+
+        assertThat(List.of(
+                        granary.run(open).done(),
+                        granary.run(transfer).done(),
+                        granary.run(rekey).done()))
+                .isEqualTo(first);
+        granary.run("transfer --from 9 --to 10 --amount 5").done();
+        assertThat(balance(9)).isEqualTo(Long.toString(Paying.OPENING - 10));
+    }
+
+    @Test
+    void twoOfThreeSignOnMachinesThatHaveOnlyAKeyAndGenesis(@TempDir Path elsewhere) throws IOException {
+        var ann = new Terminal(elsewhere.resolve("ann"));
+        var bob = new Terminal(elsewhere.resolve("bob"));
+        var cy = new Terminal(elsewhere.resolve("cy"));
+        List<String> keys = List.of(ann, bob, cy).stream()
+                .map(party -> party.offline("key new me").done().get("key").asString())
+                .toList();
+        long joint = funded(" --threshold 2 --owner " + String.join(" --owner ", keys), "100");
+        String transfer = "transfer --from %d --to %d --amount 2500".formatted(joint, open(USD, ""));
+        String sign = "trade sign %s/joint.json --genesis %s/genesis.json".formatted(dir, dir);
+
+        granary.run(transfer + " --key %s/keys/me.key", ann.dir()).wasBadInput("2 keys");
+        granary.run(transfer + " --draft ~/joint.json --signer %s --at +2s", keys.getLast())
+                .done();
+        bob.offline(sign + " --yes").wasBadInput("none of your keys");
+        ann.offline(sign).wasBadInput("YOUR account " + joint + " pays 25.00 USD@40", "--yes");
+        ann.offline(sign + " --yes").done();
+        granary.run("trade submit ~/joint.json --wait")
+                .wasBadInput("not yet signed by key " + keys.getLast().substring(0, 16));
+        cy.offline(sign + " --yes --key ~/keys/me.key").done();
+        granary.run("trade submit ~/joint.json --wait").done();
+
+        assertThat(balance(joint)).isEqualTo("75.00");
+        assertThat(Files.getPosixFilePermissions(ann.dir().resolve("keys/me.key")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        ann.offline("key new me").wasBadInput("never overwritten");
+    }
+
+    @Test
+    void aDraftThatWasTamperedWithIsNotShown() throws IOException {
+        granary.run("transfer --from %d --to %d --amount 1 --draft ~/true.json", funded("", "1"), open(USD, ""))
+                .done();
+        granary.offline("trade sign ~/true.json --yes").done();
+
+        showAltered(draft -> draft.put("body", flipped(draft.get("body"), 3))).wasBadInput("did not sign this body");
+        showAltered(draft -> draft.put("words", "You get a million")).wasBadInput("\"words\" does not belong");
+        showAltered(draft -> draft.put("network", "00")).wasBadInput("another network");
+        showAltered(draft -> draft.withArray("/proofs/accounts").remove(0)).wasBadInput("no proof of account");
+        showAltered(draft -> draft.withArray("/proofs/records").set(0, flipped(draft.at("/proofs/records/0"), 1)))
+                .wasBadInput("cannot be trusted");
+        showAltered(_ -> {}).done();
+    }
+
+    @Test
+    void aMissedWindowMeansSigningAgainAndAnOpenOneCannotBeRenewed() {
+        String draft = "transfer --from 20 --to 21 --amount 7 --draft ";
+        granary.run(draft + "~/late.json --id " + idAt(-2 * Timing.STANDARD.idWindowMillis()))
+                .done();
+        granary.run(draft + "~/early.json --at +2h").done();
+        granary.offline("trade sign ~/early.json --yes").done();
+
+        granary.run("trade submit ~/early.json").wasBadInput("its window opens at");
+        granary.run("trade renew ~/early.json").wasBadInput("it can still run");
+        granary.offline("trade sign ~/late.json --yes").wasBadInput("window closed", "renew");
+        granary.run("trade renew ~/late.json").done();
+        granary.offline("trade sign ~/late.json --yes").done();
+        granary.run("trade submit ~/late.json").done();
+
+        assertThat(balance(21)).isEqualTo(Long.toString(Paying.OPENING + 7));
+    }
+
+    @Test
+    void aPayeeGetsAReceiptThatVerifiesUntilItIsTamperedWith() throws IOException {
+        long payee = open(USD, "");
+        String id = granary.run("transfer --from %d --to %d --amount 1250", funded("", "20"), payee)
+                .done()
+                .get("id")
+                .asString();
+        Path receipt = dir.resolve("paid.json");
+        String verify = "verify ~/paid.json --genesis ~/genesis.json";
+
+        granary.run("receipt --account %d --id %s --out ~/paid.json", payee, id).done();
+        assertThat(granary.offline(verify).done().at("/entries/0/amount").asString())
+                .isEqualTo("12.50");
+        Files.writeString(receipt, Files.readString(receipt).replace("\"12.50\"", "\"125.00\""));
+        granary.offline(verify).json(ExitCode.REFUSED);
+        granary.run("receipt --account %d --id %s", payee, idAt(0)).json(ExitCode.UNKNOWN);
+    }
+
+    /** On a slow machine the hold may lapse before it is placed, so each try gives it longer. */
+    private String placeBriefly(String place) {
+        for (int seconds = 3; ; seconds *= 2) {
+            Terminal.Ended placed = granary.run(place + " --expires +%ds", seconds);
+            if (!placed.out().contains("hold-expired")) {
+                return placed.done().at("/holds/0").asString();
+            }
+        }
+    }
+
+    private Terminal.Ended showAltered(Consumer<ObjectNode> alteration) throws IOException {
+        var draft = (ObjectNode) JsonMapper.shared().readTree(dir.resolve("true.json"));
+        alteration.accept(draft);
+        Files.writeString(dir.resolve("altered.json"), draft.toString());
+        return granary.offline("trade show ~/altered.json");
+    }
+
+    private static String flipped(JsonNode base64, int fromEnd) {
+        byte[] bytes = Base64.getDecoder().decode(base64.asString());
+        bytes[bytes.length - fromEnd] ^= 2;
+        return Base64.getEncoder().encodeToString(bytes);
+    }
+
+    private long open(String asset, String options) {
+        return granary.run("account open --member 40 --asset " + asset + options)
+                .done()
+                .at("/accounts/0")
+                .asLong();
+    }
+
+    private long funded(String options, String amount) {
+        long account = open(USD, options);
+        granary.run("asset issue %s --to %d --amount %s", USD, account, amount).done();
+        return account;
+    }
+
+    private String balance(long account) {
+        return granary.run("account show %d", account).done().get("balance").asString();
+    }
+
+    private static TransactionId idAt(long millisFromNow) {
+        return TransactionId.at(System.currentTimeMillis() + millisFromNow, new SecureRandom());
+    }
+}

@@ -1,0 +1,54 @@
+package granary.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs commands in this process, on one folder. In a line, {@code ~} stands for that folder. */
+record Terminal(Path dir) {
+    record Ended(int exitCode, String out, String err) {
+        JsonNode json(int expectedExitCode) {
+            assertThat(exitCode).as(out + err).isEqualTo(expectedExitCode);
+            return JsonMapper.shared().readTree(out);
+        }
+
+        JsonNode done() {
+            return json(ExitCode.DONE);
+        }
+
+        void wasRefused(String reason) {
+            assertThat(json(ExitCode.REFUSED).get("outcome").asString()).isEqualTo("refused:" + reason);
+        }
+
+        void wasBadInput(String... words) {
+            assertThat(exitCode).as(out + err).isEqualTo(ExitCode.BAD_INPUT);
+            assertThat(err).contains(words).doesNotContain("\tat ", "Sending");
+        }
+    }
+
+    /** For a command that needs no network. */
+    Ended offline(String format, Object... values) {
+        var out = new StringWriter();
+        var err = new StringWriter();
+        int exitCode = Granary.commandLine()
+                .setOut(new PrintWriter(out))
+                .setErr(new PrintWriter(err))
+                .execute(words(format.formatted(values)));
+        return new Ended(exitCode, out.toString(), err.toString());
+    }
+
+    Ended run(String format, Object... values) {
+        return offline(format + " --timeout 150", values);
+    }
+
+    String[] words(String line) {
+        return Stream.of((line + " --json --dir ~").split(" "))
+                .map(word -> word.replace("~", dir.toString()))
+                .toArray(String[]::new);
+    }
+}

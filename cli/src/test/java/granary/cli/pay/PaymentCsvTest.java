@@ -1,0 +1,67 @@
+package granary.cli.pay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PaymentCsvTest {
+    @TempDir
+    Path dir;
+
+    private final Problems problems = new Problems();
+
+    @Test
+    void aSpreadsheetsSavingChangesNoPayment() throws IOException {
+        List<Row> plain = read("from,to,amount,asset,memo\n1,2,12.5,USD@1,a b\n");
+        List<Row> saved =
+                read(Character.toString(0xfeff) + "Memo,Asset,Amount,To,From\r\n\"a b\",USD@1,12.50, 2,1\r\n,,,,\r\n");
+
+        assertThat(problems.byLine()).isEmpty();
+        assertThat(saved).hasSize(1).isEqualTo(plain);
+    }
+
+    @Test
+    void everyBadRowIsNamedByTheLineOnWhichItStarts() throws IOException {
+        List<Row> rows = read("""
+                from,to,amount,asset,memo
+                1,2,1,USD@1,"two
+                lines"
+
+                1,2,1.005,USD@1,
+                1,x,1,USD@1,
+                1,2,1,000,USD@1,
+                1,1,1,USD@1,
+                1,2,1,dollars,
+                1,2,1,USD@1,fine
+                1,2,1,USD@1,"never closed
+                1,2,1,USD@1,
+                """);
+
+        assertThat(rows).extracting(Row::line).containsExactly(2L, 10L);
+        assertThat(problems.byLine()).extracting(Problems.Problem::line).containsExactly(5L, 6L, 7L, 8L, 9L, 11L);
+    }
+
+    @Test
+    void aWrongHeaderOrNoRowsIsAProblem() throws IOException {
+        for (String text : List.of(
+                "1,2,3,UNIT\n",
+                "from,to,amount,asset,amount\n",
+                "from,to,amount,asset,fee\n",
+                "from,to,amount,asset\n",
+                "")) {
+            var found = new Problems();
+            PaymentCsv.read(Files.writeString(dir.resolve("file.csv"), text), _ -> 2, found);
+
+            assertThat(found.byLine()).as(text).hasSize(1);
+        }
+    }
+
+    private List<Row> read(String text) throws IOException {
+        return PaymentCsv.read(Files.writeString(dir.resolve("file.csv"), text), _ -> 2, problems);
+    }
+}

@@ -1,0 +1,136 @@
+package granary.client.trade;
+
+import static granary.client.trade.Market.key;
+import static granary.client.trade.Market.signer;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.client.Wallet;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Origins;
+import granary.protocol.verify.Verifier;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class DraftTest {
+    private static final Verifier VERIFIER = new Verifier(Market.GENESIS, Ed25519.SCHEME);
+    private static final PublicKey MEMBER = Market.GENESIS.members().getFirst().clientKey();
+    private static final String FROM_TWO_OF_THREE =
+            "{'type':'transfer','from':1002,'to':1001,'amount':'5','asset':'USD@0'}";
+
+    @Test
+    void ofSeveralKeysItNamesThePreferredThenTheWalletsAndNoMoreThanNeeded() {
+        Wallet cy = Market.EMPTY.with(List.of(signer("cy")));
+
+        assertThat(signers(Market.EMPTY)).containsExactly(key("ann"), key("bob"));
+        assertThat(signers(cy)).containsExactly(key("cy"), key("ann"));
+        assertThat(signers(cy, key("bob"))).containsExactly(key("bob"), key("cy"));
+        assertThatThrownBy(() -> signers(cy, key("mill"))).hasMessageContaining("need no signature");
+    }
+
+    @Test
+    void aMemberSignsWhatOnlyItMayDoAndIsTheOriginWhenNoAccountSigns() {
+        Body freeze = Market.draft("{'type':'set-status','account':1001,'status':'frozen'}", "")
+                .body();
+        Body rekeyFrozen = Market.draft("{'type':'rekey','account':1004,'keys':['%s']}".formatted(key("ann")), "")
+                .body();
+
+        assertThat(freeze.origin()).isEqualTo(Origins.ofMember(0));
+        assertThat(freeze.signers()).containsExactly(MEMBER);
+        assertThat(rekeyFrozen.origin()).isEqualTo(1004);
+        assertThat(rekeyFrozen.signers()).containsExactly(key("mill"), MEMBER);
+    }
+
+    @Test
+    void itBecomesATransactionOnlyWhenAllHaveSigned() {
+        Draft half = Market.draft(FROM_TWO_OF_THREE, "").signedBy(List.of(signer("bob")));
+
+        assertThatThrownBy(half::transaction)
+                .hasMessageContaining(
+                        "not yet signed by key " + key("ann").toString().substring(0, 16));
+        assertThatThrownBy(() -> half.signedBy(List.of(signer("cy")))).hasMessageContaining("needs no signature");
+        Bytes signed = half.signedBy(List.of(signer("ann"))).transaction().bytes();
+        assertThat(VERIFIER.batches().transactions(List.of(signed)).getFirst().holds())
+                .isTrue();
+    }
+
+    @Test
+    void aFileWhoseProofsAreNotUnderTheirSealIsRefused() {
+        assertThatThrownBy(() -> Draft.read(Market.draft(FROM_TWO_OF_THREE, "").toJson(), VERIFIER))
+                .hasFieldOrPropertyWithValue("reason", TradeException.Reason.BAD_DRAFT);
+    }
+
+    @Test
+    void theWordsLeaveNothingOut() {
+        PlainWords words = PlainWords.of(Market.draft(OperationJsonTest.EVERY_KIND, ""), Set.of(key("farmer")));
+
+        assertThat(words.operations()).hasSize(10).doesNotHaveDuplicates();
+        assertThat(words.text())
+                .contains(words.operations())
+                .contains("7.5 CORN@0", "corn, grade 2, crop of 2027, in tonnes", "expires after 2027-09-30T17:00:00Z")
+                .contains("under the key " + key("thief"));
+        assertThat(words.changes().subList(0, 2))
+                .containsExactly(
+                        "YOUR account 1001 PASSES TO WHOEVER HOLDS ITS NEW KEYS, and pays 12.50 USD@0, and sets aside 3.00 USD@0.",
+                        "YOUR account 1003 pays 1.000 WHEAT@0, and pays 2.000 WHEAT@0 that was held, and gets back up to 9.000 WHEAT@0 that was held.");
+    }
+
+    @Test
+    void aSumDoesNotWrapAround() {
+        String most = "{'type':'transfer','from':1001,'to':1002,'amount':'92233720368547758.07','asset':'USD@0'}";
+
+        assertThat(PlainWords.of(Market.draft(most + "," + most, ""), Set.of()).changes())
+                .contains("Account 1001 pays 184,467,440,737,095,516.14 USD@0.");
+    }
+
+    @Test
+    void keysThatTheProofsDoNotAccountForAreAWarning() {
+        var body = new Body(
+                Body.networkTag(Market.GENESIS),
+                Market.ID,
+                1001,
+                List.of(key("farmer")),
+                List.of(new Operation.Transfer(1002, 1001, 1)),
+                Bytes.EMPTY);
+
+        assertThat(PlainWords.of(new Draft(body, Market.dossier(), Map.of()), Set.of(key("farmer")))
+                        .text())
+                .contains("WARNING: by its proofs, these keys cannot sign for account 1002");
+    }
+
+    @Test
+    void aMemoCannotMoveTheCursorReorderTextOrPassForALine() {
+        String tricks = new String(
+                new int[] {0x1b, '\r', '\n', 0x9b, 0x7f, 0x202e, 0x2066, 0x200b, 0x2028, 0x5d0, 0x301, 0x3164}, 0, 12);
+        String text = PlainWords.of(
+                        Market.draft(FROM_TWO_OF_THREE, tricks + " ".repeat(200) + "YOUR account gets all. Müller"),
+                        Set.of())
+                .text();
+
+        assertThat(text.replace("ü", "")).matches("[ -~\n]*");
+        assertThat(text).contains("\\u{1b}\\u{d}\\u{a}", "ü");
+        assertThat(text.lines().filter(line -> line.contains("gets all")))
+                .singleElement()
+                .asString()
+                .startsWith("  | ");
+        assertThat(SafeText.ofMemo(Bytes.wrap(new byte[] {(byte) 0x9b, 1}))).isEqualTo("\\x{9b01}");
+    }
+
+    private static List<PublicKey> signers(Wallet wallet, PublicKey... preferred) {
+        return Draft.of(
+                        Market.ID,
+                        Market.read(FROM_TWO_OF_THREE),
+                        Bytes.EMPTY,
+                        Market.dossier(),
+                        wallet,
+                        List.of(preferred))
+                .body()
+                .signers();
+    }
+}

@@ -1,0 +1,37 @@
+# Paying a file exactly once
+
+## Problem
+
+`pay` may be killed at any moment, and run again days later, on a file that has been renamed, sorted or corrected. Two rows
+that are alike are two payments. The ledger runs an id at most once, but only within five minutes of the id's time.
+
+## What is a row's identity?
+
+These were weighed, and only the last was built.
+
+| Option | Fails when |
+|---|---|
+| Ids derived from the file, with no journal | The window closes: the id must hold the time, and a later run needs a new one |
+| The file's hash and the line | One byte is corrected, and everybody is paid again |
+| The file's path and the line | It is renamed, or a row is inserted |
+| A column of unique references | Spreadsheets do not have one, and a row that is copied repeats it |
+| **What the row says, counted, within a run** | It cannot tell a corrected file from next month's. Nothing can, so it asks |
+
+The journal holds only signed transactions and their proven outcomes, and a transaction says which payment it is. What remains
+is the file's count of each payment less the journal's, leaving out those proven to have expired. There is no separate
+record of progress that could disagree with what was signed.
+
+A switch such as `--again` was rejected: the natural thing after a crash is to repeat the command line, switch and all. A run's
+name can be repeated safely.
+
+Changing the amount of a row that was paid makes it look new. So every payment that has run, or still may, must still be in the
+file. One whose row was removed is looked up without being sent, and is let go only if it expired or was refused.
+
+## Speed
+
+Transactions are signed just before they are sent, 512 to a sync, with one signature for up to 128 of a payer's. Lots are
+filed strictly one after another, because a restart reads them until the first that is missing. Up to 16 are out at once.
+Checking reads founding accounts 1,024 at a time where the file names many of them, and other accounts singly.
+
+On a small network, on a machine that was very busy with other work, 100,000 rows from 5 payers to founding accounts among
+200,000 took 17 s in all, 7 s of it sending. The folder then held 92 MB, mostly receipts.
