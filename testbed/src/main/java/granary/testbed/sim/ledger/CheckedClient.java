@@ -115,7 +115,7 @@ public final class CheckedClient {
                             reads.checkAccount(reader, account, proof);
                             Violation.unless(proof.account().isEmpty(), () -> process + " denies account " + account);
                         }
-                        case StatementAnswer.Unanswered _ -> {}
+                        case StatementAnswer.TooLong _, StatementAnswer.Unanswered _ -> {}
                     }
                 },
                 new StatementAnswer.Unanswered(),
