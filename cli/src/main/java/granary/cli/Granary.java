@@ -96,7 +96,9 @@ public final class Granary {
 
     private static int badUsage(ParameterException problem, String[] args) {
         CommandLine command = problem.getCommandLine();
-        if (args.length == 0 || (args[args.length - 1].equals(command.getCommandName()) && !command.getSubcommands().isEmpty())) {
+        if (args.length == 0
+                || (args[args.length - 1].equals(command.getCommandName())
+                        && !command.getSubcommands().isEmpty())) {
             command.usage(command.getErr());
         } else {
             command.getErr().println("granary: " + problem.getMessage());
