@@ -1,5 +1,7 @@
 package granary.cli;
 
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.AutoComplete;

@@ -3,6 +3,8 @@ package granary.cli;
 import granary.cli.demo.Stage;
 import granary.cli.demo.Story;
 import granary.cli.demo.StoryFailedException;
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
 import granary.member.ceremony.MemberFolder;
 import granary.runtime.SetupException;
 import granary.testbed.local.LocalNetwork;

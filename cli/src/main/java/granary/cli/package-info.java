@@ -1,4 +1,7 @@
-/** The {@code granary} command: one class for each thing that it can do. */
+/**
+ * The {@code granary} command. Each thing that it can do is one class, in the package of those like it, and {@link
+ * granary.cli.Granary} lists them all.
+ */
 @NullMarked
 package granary.cli;
 

@@ -2,6 +2,7 @@ package granary.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.cli.terminal.ExitCode;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.disk.Folders;

@@ -3,6 +3,7 @@ package granary.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import granary.cli.terminal.ExitCode;
 import granary.client.Answer;
 import granary.client.GranaryClient;
 import granary.client.Signing;

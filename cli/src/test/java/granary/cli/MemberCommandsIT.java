@@ -2,6 +2,7 @@ package granary.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.cli.terminal.ExitCode;
 import granary.client.GranaryClient;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Hash;

@@ -2,6 +2,9 @@ package granary.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.cli.folder.Ledger;
+import granary.cli.folder.Visit;
+import granary.cli.terminal.ExitCode;
 import granary.client.Answer;
 import granary.client.journal.Journal;
 import granary.protocol.codec.Bytes;
@@ -96,6 +99,10 @@ abstract class Paying {
 
         granary.run("pay ~/edited.csv --run next-month").done();
         granary.run("pay ~/edited.csv --run next-month").done();
+        Path journal = granary.dir().resolve("payments/journal");
+        Path moved = Files.move(journal, journal.resolveSibling("moved"));
+        granary.run("pay ~/edited.csv --run next-month").wasBadInput("Restore it");
+        Files.move(moved, journal);
         assertThat(gains(121, 122)).containsExactly(40L, 50L);
     }
 

@@ -2,6 +2,7 @@ package granary.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.cli.terminal.ExitCode;
 import granary.protocol.transaction.Operation;
 import granary.testbed.bench.load.Load;
 import granary.testbed.bench.load.LoadGenerator;

@@ -27,7 +27,7 @@ import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 
 /** Reads a file of payments to its end, and notes every row that is wrong. */
-public final class PaymentCsv {
+final class PaymentCsv {
     private static final int MAX_FILE_BYTES = 64 << 20;
     private static final int MAX_MEMO_BYTES = 1000;
     private static final List<String> REQUIRED = List.of("from", "to", "amount", "asset");
@@ -47,7 +47,7 @@ public final class PaymentCsv {
     }
 
     /** Returns the rows that are sound. {@code scales} throws a {@link TradeException} for an asset that is unknown. */
-    public static List<Row> read(Path file, ToIntFunction<AssetId> scales, Problems problems) {
+    static List<Row> read(Path file, ToIntFunction<AssetId> scales, Problems problems) {
         var csv = new PaymentCsv(scales, problems);
         String text = text(file);
         csv.parse(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);

@@ -5,9 +5,9 @@ import java.util.Comparator;
 import java.util.List;
 
 /** All that is wrong with a file, so that it can be put right in one go. */
-public final class Problems {
+final class Problems {
     /** Line 0 stands for the file as a whole. */
-    public record Problem(long line, String problem) {
+    record Problem(long line, String problem) {
         @Override
         public String toString() {
             return line == 0 ? problem : "line " + line + ": " + problem;
@@ -20,11 +20,11 @@ public final class Problems {
         found.add(new Problem(line, problem));
     }
 
-    public boolean isEmpty() {
+    boolean isEmpty() {
         return found.isEmpty();
     }
 
-    public List<Problem> byLine() {
+    List<Problem> byLine() {
         return found.stream().sorted(Comparator.comparingLong(Problem::line)).toList();
     }
 }

@@ -4,7 +4,7 @@ import granary.client.trade.Amounts;
 import granary.protocol.transaction.AssetId;
 
 /** A payment where the file has it, with the asset that the file says it is in. */
-public record Row(long line, Payment payment, AssetId asset, int scale) {
+record Row(long line, Payment payment, AssetId asset, int scale) {
     String amount() {
         return Amounts.format(payment.transfer().amount(), scale);
     }

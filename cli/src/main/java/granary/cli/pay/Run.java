@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The transactions that have been signed under one name. The journal has them in lots, numbered from 0 with no gap. */
-public final class Run {
+final class Run {
     private static final int LOT = 512;
     private static final int LOTS_AT_ONCE = 16;
 
@@ -37,7 +37,7 @@ public final class Run {
     private final Map<TransactionKey, Attempt> attempts = new LinkedHashMap<>();
     private int lots;
 
-    public Run(String name, Journal journal, Genesis genesis) {
+    Run(String name, Journal journal, Genesis genesis) {
         this.name = name;
         this.journal = journal;
         this.genesis = genesis;
@@ -49,7 +49,7 @@ public final class Run {
         }
     }
 
-    public Tally tally(List<Row> rows) {
+    Tally tally(List<Row> rows) {
         return new Tally(rows, attempts.values());
     }
 
@@ -57,7 +57,7 @@ public final class Run {
      * Finds out, without sending them, what became of transactions whose rows have left the file. That can be known for
      * sure only once their window has closed.
      */
-    public void traceStrays(List<Row> rows, GranaryClient client, Duration timeout) {
+    void traceStrays(List<Row> rows, GranaryClient client, Duration timeout) {
         List<Attempt> open = tally(rows).strays().stream()
                 .filter(attempt -> attempt.state() == Attempt.State.OPEN)
                 .toList();
@@ -74,7 +74,7 @@ public final class Run {
     }
 
     /** A refusal is final and moved nothing, so its row may be signed anew. */
-    public void forgetRefusals() {
+    void forgetRefusals() {
         attempts.values().removeIf(attempt -> attempt.state() == Attempt.State.REFUSED);
     }
 
@@ -84,7 +84,7 @@ public final class Run {
      * @param answered told, as it goes, how many more have settled or been refused
      * @return false if it stopped for that reason
      */
-    public boolean pay(List<Vetting.Vetted> payments, GranaryClient client, Duration timeout, IntConsumer answered) {
+    boolean pay(List<Vetting.Vetted> payments, GranaryClient client, Duration timeout, IntConsumer answered) {
         var overdue = new AtomicBoolean();
         List<Transaction> open = attempts.values().stream()
                 .filter(attempt -> attempt.state() == Attempt.State.OPEN)

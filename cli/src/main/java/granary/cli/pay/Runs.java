@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * only resembles an earlier one may be a correction of it or next month's, and a wrong guess either pays twice or not at
  * all, so then the user must say.
  */
-public final class Runs {
+final class Runs {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
     private static final String SUFFIX = ".run";
     private static final DateTimeFormatter STAMP =
@@ -54,13 +54,17 @@ public final class Runs {
     private final List<Payment> payments;
 
     /** Only for one who holds the folder's journal, which keeps other processes out. */
-    public Runs(Path folder, Path file, List<Row> rows) {
+    Runs(Path folder, Path file, List<Row> rows) {
         this.folder = folder;
         source = file.toAbsolutePath().normalize().toString();
         payments = rows.stream().map(Row::payment).toList();
     }
 
-    public static String requireName(String name) {
+    static boolean existIn(Path folder) {
+        return Files.isDirectory(folder) && !files(folder).isEmpty();
+    }
+
+    static String requireName(String name) {
         if (!NAME.matcher(name).matches()) {
             throw new SetupException("a run's name has up to 64 letters, digits, dots and dashes");
         }
@@ -68,7 +72,7 @@ public final class Runs {
     }
 
     /** The run that has these very payments, or else a new one. */
-    public String recognise() {
+    String recognise() {
         List<Likeness> alike = alike();
         alike.sort(Comparator.comparing(Likeness::same)
                 .thenComparing(run -> !run.finished())
@@ -91,7 +95,7 @@ public final class Runs {
     }
 
     /** On disk when it returns, so call it before anything is signed. */
-    public void note(String name, boolean finished) {
+    void note(String name, boolean finished) {
         var out = new Writer()
                 .text(source)
                 .i64(System.currentTimeMillis())
@@ -117,7 +121,7 @@ public final class Runs {
         Map<Payment, Long> counts = counted(payments);
         Set<Pair> pairs = payments.stream().map(Pair::new).collect(Collectors.toSet());
         var alike = new ArrayList<Likeness>();
-        for (Path file : files()) {
+        for (Path file : files(folder)) {
             Manifest run = read(file);
             boolean mayBeEdited = !run.finished() || run.source().equals(source);
             if (run.payments().stream()
@@ -134,7 +138,7 @@ public final class Runs {
         return payments.stream().collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
     }
 
-    private List<Path> files() {
+    private static List<Path> files(Path folder) {
         try (Stream<Path> files = Files.list(folder)) {
             return files.filter(file -> file.toString().endsWith(SUFFIX)).toList();
         } catch (IOException e) {

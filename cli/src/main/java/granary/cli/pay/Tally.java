@@ -16,9 +16,9 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 
 /** A file's rows set against a run's attempts, so that each attempt stands for one row at most. */
-public final class Tally {
+final class Tally {
     /** A row that the ledger refused. */
-    public record Refusal(long line, String outcome) {}
+    record Refusal(long line, String outcome) {}
 
     private record Line(Row row, Optional<Attempt> attempt) {
         boolean is(Attempt.State state) {
@@ -48,19 +48,19 @@ public final class Tally {
                 .toList();
     }
 
-    public int rows() {
+    int rows() {
         return lines.size();
     }
 
-    public int settled() {
+    int settled() {
         return count(Attempt.State.SETTLED);
     }
 
-    public int unknown() {
+    int unknown() {
         return count(Attempt.State.OPEN);
     }
 
-    public List<Refusal> refusals() {
+    List<Refusal> refusals() {
         return lines.stream()
                 .filter(line -> line.is(Attempt.State.REFUSED))
                 .map(line -> new Refusal(
@@ -69,14 +69,14 @@ public final class Tally {
     }
 
     /** The rows for which nothing has been signed that could still run. */
-    public List<Row> unsigned() {
+    List<Row> unsigned() {
         return lines.stream()
                 .filter(line -> line.attempt().isEmpty())
                 .map(Line::row)
                 .toList();
     }
 
-    public boolean isFinal() {
+    boolean isFinal() {
         return unknown() == 0 && unsigned().isEmpty();
     }
 
@@ -86,7 +86,7 @@ public final class Tally {
     }
 
     /** A row that was changed after it was paid would look new, and be paid again. This is what gives it away. */
-    public void requireNoStrays(Problems problems) {
+    void requireNoStrays(Problems problems) {
         for (Attempt stray : strays) {
             Payment payment = Payment.in(stray.transaction());
             Operation.Transfer transfer = payment.transfer();
@@ -103,7 +103,7 @@ public final class Tally {
         }
     }
 
-    public String toCsv() throws IOException {
+    String toCsv() throws IOException {
         var text = new StringBuilder();
         try (var out = new CSVPrinter(
                 text, CSVFormat.RFC4180.builder().setRecordSeparator('\n').get())) {

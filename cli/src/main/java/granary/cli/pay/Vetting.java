@@ -19,20 +19,20 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Checks rows against the ledger as it stands, and finds the keys that will sign them. */
-public final class Vetting {
+final class Vetting {
     /** A row that passed, with its payer's keys. */
-    public record Vetted(Payment payment, List<Signer> signers) {}
+    record Vetted(Payment payment, List<Signer> signers) {}
 
     private final Directory directory;
     private final Wallet wallet;
 
-    public Vetting(Genesis genesis, GranaryClient client, Duration timeout, Wallet wallet) {
+    Vetting(Genesis genesis, GranaryClient client, Duration timeout, Wallet wallet) {
         directory = new Directory(client, genesis.accounts().count(), timeout);
         this.wallet = wallet;
     }
 
     /** Only if it adds no problem may the result be paid. */
-    public List<Vetted> vet(List<Row> rows, Problems problems) {
+    List<Vetted> vet(List<Row> rows, Problems problems) {
         Map<Long, Account> accounts = accountsOf(rows);
         Map<Long, List<Row>> byPayer = rows.stream()
                 .filter(row -> isSound(row, accounts, problems))
@@ -48,7 +48,7 @@ public final class Vetting {
     }
 
     /** Only what does not depend on how much of the file has been paid already. */
-    public void vetAccounts(List<Row> rows, Problems problems) {
+    void vetAccounts(List<Row> rows, Problems problems) {
         Map<Long, Account> accounts = accountsOf(rows);
         rows.forEach(row -> isSound(row, accounts, problems));
     }

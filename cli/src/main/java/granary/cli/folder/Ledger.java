@@ -1,0 +1,50 @@
+package granary.cli.folder;
+
+import granary.client.Wallet;
+import granary.member.ceremony.MemberFolder;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.runtime.Operator;
+import granary.testbed.local.LocalNetwork;
+import granary.testbed.local.NodeReport;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A network as a command sees it from {@code --dir}: with every demonstration key, or with one member's real ones. */
+public sealed interface Ledger extends AutoCloseable permits DemoLedger, MemberLedger {
+    static Ledger open(Path dir) {
+        return MemberFolder.exists(dir)
+                ? new MemberLedger(MemberFolder.open(dir))
+                : new DemoLedger(LocalNetwork.open(dir));
+    }
+
+    Path dir();
+
+    Genesis genesis();
+
+    Path genesisFile();
+
+    /** The member as which to connect, for business of this account. */
+    int memberFor(long account);
+
+    /** The member as which to connect, for business of no account. */
+    int auditor();
+
+    Signer clientKey(int member);
+
+    /** The key that the account has unless it was given another. */
+    Signer accountKey(long account);
+
+    Wallet wallet();
+
+    /** Closed with this ledger. */
+    Operator operator();
+
+    boolean mayBeRunning(NodeId node);
+
+    List<NodeReport> status();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,121 @@
+package granary.cli.folder;
+
+import granary.client.Wallet;
+import granary.member.ceremony.MemberFolder;
+import granary.member.node.Address;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.message.OperatorMessage.Status;
+import granary.runtime.ClientRuntime;
+import granary.runtime.Operator;
+import granary.testbed.local.NodeReport;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A network that a ceremony founded, seen with one member's keys. Its nodes are all elsewhere. */
+final class MemberLedger implements Ledger {
+    private static final Duration STATUS_PATIENCE = Duration.ofSeconds(8);
+
+    private final MemberFolder folder;
+    private final Genesis genesis;
+    private final int self;
+    private @Nullable ClientRuntime runtime;
+    private @Nullable Operator operator;
+
+    MemberLedger(MemberFolder folder) {
+        this.folder = folder;
+        genesis = folder.genesis();
+        self = folder.numberIn(genesis);
+    }
+
+    @Override
+    public Path dir() {
+        return folder.dir();
+    }
+
+    @Override
+    public Genesis genesis() {
+        return genesis;
+    }
+
+    @Override
+    public Path genesisFile() {
+        return folder.genesisFile();
+    }
+
+    @Override
+    public int memberFor(long account) {
+        return self;
+    }
+
+    @Override
+    public int auditor() {
+        return self;
+    }
+
+    @Override
+    public Signer clientKey(int member) {
+        return folder.memberKey();
+    }
+
+    /** Whether it is the account's is for the executors to say. */
+    @Override
+    public Signer accountKey(long account) {
+        return folder.accountsKey();
+    }
+
+    @Override
+    public Wallet wallet() {
+        return folder.wallet();
+    }
+
+    @Override
+    public Operator operator() {
+        if (operator == null) {
+            runtime = new ClientRuntime(1);
+            operator = Operator.connect(runtime, genesis, folder.memberKey());
+        }
+        return operator;
+    }
+
+    @Override
+    public boolean mayBeRunning(NodeId node) {
+        return true;
+    }
+
+    @Override
+    public List<NodeReport> status() {
+        List<CompletableFuture<NodeReport>> reports = genesis.nodes().stream()
+                .map(node -> operator().status(node, STATUS_PATIENCE).handle((answer, _) -> report(node, answer)))
+                .toList();
+        return reports.stream().map(CompletableFuture::join).toList();
+    }
+
+    @Override
+    public void close() {
+        if (runtime != null) {
+            runtime.close();
+        }
+    }
+
+    private NodeReport report(NodeId node, @Nullable Status answer) {
+        Optional<NodeStatus> status = Optional.ofNullable(answer).map(Status::status);
+        return new NodeReport(
+                node,
+                OptionalLong.empty(),
+                Optional.empty(),
+                Address.of(genesis.seat(node)).toString(),
+                status.map(told -> told.state().toString()).orElse(NodeReport.UNREACHABLE),
+                status.map(NodeStatus::height).orElse(0L),
+                status.map(NodeStatus::detail).orElse("it did not answer"),
+                answer == null ? new TreeMap<>() : answer.figures());
+    }
+}

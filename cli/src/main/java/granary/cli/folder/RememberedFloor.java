@@ -1,0 +1,40 @@
+package granary.cli.folder;
+
+import granary.cli.terminal.WholeFile;
+import granary.runtime.SetupException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** The highest height that commands in one folder have seen saved or read. It only rises, however many run at once. */
+public record RememberedFloor(Path dir) {
+    public long height() {
+        Path file = dir.resolve("floor");
+        try {
+            return Long.parseLong(Files.readString(file).strip());
+        } catch (NoSuchFileException nothingSeenYet) {
+            return 0;
+        } catch (IOException | NumberFormatException e) {
+            throw new SetupException("cannot read the highest height seen from " + file + ": " + e, e);
+        }
+    }
+
+    /** On disk when it returns, so call it before showing anything of that height. */
+    public void raise(long height) {
+        // A file lock keeps out other processes, but not other threads.
+        synchronized (RememberedFloor.class) {
+            try (var lockFile = FileChannel.open(
+                            dir.resolve("floor.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                    var _ = lockFile.lock()) {
+                if (height > height()) {
+                    WholeFile.write(dir.resolve("floor"), height + "\n");
+                }
+            } catch (IOException e) {
+                throw new SetupException("cannot remember height " + height + " in " + dir + ": " + e, e);
+            }
+        }
+    }
+}

@@ -1,0 +1,285 @@
+package granary.cli.operate;
+
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.member.ceremony.Description;
+import granary.member.ceremony.DescriptionFile;
+import granary.member.ceremony.MemberFolder;
+import granary.member.ceremony.Proposal;
+import granary.member.ceremony.Review;
+import granary.member.ceremony.Secrets;
+import granary.member.ceremony.SignatureFile;
+import granary.member.ceremony.Site;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.SignedGenesis;
+import granary.runtime.SetupException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "ceremony",
+        description = "Found a network among members who keep their own keys. The steps are listed in order.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            CeremonyCommand.Key.class,
+            CeremonyCommand.Init.class,
+            CeremonyCommand.Assemble.class,
+            CeremonyCommand.Inspect.class,
+            CeremonyCommand.Sign.class,
+            CeremonyCommand.Gather.class,
+            CeremonyCommand.Join.class
+        })
+public final class CeremonyCommand {
+    @Mixin
+    CommonOptions common;
+
+    @Command(
+            name = "key",
+            description = "An account's holder, if it signs for itself: make a key, and print its public half.")
+    static final class Key implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "FILE", description = "Where the private key goes.")
+        Path file;
+
+        @Override
+        public Integer call() {
+            String key = Secrets.createKey(file).toString();
+            common.print(Map.of("key", key), key);
+            return ExitCode.DONE;
+        }
+    }
+
+    @Command(
+            name = "init",
+            description = "Each member: make its keys in the new folder --dir, and a public description.")
+    static final class Init implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Option(names = "--network", required = true, paramLabel = "NAME", description = "The same for all members.")
+        String network;
+
+        @Option(names = "--member", required = true, paramLabel = "NAME", description = "This member's name.")
+        String member;
+
+        @Option(
+                names = "--node",
+                paramLabel = "LAYER=HOST:PORT",
+                description = "One for each node that it will run, with the address at which the others reach it.")
+        List<String> nodes = new ArrayList<>();
+
+        @Option(
+                names = "--accounts",
+                paramLabel = "FILE",
+                description =
+                        "Its opening accounts, as CSV: balance,key. With no key, the member signs for the account.")
+        @Nullable
+        Path accounts;
+
+        @Override
+        public Integer call() {
+            Path dir =
+                    common.givenDir().orElseThrow(() -> new SetupException("name the member's new folder with --dir"));
+            List<Site> sites = nodes.stream().map(Site::parse).toList();
+            var folder = MemberFolder.create(dir, network, member, sites, Optional.ofNullable(accounts));
+            String key = folder.memberKey().publicKey().toString();
+            common.print(
+                    new TreeMap<>(Map.of("description", folder.descriptionFile().toString(), "member_key", key)),
+                    "The keys of %s are in %s, and nowhere else. Its public key is%n  %s%nSend %s to whoever assembles."
+                            .formatted(member, dir, key, folder.descriptionFile()));
+            return ExitCode.DONE;
+        }
+    }
+
+    @Command(name = "assemble", description = "Anybody: check the descriptions, and make an unsigned genesis of them.")
+    static final class Assemble implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(arity = "1..*", paramLabel = "DESCRIPTION", description = "Every member's description.json.")
+        List<Path> descriptions;
+
+        @Option(
+                names = "--out",
+                required = true,
+                paramLabel = "DIR",
+                description = "For genesis.json and accounts.bin.")
+        Path out;
+
+        @Override
+        public Integer call() {
+            Path file = out.resolve("genesis.json");
+            if (Files.exists(file)) {
+                throw new SetupException(file + " exists already, and members may have signed it. Name another --out");
+            }
+            List<Description> members =
+                    descriptions.stream().map(DescriptionFile::read).toList();
+            Proposal proposal = Proposal.assemble(members, System.currentTimeMillis());
+            try {
+                Files.createDirectories(out);
+            } catch (IOException e) {
+                throw new SetupException("cannot make the folder " + out + ": " + e, e);
+            }
+            proposal.write(file);
+            return report(
+                    common,
+                    proposal,
+                    List.of(),
+                    "Assembled the genesis of %d members. Its hash is%n  %s%nSend both files in %s to every member."
+                            .formatted(members.size(), proposal.genesis().network(), out));
+        }
+    }
+
+    @Command(
+            name = "inspect",
+            description = "Each member: read a genesis in plain words. With --dir, check its own part.")
+    static final class Inspect implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "GENESIS", description = "The genesis file, with accounts.bin beside it.")
+        Path file;
+
+        @Override
+        public Integer call() {
+            Proposal proposal = Proposal.read(file);
+            Optional<Description> own =
+                    common.givenDir().map(MemberFolder::open).map(MemberFolder::description);
+            List<String> departures = own.map(proposal::departuresFrom).orElse(List.of());
+            String verdict =
+                    own.isPresent() && departures.isEmpty() ? "\nYour own part is exactly as you described it." : "";
+            return report(common, proposal, departures, review(proposal).inWords() + verdict);
+        }
+    }
+
+    @Command(name = "sign", description = "Each member: agree to a genesis, if its own part is as it described it.")
+    static final class Sign implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "GENESIS", description = "The genesis file, with accounts.bin beside it.")
+        Path file;
+
+        @Option(
+                names = "--hash",
+                required = true,
+                paramLabel = "HASH",
+                description = "The hash that you inspected, and that the other members have told you themselves.")
+        String hash;
+
+        @Override
+        public Integer call() {
+            MemberFolder folder = MemberFolder.open(common.dir());
+            Proposal proposal = Proposal.read(file);
+            List<String> departures = proposal.genesis().network().toString().equalsIgnoreCase(hash)
+                    ? folder.sign(proposal)
+                    : List.of("its hash is not the one that you gave, so it is not the genesis that you meant");
+            return report(
+                    common,
+                    proposal,
+                    departures,
+                    departures.isEmpty()
+                            ? "Signed. Send " + folder.signatureFile() + " to whoever gathers the signatures."
+                            : "Nothing was signed.");
+        }
+    }
+
+    @Command(name = "gather", description = "Anybody: add signatures to a genesis file, all at once or as they come.")
+    static final class Gather implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(index = "0", paramLabel = "GENESIS", description = "The genesis file, which is rewritten.")
+        Path file;
+
+        @Parameters(index = "1..*", arity = "1..*", paramLabel = "SIGNATURE", description = "Members' signature.json.")
+        List<Path> signatures;
+
+        @Override
+        public Integer call() {
+            Proposal before = Proposal.read(file);
+            SignedGenesis signed = before.signed();
+            for (Path signature : signatures) {
+                signed = SignatureFile.addTo(signed, signature);
+            }
+            var after = new Proposal(signed, before.accounts());
+            after.write(file);
+            List<String> missing = signed.missing();
+            return report(
+                    common,
+                    after,
+                    List.of(),
+                    missing.isEmpty()
+                            ? "Every member has signed. Send " + file + " to them all."
+                            : "Still to sign: " + String.join(", ", missing) + ". No node will start until they have.");
+        }
+    }
+
+    @Command(name = "join", description = "Each member: keep the genesis that all have signed, in its folder --dir.")
+    static final class Join implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "GENESIS", description = "The genesis file, with accounts.bin beside it.")
+        Path file;
+
+        @Override
+        public Integer call() {
+            MemberFolder folder = MemberFolder.open(common.dir());
+            Proposal agreed = folder.join(file);
+            // The member has signed all the rest, so these can only be addresses, which a node may change.
+            agreed.departuresFrom(folder.description()).forEach(moved -> common.progress("A node has moved: " + moved));
+            Genesis genesis = agreed.genesis();
+            List<NodeId> own = Proposal.nodesOf(genesis, folder.numberIn(genesis));
+            return report(
+                    common,
+                    agreed,
+                    List.of(),
+                    "Joined '%s'. Your nodes are %s. Make each one's folder, once, with 'granary node create'."
+                            .formatted(genesis.name(), own));
+        }
+    }
+
+    private static Review review(Proposal proposal) {
+        return new Review(proposal, System.currentTimeMillis());
+    }
+
+    /** Every step repeats the warnings, so that a member who skips one step still sees them. */
+    private static int report(CommonOptions common, Proposal proposal, List<String> departures, String news) {
+        List<String> warnings = review(proposal).warnings();
+        common.print(
+                new TreeMap<>(Map.of(
+                        "hash",
+                        proposal.genesis().network().toString(),
+                        "unsigned",
+                        proposal.signed().missing(),
+                        "warnings",
+                        warnings,
+                        "departures",
+                        departures)),
+                news + eachOnALine("WARNING", warnings) + eachOnALine("DO NOT SIGN", departures));
+        return departures.isEmpty() ? ExitCode.DONE : ExitCode.REFUSED;
+    }
+
+    private static String eachOnALine(String heading, List<String> findings) {
+        return findings.stream()
+                .map(found -> "\n" + heading + ": " + found + ".")
+                .collect(Collectors.joining());
+    }
+}

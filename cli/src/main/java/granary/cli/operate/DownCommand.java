@@ -1,0 +1,26 @@
+package granary.cli.operate;
+
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.testbed.local.LocalNetwork;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "down", description = "Stop the local network's nodes and gateway. Its data is kept.")
+public final class DownCommand implements Callable<Integer> {
+    @Mixin
+    CommonOptions common;
+
+    @Override
+    public Integer call() {
+        int stopped = LocalNetwork.stopAll(common.dir()).size();
+        common.print(
+                Map.of("stopped", stopped),
+                stopped == 0
+                        ? "No node was running from " + common.dir() + "."
+                        : "Stopped " + stopped + " nodes. The ledger is kept in " + common.dir() + ".");
+        return ExitCode.DONE;
+    }
+}

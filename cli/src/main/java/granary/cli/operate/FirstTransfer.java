@@ -1,0 +1,54 @@
+package granary.cli.operate;
+
+import granary.client.Answer;
+import granary.client.GranaryClient;
+import granary.client.Signing;
+import granary.client.SigningQueue;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import granary.protocol.verify.Verifier;
+import granary.runtime.ClientRuntime;
+import granary.testbed.local.DemoKeys;
+import granary.testbed.local.LocalNetwork;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+
+/** Shows that a ledger works, and leaves its balances alone: one unit goes there and back, in a single transaction. */
+final class FirstTransfer {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final long THERE = 1;
+    private static final long HERE = 0;
+
+    private FirstTransfer() {}
+
+    /** If the account has been emptied, the answer is a refusal, which is saved and proven like any other. */
+    static Answer send(LocalNetwork network) {
+        Genesis genesis = network.genesis();
+        List<Signer> signers =
+                List.of(network.keys().account(HERE), network.keys().account(THERE));
+        var body = new Body(
+                Body.networkTag(genesis),
+                TransactionId.at(System.currentTimeMillis(), new SecureRandom()),
+                HERE,
+                signers.stream().map(Signer::publicKey).toList(),
+                List.of(new Operation.Transfer(HERE, THERE, 1), new Operation.Transfer(THERE, HERE, 1)),
+                Bytes.EMPTY);
+        Transaction transaction = new SigningQueue(genesis, Signing.EACH, 0, Runnable::run)
+                .sign(body, signers)
+                .join();
+        int member = DemoKeys.memberOf(HERE);
+        var verifier = new Verifier(genesis, Ed25519.SCHEME);
+        try (var runtime = new ClientRuntime(1);
+                var client = GranaryClient.connect(
+                        runtime, verifier, member, network.keys().memberClient(member))) {
+            return client.submit(transaction, PATIENCE).join();
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package granary.cli.operate;
+
+import granary.cli.folder.Ledger;
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.gateway.Credentials;
+import granary.gateway.Gateway;
+import granary.gateway.GatewayConfig;
+import granary.member.ceremony.MemberFolder;
+import granary.member.node.Address;
+import granary.runtime.SetupException;
+import granary.testbed.local.LocalGateway;
+import granary.testbed.local.LocalNetwork;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "gateway",
+        description = "Serve the ledger over HTTP, with the keys of the folder in --dir.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {GatewayCommand.Run.class, GatewayCommand.Start.class, GatewayCommand.Stop.class})
+public final class GatewayCommand {
+    @Mixin
+    CommonOptions common;
+
+    /** What {@code status} says of a local network's gateway, once it has had one. */
+    static Map<String, @Nullable Object> asJson(Path dir) {
+        var gateway = new LocalGateway(dir);
+        var json = new LinkedHashMap<String, @Nullable Object>();
+        gateway.url().ifPresent(url -> {
+            json.put("gateway", url.toString());
+            json.put("gateway_pid", gateway.process().map(ProcessHandle::pid).orElse(null));
+            json.put("gateway_token_file", GatewayConfig.of(dir).tokenFile().toString());
+        });
+        return json;
+    }
+
+    static Optional<String> forPeople(Path dir) {
+        var gateway = new LocalGateway(dir);
+        return gateway.url()
+                .map(url -> gateway.process().isPresent()
+                        ? "The gateway and its console are at %s. Its token is in %s."
+                                .formatted(url, GatewayConfig.of(dir).tokenFile())
+                        : "The gateway is not running. ./granary gateway start starts it.");
+    }
+
+    @Command(
+            name = "run",
+            description =
+                    "Be the gateway, in the foreground, until SIGTERM. Its settings are in DIR/gateway.toml, if any.")
+    static final class Run implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Option(
+                names = "--listen",
+                paramLabel = "HOST:PORT",
+                description = "Outranks the settings (default: 127.0.0.1:7400).")
+        @Nullable
+        String listen;
+
+        @Override
+        public Integer call() {
+            GatewayConfig settings = GatewayConfig.of(common.dir());
+            GatewayConfig config = listen == null ? settings : settings.listeningAt(Address.parse(listen));
+            try (Gateway gateway = Gateway.start(config, credentials())) {
+                Runtime.getRuntime().addShutdownHook(new Thread(gateway::close));
+                common.progress("The gateway is at http://%s. Its token is in %s."
+                        .formatted(config.listen(), config.tokenFile()));
+                gateway.awaitEnd();
+            }
+            return ExitCode.DONE;
+        }
+
+        private Credentials credentials() {
+            try (Ledger ledger = Ledger.open(common.dir())) {
+                int member = ledger.auditor();
+                return new Credentials(
+                        ledger.genesis(), ledger.genesisFile(), member, ledger.clientKey(member), ledger.wallet());
+            }
+        }
+    }
+
+    @Command(name = "start", description = "Start the local network's gateway in the background, as up does.")
+    static final class Start implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Override
+        public Integer call() {
+            if (!LocalNetwork.exists(common.dir()) || MemberFolder.exists(common.dir())) {
+                throw new SetupException("there is no local network in " + common.dir()
+                        + ". ./granary up creates one, and a member's own gateway is started with: gateway run");
+            }
+            var gateway = new LocalGateway(common.dir());
+            gateway.start();
+            gateway.awaitListening();
+            common.print(asJson(common.dir()), forPeople(common.dir()).orElseThrow());
+            return ExitCode.DONE;
+        }
+    }
+
+    @Command(name = "stop", description = "Stop the local network's gateway. Its journal is kept.")
+    static final class Stop implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Override
+        public Integer call() {
+            boolean stopped = new LocalGateway(common.dir()).stop();
+            common.print(Map.of("stopped", stopped), stopped ? "Stopped the gateway." : "The gateway was not running.");
+            return ExitCode.DONE;
+        }
+    }
+}

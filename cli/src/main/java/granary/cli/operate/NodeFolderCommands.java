@@ -1,0 +1,80 @@
+package granary.cli.operate;
+
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.member.ceremony.MemberFolder;
+import granary.member.ceremony.NodeFolder;
+import granary.protocol.genesis.NodeId;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The two ways to make a node's folder from a member's. They are two commands so that neither is a default. */
+final class NodeFolderCommands {
+    private NodeFolderCommands() {}
+
+    static final class Wanted {
+        @Parameters(paramLabel = "LAYER:INDEX", description = "One of the nodes of the member in --dir.")
+        NodeId node;
+
+        @Option(names = "--out", required = true, paramLabel = "DIR", description = "The node's new folder.")
+        Path out;
+
+        @Option(names = "--shared-machine", description = "Other nodes will run on the same machine.")
+        boolean sharedMachine;
+
+        NodeFolder folder(CommonOptions common) {
+            return new NodeFolder(MemberFolder.open(common.dir()), node, out, sharedMachine);
+        }
+
+        int report(CommonOptions common, NodeFolder folder, String advice) {
+            common.print(
+                    new TreeMap<>(Map.of(
+                            "node",
+                            node.toString(),
+                            "config",
+                            folder.configFile().toString())),
+                    "%s is in %s. %s%nRun it with: granary node run --config %s"
+                            .formatted(node, out, advice, folder.configFile()));
+            return ExitCode.DONE;
+        }
+    }
+
+    @Command(name = "create", description = "Make the folder of a member's node that has never run. It works once.")
+    static final class Create implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Mixin
+        Wanted wanted;
+
+        @Override
+        public Integer call() {
+            NodeFolder folder = wanted.folder(common);
+            folder.create();
+            return wanted.report(common, folder, "Move it to its machine, and keep no copy: a copy is an old disk.");
+        }
+    }
+
+    @Command(name = "replace", description = "Make a new folder for a member's node whose machine or disk is lost.")
+    static final class Replace implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Mixin
+        Wanted wanted;
+
+        @Override
+        public Integer call() {
+            NodeFolder folder = wanted.folder(common);
+            folder.replace();
+            return wanted.report(
+                    common, folder, "It will recover from its peers. The old machine must never run it again.");
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package granary.cli.operate;
+
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.protocol.genesis.NodeId;
+import granary.runtime.SetupException;
+import granary.testbed.liar.Plot;
+import granary.testbed.liar.PlotFile;
+import granary.testbed.local.Launcher;
+import granary.testbed.local.LocalNetwork;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "lie", description = "Make a node of a network that was founded with --liars tell exactly these lies.")
+final class NodeLieCommand implements Callable<Integer> {
+    @Mixin
+    CommonOptions common;
+
+    @Parameters(index = "0", paramLabel = "LAYER:INDEX", description = "A node of this host.")
+    NodeId node;
+
+    @Parameters(
+            index = "1..*",
+            paramLabel = "NAME",
+            description = "As in docs/liars.md, with 'disperser-' before a disperser's. None makes it honest again.")
+    List<String> names = new ArrayList<>();
+
+    @Override
+    public Integer call() {
+        try (LocalNetwork network = LocalNetwork.open(common.dir())) {
+            network.requireHosted(node);
+            if (network.launcher() != Launcher.TESTBED) {
+                throw new SetupException("these are production nodes, which cannot lie. Found a network with --liars");
+            }
+            new PlotFile(network.dataDir(node)).write(plot());
+            common.print(Map.of("lies", names), node + (names.isEmpty() ? " is honest." : " now tells " + names + "."));
+            return ExitCode.DONE;
+        }
+    }
+
+    private Plot plot() {
+        try {
+            return Plot.NONE.with(
+                    node, names.stream().map(name -> "lie:" + name).toList());
+        } catch (IllegalArgumentException e) {
+            throw new SetupException(String.valueOf(e.getMessage()), e);
+        }
+    }
+}

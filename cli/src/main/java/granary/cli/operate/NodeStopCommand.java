@@ -1,0 +1,33 @@
+package granary.cli.operate;
+
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.protocol.genesis.NodeId;
+import granary.testbed.local.LocalNetwork;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "stop", description = "Stop one node of the local network. Its data is kept.")
+final class NodeStopCommand implements Callable<Integer> {
+    @Mixin
+    CommonOptions common;
+
+    @Parameters(paramLabel = "LAYER:INDEX", description = "Such as ordering:3, storage:0 or execution:1.")
+    NodeId node;
+
+    @Override
+    public Integer call() {
+        try (LocalNetwork network = LocalNetwork.open(common.dir())) {
+            network.requireHosted(node);
+            boolean wasRunning = network.process(node).isPresent();
+            network.stop(List.of(node));
+            common.print(
+                    Map.of("stopped", wasRunning ? 1 : 0), node + (wasRunning ? " has stopped." : " was not running."));
+            return ExitCode.DONE;
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package granary.cli.operate;
+
+import granary.cli.folder.DemoLedger;
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.client.Answer;
+import granary.protocol.genesis.NodeId;
+import granary.runtime.SetupException;
+import granary.testbed.local.Launcher;
+import granary.testbed.local.LocalGateway;
+import granary.testbed.local.LocalNetwork;
+import granary.testbed.local.NetworkPlan;
+import granary.testbed.local.NetworkPlan.Signing;
+import granary.testbed.local.NetworkPlan.Size;
+import granary.testbed.local.NodeReport;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "up", description = "Start a local network with funded demo accounts, or resume the one in --dir.")
+public final class UpCommand implements Callable<Integer> {
+    private static final NetworkPlan USUAL = new NetworkPlan(Size.SMALL, 10_000, 1_000_000, Signing.EACH);
+
+    @Mixin
+    CommonOptions common;
+
+    @Option(
+            names = "--size",
+            paramLabel = "small|full",
+            description = "4/4/4 (the default) or 31/60/13 ordering, storage and execution nodes.")
+    @Nullable
+    Size size;
+
+    @Option(names = "--accounts", paramLabel = "N", description = "How many accounts (default: 10000).")
+    @Nullable
+    Integer accounts;
+
+    @Option(names = "--opening-balance", paramLabel = "N", description = "Minor units in each (default: 1000000).")
+    @Nullable
+    Long openingBalance;
+
+    @Option(
+            names = "--signing",
+            paramLabel = "each|shared",
+            description = "A key for each account (the default), or one for all of a member's.")
+    @Nullable
+    Signing signing;
+
+    @Option(names = "--data", paramLabel = "DIR", description = "Move the nodes' data under this folder first, once.")
+    @Nullable
+    Path data;
+
+    @Option(names = "--liars", description = "Run the testbed's nodes, which 'node lie' can turn.")
+    boolean liars;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        try (LocalNetwork network = LocalNetwork.exists(common.dir()) ? resume() : create()) {
+            if (data != null) {
+                network.moveData(data);
+            }
+            List<NodeId> nodes = network.hosted();
+            int started = network.start(nodes, network.launcher()).size();
+            if (network.isTrial() && !nodes.isEmpty()) {
+                return reportHost(network, started);
+            }
+            common.progress(
+                    started == nodes.size()
+                            ? "Starting " + started + " nodes."
+                            : "Starting " + started + " of the " + nodes.size() + " nodes; the rest are running.");
+            Optional<LocalGateway> gateway =
+                    network.isTrial() ? Optional.empty() : Optional.of(new LocalGateway(network.dir()));
+            gateway.ifPresent(LocalGateway::start);
+            Startup.await(network, common::progress);
+            gateway.ifPresent(LocalGateway::awaitListening);
+            common.progress("Sending a first transfer.");
+            return report(network, FirstTransfer.send(network));
+        }
+    }
+
+    /** Being ready takes the other hosts, so it waits only until its own nodes listen. */
+    private int reportHost(LocalNetwork network, int started) throws InterruptedException {
+        boolean listening = Startup.awaitListening(network);
+        common.print(
+                new TreeMap<>(Map.of("started", started, "listening", listening)),
+                "Started %d of this host's nodes: %s. 'up' on a load host waits for the whole network."
+                        .formatted(started, network.hosted()));
+        return listening ? ExitCode.DONE : ExitCode.UNKNOWN;
+    }
+
+    private LocalNetwork create() {
+        NetworkPlan plan = givenOr(USUAL);
+        common.progress(
+                "Creating a %s network with %,d accounts in %s.".formatted(plan.size(), plan.accounts(), common.dir()));
+        LocalNetwork network = LocalNetwork.create(common.dir(), plan);
+        if (liars) {
+            network.admitLiars();
+        }
+        return network;
+    }
+
+    private LocalNetwork resume() {
+        LocalNetwork network = LocalNetwork.open(common.dir());
+        NetworkPlan plan = network.plan();
+        if (!givenOr(plan).equals(plan)) {
+            network.close();
+            throw new SetupException(("the ledger in %s was created with --size %s --accounts %d --opening-balance %d"
+                            + " --signing %s. Leave these options out to resume it, or choose another --dir.")
+                    .formatted(network.dir(), plan.size(), plan.accounts(), plan.openingBalance(), plan.signing()));
+        }
+        if (liars && network.launcher() != Launcher.TESTBED) {
+            network.close();
+            throw new SetupException(
+                    "the ledger in " + network.dir() + " was created without --liars. Choose another --dir.");
+        }
+        common.progress("Resuming the ledger in " + network.dir() + ".");
+        return network;
+    }
+
+    private NetworkPlan givenOr(NetworkPlan otherwise) {
+        return new NetworkPlan(
+                Objects.requireNonNullElse(size, otherwise.size()),
+                Objects.requireNonNullElse(accounts, otherwise.accounts()),
+                Objects.requireNonNullElse(openingBalance, otherwise.openingBalance()),
+                Objects.requireNonNullElse(signing, otherwise.signing()),
+                otherwise.indexed());
+    }
+
+    private int report(LocalNetwork network, Answer first) {
+        List<NodeReport> reports = network.status();
+        String margins = Margin.ofEachLayer(network.genesis(), reports).stream()
+                .map(margin -> "  " + margin)
+                .collect(Collectors.joining("\n", "\n\n", "\n\n"));
+        Map<String, Object> json = StatusCommand.asJson(new DemoLedger(network), reports, false);
+        if (first instanceof Answer.Saved saved) {
+            String news = "The ledger is up. A first transfer was saved at height %,d, and its receipt verified."
+                    .formatted(saved.height());
+            String gateway = GatewayCommand.forPeople(network.dir())
+                    .map(line -> line + "\n\n")
+                    .orElse("");
+            common.print(json, news + margins + gateway + whatToTry(network));
+            return ExitCode.DONE;
+        }
+        String news = "The nodes are running, but the outcome of a first transfer is " + first + ".";
+        common.print(json, news + margins + "./granary status says what each node is waiting for.");
+        return ExitCode.UNKNOWN;
+    }
+
+    private String whatToTry(LocalNetwork network) {
+        String dir = common.givenDir().map(given -> " --dir " + given).orElse("");
+        Path genesis = common.givenDir()
+                .orElse(Path.of(".granary"))
+                .resolve(network.genesisFile().getFileName());
+        return """
+                Accounts 0 to %d each opened with %,d. Try:
+
+                  ./granary transfer%s --from 1 --to 2 --amount 500 --receipt receipt.json
+                  ./granary balance%s 2
+                  ./granary verify receipt.json --genesis %s
+                  ./granary status%s
+                  ./granary down%s
+                """.formatted(
+                        network.plan().accounts() - 1, network.plan().openingBalance(), dir, dir, genesis, dir, dir);
+    }
+}

@@ -1,0 +1,147 @@
+package granary.cli.prove;
+
+import granary.cli.folder.Ledger;
+import granary.cli.folder.Visit;
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.TimeoutOption;
+import granary.client.NodeQueries;
+import granary.client.Reading;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.GenesisFile;
+import granary.protocol.genesis.OpeningAccounts;
+import granary.protocol.state.Seal;
+import granary.protocol.verify.Verifier;
+import granary.runtime.ClientRuntime;
+import granary.runtime.HashWarmUp;
+import granary.testbed.audit.Audit;
+import granary.testbed.audit.RootComparison.Tally;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "audit",
+        description = "Replay the whole ledger from ordering and storage alone, and compare the roots.")
+public final class AuditCommand implements Callable<Integer> {
+    private static final long PROGRESS_EVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    @Mixin
+    CommonOptions common;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "SECONDS",
+            description = "The longest wait for a seal or a block (default: 30).")
+    double timeoutSeconds = 30;
+
+    private final long startedNanos = System.nanoTime();
+    private long reportedNanos = startedNanos;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        Duration patience = TimeoutOption.of(timeoutSeconds);
+        try (Ledger network = Ledger.open(common.dir())) {
+            Optional<Seal> seal;
+            try (var visit = new Visit(network, network.auditor())) {
+                seal = visit.read(patience, (client, left) -> client.read(0, left))
+                        .map(Reading::seal);
+            }
+            common.progress(seal.map(known -> "Replaying %,d blocks".formatted(known.height()))
+                    .orElse("No executor shows a fresh seal. Replaying up to the tip of the chain all the same"));
+            try {
+                return report(replay(network, seal, patience), seal);
+            } catch (TimeoutException e) {
+                String problem = "the audit " + e.getMessage();
+                common.print(Map.of("error", problem), "unknown: " + problem + ".\n" + Visit.advice(network));
+                return ExitCode.UNKNOWN;
+            }
+        }
+    }
+
+    private Audit.Report replay(Ledger network, Optional<Seal> seal, Duration patience)
+            throws InterruptedException, TimeoutException {
+        HashWarmUp.start();
+        Genesis genesis = network.genesis();
+        OpeningAccounts opening = GenesisFile.readAccounts(genesis, network.genesisFile());
+        var nodes = new NodeQueries(network.operator(), new Verifier(genesis, Ed25519.SCHEME));
+        try (var runtime = new ClientRuntime(Runtime.getRuntime().availableProcessors());
+                var audit = new Audit(runtime, network.clientKey(network.auditor()), nodes, opening, patience)) {
+            return audit.run(seal.stream().mapToLong(Seal::height).findFirst(), this::progress);
+        }
+    }
+
+    private void progress(long height, long transactions) {
+        if (System.nanoTime() - reportedNanos >= PROGRESS_EVERY_NANOS) {
+            reportedNanos = System.nanoTime();
+            common.progress("  at height %,d, after %,d transactions".formatted(height, transactions));
+        }
+    }
+
+    private int report(Audit.Report report, Optional<Seal> seal) {
+        boolean agrees = seal.map(Seal::attestation).equals(Optional.of(report.last()));
+        boolean differs =
+                (seal.isPresent() && !agrees) || report.executors().stream().anyMatch(tally -> tally.different() > 0);
+        double seconds = (System.nanoTime() - startedNanos) / 1e9;
+        var shown = new LinkedHashMap<String, @Nullable Object>();
+        shown.put("ok", agrees && !differs);
+        shown.put("height", report.last().height());
+        shown.put("state_root", report.last().stateRoot().toString());
+        shown.put(
+                "sealed_root",
+                seal.map(known -> known.attestation().stateRoot().toString()).orElse(null));
+        shown.put("batches", report.batches());
+        shown.put("void_batches", report.voidBatches());
+        shown.put("transactions", report.results());
+        shown.put("seconds", seconds);
+        shown.put(
+                "executors",
+                report.executors().stream().map(AuditCommand::fields).toList());
+
+        var lines = new ArrayList<String>();
+        lines.add("Replayed %,d blocks, %,d batches (%,d void) and %,d transactions, to the state root%n  %s"
+                .formatted(
+                        report.last().height(),
+                        report.batches(),
+                        report.voidBatches(),
+                        report.results(),
+                        report.last().stateRoot()));
+        lines.add("That took %,.0f s: %,.0f transactions a second.".formatted(seconds, report.results() / seconds));
+        lines.add(
+                seal.isEmpty()
+                        ? "There was no seal to compare it with."
+                        : agrees
+                                ? "That is the root which the executors sealed."
+                                : "The executors sealed ANOTHER root.");
+        report.executors().forEach(tally -> lines.add("  %-13s %s".formatted(tally.executor(), inWords(tally))));
+        common.print(shown, String.join("\n", lines));
+        return differs ? ExitCode.REFUSED : agrees ? ExitCode.DONE : ExitCode.UNKNOWN;
+    }
+
+    private static Map<String, @Nullable Object> fields(Tally tally) {
+        var fields = new LinkedHashMap<String, @Nullable Object>();
+        fields.put("node", tally.executor().toString());
+        fields.put("answered", tally.answered());
+        fields.put("same", tally.same());
+        fields.put("different", tally.different());
+        fields.put("first_different_height", tally.firstDifferentHeight());
+        return fields;
+    }
+
+    private static String inWords(Tally tally) {
+        if (tally.different() > 0) {
+            return "signed %,d FALSE roots, from height %d".formatted(tally.different(), tally.firstDifferentHeight());
+        }
+        return tally.answered() ? "signed the same root at %,d heights".formatted(tally.same()) : "did not answer";
+    }
+}

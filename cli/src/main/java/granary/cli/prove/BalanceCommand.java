@@ -1,0 +1,80 @@
+package granary.cli.prove;
+
+import granary.cli.folder.Ledger;
+import granary.cli.folder.Visit;
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.Deadline;
+import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.TimeoutOption;
+import granary.client.trade.Amounts;
+import granary.client.trade.Dossier;
+import granary.client.trade.TradeException;
+import granary.protocol.register.Account;
+import granary.protocol.transaction.AccountStatus;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+        name = "balance",
+        description = "Read a balance, proven, and no older than anything this folder has seen.",
+        footer = "%nWith --json, \"balance\" and \"held\" are in minor units.")
+public final class BalanceCommand implements Callable<Integer> {
+    @Mixin
+    CommonOptions common;
+
+    @Parameters(paramLabel = "A", description = "The account's number.")
+    long number;
+
+    @Mixin
+    TimeoutOption timeout;
+
+    @Override
+    public Integer call() {
+        Deadline deadline = timeout.deadline();
+        try (Ledger ledger = Ledger.open(common.dir());
+                var visit = new Visit(ledger, ledger.memberFor(number))) {
+            try {
+                show(visit.dossier(deadline));
+                return ExitCode.DONE;
+            } catch (TradeException e) {
+                if (e.reason() != TradeException.Reason.UNANSWERED) {
+                    throw e;
+                }
+                common.print(
+                        fields().putNull("balance").putNull("height"),
+                        "unknown: no executor proved a fresh balance in time.\n" + Visit.advice(ledger));
+                return ExitCode.UNKNOWN;
+            }
+        }
+    }
+
+    private void show(Dossier dossier) {
+        Account account = dossier.account(number);
+        int scale = dossier.scale(account.asset());
+        long height = dossier.proofOf(number).seal().height();
+        common.print(
+                fields().put("balance", account.balance())
+                        .put("height", height)
+                        .put("held", account.held())
+                        .put("asset", account.asset().toString())
+                        .put("scale", scale),
+                "Account %d%s has %s %s%s, proven at height %d."
+                        .formatted(
+                                number,
+                                account.status() == AccountStatus.OPEN ? "" : " (" + account.status() + ")",
+                                Amounts.grouped(account.balance(), scale),
+                                account.asset(),
+                                account.held() == 0
+                                        ? ""
+                                        : " to spend and " + Amounts.grouped(account.held(), scale) + " held",
+                                height));
+    }
+
+    private ObjectNode fields() {
+        return JsonNodeFactory.instance.objectNode().put("account", number);
+    }
+}

@@ -1,0 +1,35 @@
+package granary.cli.prove;
+
+import granary.cli.folder.Ledger;
+import granary.cli.folder.Visit;
+import granary.client.trade.Amounts;
+import granary.protocol.state.Entry;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
+
+/** Entries as cells of a table for people. */
+final class EntryRows {
+    private static final DateTimeFormatter TIME =
+            DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSS", Locale.ROOT).withZone(ZoneOffset.UTC);
+
+    private EntryRows() {}
+
+    static String time(long millis) {
+        return TIME.format(Instant.ofEpochMilli(millis));
+    }
+
+    static String counterparty(Entry entry) {
+        return entry.counterparty() == Entry.NOBODY ? "" : Long.toString(entry.counterparty());
+    }
+
+    static String change(long minorUnits, int scale) {
+        return minorUnits == 0 ? "" : (minorUnits > 0 ? "+" : "") + Amounts.grouped(minorUnits, scale);
+    }
+
+    static String unserved(Ledger ledger) {
+        return "no executor with an index of those entries answered in time. " + Visit.advice(ledger)
+                + " docs/statements.md says how to turn the index on, or rebuild it";
+    }
+}

@@ -1,0 +1,165 @@
+package granary.cli.prove;
+
+import granary.cli.folder.Ledger;
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.WholeFile;
+import granary.client.EvidenceFile;
+import granary.client.NodeQueries;
+import granary.protocol.crypto.Domain;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.verify.Verified;
+import granary.protocol.verify.Verifier;
+import granary.runtime.SetupException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "evidence",
+        description = "List the proofs of misbehaviour that nodes keep, each checked.",
+        subcommands = {EvidenceCommand.ListAll.class, EvidenceCommand.Export.class, EvidenceCommand.Check.class})
+public final class EvidenceCommand implements Callable<Integer> {
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    /** A node that this folder did not start may have been started by hand. */
+    private static final Duration PATIENCE_IF_STOPPED = Duration.ofSeconds(5);
+
+    @Mixin
+    CommonOptions common;
+
+    @Override
+    public Integer call() {
+        return gather(common, null);
+    }
+
+    @Command(name = "list", description = "The same as evidence alone.")
+    static final class ListAll implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Override
+        public Integer call() {
+            return gather(common, null);
+        }
+    }
+
+    @Command(name = "export", description = "Write each item to a file that anybody can check.")
+    static final class Export implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "FOLDER", description = "Where to write the files.")
+        Path folder;
+
+        @Override
+        public Integer call() {
+            return gather(common, folder);
+        }
+    }
+
+    @Command(name = "check", aliases = "verify", description = "Check an exported file, with no network.")
+    static final class Check implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Mixin
+        OfflineCheck check;
+
+        @Override
+        public Integer call() {
+            return check.run(
+                    common,
+                    EvidenceFile::check,
+                    (file, genesis) -> new OfflineCheck.Proven(fields(file, genesis), sentence(file, genesis)));
+        }
+    }
+
+    private static int gather(CommonOptions common, @Nullable Path folder) {
+        try (Ledger network = Ledger.open(common.dir())) {
+            Genesis genesis = network.genesis();
+            var silent = new ArrayList<>(genesis.nodes());
+            var items = new ArrayList<Map<String, Object>>();
+            var lines = new ArrayList<String>();
+            for (EvidenceFile file : ask(network, silent::remove)) {
+                Map<String, Object> item = fields(file, genesis);
+                lines.add(sentence(file, genesis));
+                if (folder != null) {
+                    item.put("file", export(file, genesis, folder).toString());
+                    lines.add("  " + item.get("file"));
+                }
+                items.add(item);
+            }
+            int answered = genesis.nodes().size() - silent.size();
+            lines.add("%d of %d nodes answered, with %d items of evidence."
+                    .formatted(answered, genesis.nodes().size(), items.size()));
+            var shown = new LinkedHashMap<String, Object>();
+            shown.put("evidence", items);
+            shown.put("unanswered", silent.stream().map(NodeId::toString).toList());
+            common.print(shown, String.join("\n", lines));
+            return answered == 0 ? ExitCode.UNKNOWN : ExitCode.DONE;
+        }
+    }
+
+    /** One item for each offence, however many nodes witnessed it. */
+    private static Collection<EvidenceFile> ask(Ledger network, Consumer<NodeId> answered) {
+        var queries = new NodeQueries(network.operator(), new Verifier(network.genesis(), Ed25519.SCHEME));
+        var asked = new TreeMap<NodeId, CompletableFuture<Optional<List<Verified<Evidence>>>>>();
+        for (NodeId node : network.genesis().nodes()) {
+            Duration patience = network.mayBeRunning(node) ? PATIENCE : PATIENCE_IF_STOPPED;
+            asked.put(node, queries.evidence(node, patience).handle((items, _) -> Optional.ofNullable(items)));
+        }
+        var offences = new TreeMap<String, EvidenceFile>();
+        asked.forEach((node, answer) -> answer.join().ifPresent(items -> {
+            answered.accept(node);
+            items.stream()
+                    .map(item -> new EvidenceFile(item.value()))
+                    .forEach(file -> offences.putIfAbsent(file.evidence().accused() + " " + file.charge(), file));
+        }));
+        return offences.values();
+    }
+
+    private static Path export(EvidenceFile file, Genesis genesis, Path folder) {
+        NodeId accused = file.evidence().accused();
+        String tag = Domain.LEAF.hash(file.evidence()).toString().substring(0, 12);
+        Path target = folder.resolve("%s-%d-%s-%s.json".formatted(accused.layer(), accused.index(), file.kind(), tag));
+        try {
+            Files.createDirectories(folder);
+            WholeFile.write(target, file.toJson(genesis));
+            return target;
+        } catch (IOException e) {
+            throw new SetupException("cannot write " + target + ": " + e, e);
+        }
+    }
+
+    private static Map<String, Object> fields(EvidenceFile file, Genesis genesis) {
+        var fields = new LinkedHashMap<String, Object>();
+        fields.put("accused", file.evidence().accused().toString());
+        fields.put("owner", file.owner(genesis));
+        fields.put("kind", file.kind());
+        fields.put("charge", file.charge());
+        return fields;
+    }
+
+    private static String sentence(EvidenceFile file, Genesis genesis) {
+        return "%s, run by %s, %s.".formatted(file.evidence().accused(), file.owner(genesis), file.charge());
+    }
+}

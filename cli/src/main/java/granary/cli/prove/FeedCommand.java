@@ -1,0 +1,192 @@
+package granary.cli.prove;
+
+import granary.cli.folder.Ledger;
+import granary.cli.folder.MemberOption;
+import granary.cli.folder.Visit;
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.TimeoutOption;
+import granary.client.EntryJson;
+import granary.client.trade.Amounts;
+import granary.client.trade.Dossier;
+import granary.client.trade.TradeException;
+import granary.protocol.state.Entry;
+import granary.protocol.statement.FeedPage;
+import granary.protocol.transaction.AssetId;
+import granary.runtime.SetupException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+        name = "feed",
+        description = "Show the entries of all a member's accounts in order, proven, with no gap and no repeat.",
+        footer = "%nEach entry has a number. To go on later, give the last one's plus 1 as --cursor."
+                + "%nWith --follow and --json, each page is one object on a line of its own.")
+public final class FeedCommand implements Callable<Integer> {
+    private static final int USUAL_LIMIT = 1000;
+    private static final Duration WAIT_FOR_NEWS = Duration.ofSeconds(2);
+
+    /** Rows come as they happen, so the columns cannot be fitted to them. */
+    private static final String ROW = "%8s  %-23s  %9s  %-8s  %9s  %16s  %18s  %s%n";
+
+    private record Unit(AssetId asset, int scale) {}
+
+    @Mixin
+    CommonOptions common;
+
+    @Mixin
+    MemberOption memberOption;
+
+    @Option(names = "--cursor", paramLabel = "N", description = "The number of the first entry to show (default: 0).")
+    long cursor;
+
+    @Option(
+            names = {"-f", "--follow"},
+            description = "Keep showing entries as they are saved, through any outage.")
+    boolean follow;
+
+    @Option(
+            names = "--limit",
+            paramLabel = "N",
+            description = "Stop after so many (default: 1000, or never with --follow).")
+    @Nullable
+    Integer limit;
+
+    @Mixin
+    TimeoutOption timeout;
+
+    private final Map<Long, Unit> units = new HashMap<>();
+
+    @Override
+    public Integer call() {
+        if (cursor < 0 || (limit != null && limit < 1)) {
+            throw new SetupException("--cursor must be 0 or more, and --limit 1 or more");
+        }
+        try (Ledger ledger = Ledger.open(common.dir())) {
+            int member = memberOption.orSelf(ledger);
+            try (var visit = new Visit(ledger, member)) {
+                // Only some executors keep the index, so it dials them all from the start.
+                var _ = visit.client();
+                var reader = new Subscriber(ledger, visit, member);
+                if (follow) {
+                    reader.follow(limit == null ? Long.MAX_VALUE : limit);
+                } else {
+                    reader.catchUp(Objects.requireNonNullElse(limit, USUAL_LIMIT));
+                }
+            }
+            return ExitCode.DONE;
+        }
+    }
+
+    private final class Subscriber {
+        private final Ledger ledger;
+        private final Visit visit;
+        private final int member;
+        private long next = cursor;
+
+        Subscriber(Ledger ledger, Visit visit, int member) {
+            this.ledger = ledger;
+            this.visit = visit;
+            this.member = member;
+        }
+
+        void catchUp(int most) {
+            var entries = new ArrayList<Entry>();
+            FeedPage page;
+            do {
+                page = page(next + entries.size(), Duration.ZERO);
+                page.entries().stream().limit(most - entries.size()).forEach(entries::add);
+            } while (page.hasMore() && entries.size() < most);
+            show(entries, page);
+            if (!common.json()) {
+                common.printVerbatim("%s at height %d. Go on with --cursor %d.%n"
+                        .formatted(
+                                next < page.total() ? "%,d more".formatted(page.total() - next) : "That is all",
+                                page.seal().height(),
+                                next));
+            }
+        }
+
+        void follow(long most) {
+            while (next - cursor < most && !System.out.checkError()) {
+                try {
+                    FeedPage page = page(next, WAIT_FOR_NEWS);
+                    if (page.size() > 0) {
+                        show(
+                                page.entries().stream()
+                                        .limit(most - (next - cursor))
+                                        .toList(),
+                                page);
+                    }
+                } catch (TradeException e) {
+                    common.progress("Still waiting at cursor " + next + ": " + e.getMessage());
+                }
+            }
+        }
+
+        private FeedPage page(long from, Duration wait) {
+            return visit.read(timeout.duration(), (client, left) -> client.feed(member, from, wait, left))
+                    .orElseThrow(
+                            () -> new TradeException(TradeException.Reason.UNANSWERED, EntryRows.unserved(ledger)));
+        }
+
+        /** All of them or, if an asset cannot be looked up, none. */
+        private void show(List<Entry> entries, FeedPage last) {
+            ObjectNode json = JsonNodeFactory.instance
+                    .objectNode()
+                    .put("member", member)
+                    .put("cursor", next)
+                    .put("next_cursor", next + entries.size())
+                    .put("has_more", next + entries.size() < last.total())
+                    .put("sealed_height", last.seal().height());
+            ArrayNode items = json.putArray("entries");
+            var rows = new StringBuilder(
+                    next == cursor
+                            ? ROW.formatted(
+                                    "Number", "Time (UTC)", "Account", "Kind", "With", "Amount", "Balance", "Asset")
+                            : "");
+            for (Entry entry : entries) {
+                Unit unit = unitOf(entry.account());
+                EntryJson.putInto(
+                        items.addObject().put("account", entry.account()).put("asset", unit.asset.toString()),
+                        entry,
+                        unit.scale);
+                rows.append(ROW.formatted(
+                        entry.sequence(),
+                        EntryRows.time(entry.timeMillis()),
+                        entry.account(),
+                        entry.kind(),
+                        EntryRows.counterparty(entry),
+                        EntryRows.change(entry.amount(), unit.scale),
+                        Amounts.grouped(entry.balance(), unit.scale),
+                        unit.asset));
+            }
+            common.print(json, rows.toString());
+            next += entries.size();
+        }
+
+        /** An account's asset never changes, and a founding account's is known. */
+        private Unit unitOf(long account) {
+            if (account < ledger.genesis().accounts().count()) {
+                return new Unit(AssetId.UNIT, 0);
+            }
+            return units.computeIfAbsent(account, _ -> {
+                Dossier dossier = visit.dossier(timeout.deadline());
+                AssetId asset = dossier.account(account).asset();
+                return new Unit(asset, dossier.scale(asset));
+            });
+        }
+    }
+}

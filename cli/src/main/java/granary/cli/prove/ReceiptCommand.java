@@ -1,0 +1,152 @@
+package granary.cli.prove;
+
+import granary.cli.folder.Ledger;
+import granary.cli.folder.Visit;
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.Deadline;
+import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.TimeoutOption;
+import granary.cli.terminal.WholeFile;
+import granary.client.PaymentFile;
+import granary.client.trade.Amounts;
+import granary.protocol.genesis.Timing;
+import granary.protocol.state.Entry;
+import granary.protocol.statement.AccountStatement;
+import granary.protocol.statement.BlockEntries;
+import granary.protocol.statement.EntryProof;
+import granary.protocol.statement.FeedPage;
+import granary.protocol.transaction.TransactionId;
+import granary.runtime.SetupException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "receipt",
+        description = "Get the receipt of a payment made to you, or by you, from the ledger and not from the payer.",
+        footer = {
+            "",
+            "The payer can tell you the id, and your statement and feed show it. Example:",
+            "  granary receipt --account 2 --id UUID --out paid.json",
+            "  granary verify paid.json --genesis .granary/genesis.json"
+        })
+public final class ReceiptCommand implements Callable<Integer> {
+    @Mixin
+    CommonOptions common;
+
+    @Option(names = "--account", required = true, paramLabel = "B", description = "Your account.")
+    long account;
+
+    @Option(names = "--id", required = true, paramLabel = "UUID", description = "The transaction's id.")
+    String givenId;
+
+    @Option(names = "--out", paramLabel = "FILE", description = "Write it here, as JSON that anybody can verify.")
+    @Nullable
+    Path out;
+
+    @Mixin
+    TimeoutOption timeout;
+
+    @Override
+    public Integer call() {
+        TransactionId id = TransactionId.parse(givenId);
+        Deadline deadline = timeout.deadline();
+        try (Ledger ledger = Ledger.open(common.dir());
+                var visit = new Visit(ledger, ledger.memberFor(account))) {
+            // Only some executors keep the index, so it dials them all from the start.
+            var _ = visit.client();
+            Timing timing = ledger.genesis().timing();
+            AccountStatement window = window(id, timing, visit, deadline);
+            List<EntryProof> entries = window.entries().stream()
+                    .filter(entry -> entry.transaction().id().equals(id))
+                    .map(entry -> prove(entry, visit, deadline))
+                    .toList();
+            if (entries.isEmpty()) {
+                return reportNone(id, window.toMillis() > id.closesMillis(timing));
+            }
+            var file = new PaymentFile(entries, window.accountProof(), window.assetProof());
+            write(file.toJson(ledger.genesis()));
+            OfflineCheck.Proven proven = describe(file);
+            common.print(proven.fields(), proven.forPeople());
+            return ExitCode.DONE;
+        }
+    }
+
+    static OfflineCheck.Proven describe(PaymentFile file) {
+        var fields = new LinkedHashMap<String, Object>();
+        file.fields().properties().forEach(field -> fields.put(field.getKey(), field.getValue()));
+        Entry first = file.entries().getFirst().entry();
+        String heading = "Transaction %s settled, and account %d had:%n"
+                .formatted(first.transaction().id(), first.account());
+        return new OfflineCheck.Proven(
+                fields,
+                file.entries().stream()
+                        .map(proof -> line(proof.entry(), file))
+                        .collect(Collectors.joining("\n", heading, "")));
+    }
+
+    private static String line(Entry entry, PaymentFile file) {
+        long change = entry.amount() != 0 ? entry.amount() : entry.heldAmount();
+        return "  %s%s %s%s: %s%s, at height %d, %s"
+                .formatted(
+                        change > 0 ? "+" : "",
+                        Amounts.grouped(change, file.scale()),
+                        file.assetId(),
+                        entry.amount() == 0 && change != 0 ? " held" : "",
+                        entry.kind(),
+                        entry.counterparty() == Entry.NOBODY
+                                ? ""
+                                : (change > 0 ? " from" : " to") + " account " + entry.counterparty(),
+                        entry.height(),
+                        Instant.ofEpochMilli(entry.timeMillis()));
+    }
+
+    /** A transaction can have run only within its id's window, so the statement of that is where to look. */
+    private AccountStatement window(TransactionId id, Timing timing, Visit visit, Deadline deadline) {
+        long fromMillis = Math.max(0, id.opensMillis(timing));
+        if (account < 0 || fromMillis > System.currentTimeMillis()) {
+            throw new SetupException(
+                    account < 0 ? "there is no account " + account : "that id's time has not come yet");
+        }
+        return visit.proven(
+                        deadline,
+                        (client, left) -> client.statement(account, fromMillis, id.closesMillis(timing) + 1, left))
+                .orElseThrow(() -> new SetupException("there is no account " + account));
+    }
+
+    /** A statement's entries are proven as a chain. A feed has each with a proof of its own, which shows no others. */
+    private static EntryProof prove(Entry entry, Visit visit, Deadline deadline) {
+        FeedPage page = visit.proven(deadline, (client, left) -> client.feed(entry.member(), entry.sequence(), left));
+        BlockEntries first = page.blocks().getFirst();
+        return new EntryProof(first.entries().getFirst(), first.block(), page.seal());
+    }
+
+    private int reportNone(TransactionId id, boolean windowClosed) {
+        common.print(
+                Map.of("id", id.toString(), "outcome", windowClosed ? "none" : "unknown"),
+                windowClosed
+                        ? "none: no transaction with that id touched account %d, and none can any more."
+                                .formatted(account)
+                        : "unknown: no transaction with that id has touched account %d so far.".formatted(account));
+        return windowClosed ? ExitCode.REFUSED : ExitCode.UNKNOWN;
+    }
+
+    private void write(String json) {
+        try {
+            if (out != null) {
+                WholeFile.write(out, json);
+            }
+        } catch (IOException e) {
+            throw new SetupException("cannot write " + out + ": " + e, e);
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package granary.cli.prove;
+
+import granary.cli.folder.Ledger;
+import granary.cli.folder.Visit;
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.Moment;
+import granary.cli.terminal.Table;
+import granary.cli.terminal.TimeoutOption;
+import granary.cli.terminal.WholeFile;
+import granary.client.StatementFile;
+import granary.client.trade.Amounts;
+import granary.client.trade.TradeException;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.state.Entry;
+import granary.protocol.statement.AccountStatement;
+import granary.runtime.SetupException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.JsonNodeFactory;
+
+@Command(
+        name = "statement",
+        description = "Show every entry of an account in a period, with the proof that none is missing.",
+        footer = "%nA file made with --out, --json or --csv can be checked offline with ./granary verify.")
+public final class StatementCommand implements Callable<Integer> {
+    @Mixin
+    CommonOptions common;
+
+    @Parameters(paramLabel = "A", description = "The account's number.")
+    long account;
+
+    @Option(
+            names = "--from",
+            paramLabel = "TIME",
+            description = "The period's first moment, " + Moment.PAST_FORMS + " (default: genesis).")
+    @Nullable
+    String from;
+
+    @Option(names = "--to", paramLabel = "TIME", description = "The first moment after the period (default: now).")
+    @Nullable
+    String to;
+
+    @Option(
+            names = "--out",
+            paramLabel = "FILE",
+            description = "Write it to FILE.csv or FILE.json, and show only a summary.")
+    @Nullable
+    Path out;
+
+    @Option(names = "--csv", description = "Print it as CSV.")
+    boolean csv;
+
+    @Mixin
+    TimeoutOption timeout;
+
+    @Override
+    public Integer call() {
+        if (csv && (common.json() || out != null)) {
+            throw new SetupException("--csv goes with neither --json nor --out");
+        }
+        if (out != null && !hasSuffix(out, ".csv") && !hasSuffix(out, ".json")) {
+            throw new SetupException("--out must end in .csv or .json");
+        }
+        try (Ledger ledger = Ledger.open(common.dir());
+                var visit = new Visit(ledger, ledger.memberFor(account))) {
+            var file = new StatementFile(fetch(ledger, visit));
+            if (out != null) {
+                write(out, file, ledger.genesis());
+            } else if (csv || common.json()) {
+                common.printVerbatim(csv ? file.toCsv() : file.toJson(ledger.genesis()));
+            } else {
+                common.printVerbatim(summary(file.statement()) + "\n\n" + table(file.statement()) + "\n");
+            }
+            return ExitCode.DONE;
+        }
+    }
+
+    static String summary(AccountStatement statement) {
+        int entries = statement.entries().size();
+        return "Account %d from %s until %s UTC: %,d %s, and none is missing.%nIt opens with %s and closes with %s."
+                .formatted(
+                        statement.number(),
+                        EntryRows.time(statement.fromMillis()),
+                        EntryRows.time(statement.toMillis()),
+                        entries,
+                        entries == 1 ? "entry" : "entries",
+                        inWords(statement.opening(), statement),
+                        inWords(statement.closing(), statement));
+    }
+
+    private AccountStatement fetch(Ledger ledger, Visit visit) {
+        long toMillis = to == null ? Long.MAX_VALUE : Moment.any(to).toEpochMilli();
+        long fromMillis = from == null
+                ? Math.min(ledger.genesis().createdMillis(), toMillis)
+                : Moment.any(from).toEpochMilli();
+        if (fromMillis > toMillis) {
+            throw new SetupException("--to lies before --from");
+        }
+        // Only some executors keep the index, so it dials them all from the start.
+        var _ = visit.client();
+        return visit.read(timeout.duration(), (client, left) -> client.statement(account, fromMillis, toMillis, left))
+                .orElseThrow(() -> new TradeException(TradeException.Reason.UNANSWERED, EntryRows.unserved(ledger)))
+                .orElseThrow(() ->
+                        new TradeException(TradeException.Reason.UNKNOWN_ACCOUNT, "there is no account " + account));
+    }
+
+    private void write(Path path, StatementFile file, Genesis genesis) {
+        try {
+            WholeFile.write(path, hasSuffix(path, ".csv") ? file.toCsv() : file.toJson(genesis));
+        } catch (IOException e) {
+            throw new SetupException("cannot write " + path + ": " + e, e);
+        }
+        common.print(
+                file.putSummary(JsonNodeFactory.instance.objectNode())
+                        .put("entries", file.statement().entries().size())
+                        .put("file", path.toString()),
+                summary(file.statement()) + "\nThe statement and its proof are in " + path + ".");
+    }
+
+    private static Table table(AccountStatement statement) {
+        int scale = statement.scale();
+        var table = new Table()
+                .setRight(3, 4, 5)
+                .row("Time (UTC)", "Kind", "With", "Amount", "Balance", "Held", "Transaction");
+        boundary(table, "opening", statement.fromMillis(), statement.opening(), scale);
+        for (Entry entry : statement.entries()) {
+            table.row(
+                    EntryRows.time(entry.timeMillis()),
+                    entry.kind(),
+                    EntryRows.counterparty(entry),
+                    EntryRows.change(entry.amount(), scale),
+                    Amounts.grouped(entry.balance(), scale),
+                    Amounts.grouped(entry.held(), scale),
+                    entry.transaction().id());
+        }
+        boundary(table, "closing", statement.toMillis(), statement.closing(), scale);
+        return table;
+    }
+
+    private static void boundary(Table table, String name, long millis, AccountStatement.Position position, int scale) {
+        table.row(
+                EntryRows.time(millis),
+                name,
+                "",
+                "",
+                Amounts.grouped(position.balance(), scale),
+                Amounts.grouped(position.held(), scale),
+                "");
+    }
+
+    private static String inWords(AccountStatement.Position position, AccountStatement statement) {
+        String held =
+                position.held() == 0 ? "" : " (and " + Amounts.grouped(position.held(), statement.scale()) + " held)";
+        return Amounts.grouped(position.balance(), statement.scale()) + " " + statement.assetId() + held;
+    }
+
+    private static boolean hasSuffix(Path file, String suffix) {
+        return file.toString().toLowerCase(Locale.ROOT).endsWith(suffix);
+    }
+}

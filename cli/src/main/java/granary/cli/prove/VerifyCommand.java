@@ -1,0 +1,65 @@
+package granary.cli.prove;
+
+import granary.cli.terminal.CommonOptions;
+import granary.client.OperationFields;
+import granary.client.PaymentFile;
+import granary.client.ReceiptFile;
+import granary.client.StatementFile;
+import granary.client.trade.Sentences;
+import granary.protocol.state.Receipt;
+import granary.protocol.transaction.Operation;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import tools.jackson.databind.node.JsonNodeFactory;
+
+@Command(name = "verify", description = "Check a receipt or a statement, with no network.")
+public final class VerifyCommand implements Callable<Integer> {
+    @Mixin
+    CommonOptions common;
+
+    @Mixin
+    OfflineCheck check;
+
+    @Override
+    public Integer call() {
+        if (StatementFile.isOne(check.text())) {
+            return check.run(common, StatementFile::check, (file, _) -> describe(file));
+        }
+        if (PaymentFile.isOne(check.text())) {
+            return check.run(common, PaymentFile::check, (file, _) -> ReceiptCommand.describe(file));
+        }
+        return check.run(common, ReceiptFile::check, (file, _) -> describe(file));
+    }
+
+    private static OfflineCheck.Proven describe(StatementFile file) {
+        var fields = new LinkedHashMap<String, Object>();
+        file.putSummary(JsonNodeFactory.instance.objectNode()).forEachEntry(fields::put);
+        fields.put("entries", file.statement().entries().size());
+        return new OfflineCheck.Proven(fields, StatementCommand.summary(file.statement()));
+    }
+
+    private static OfflineCheck.Proven describe(ReceiptFile file) {
+        Receipt receipt = file.receipt();
+        List<Operation> operations = file.transaction().body().operations();
+        var fields = new LinkedHashMap<String, Object>();
+        fields.put("id", receipt.key().id().toString());
+        fields.put("outcome", file.outcome().toString());
+        fields.put("height", receipt.height());
+        fields.put("position", receipt.position());
+        fields.put("operations", operations.stream().map(OperationFields::of).toList());
+
+        var lines = new ArrayList<String>();
+        lines.add("Transaction %s: %s at height %d, position %d."
+                .formatted(receipt.key().id(), file.outcome(), receipt.height(), receipt.position()));
+        operations.forEach(operation -> lines.add("  " + Sentences.BARE.of(operation)));
+        lines.add("Signed by %d orderers and %d executors."
+                .formatted(
+                        receipt.seal().finalization().voters().count(),
+                        receipt.seal().executors().count()));
+        return new OfflineCheck.Proven(fields, String.join("\n", lines));
+    }
+}

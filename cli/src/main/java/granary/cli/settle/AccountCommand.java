@@ -1,0 +1,243 @@
+package granary.cli.settle;
+
+import granary.cli.folder.Enquiry;
+import granary.cli.folder.KeyNames;
+import granary.cli.folder.MemberOption;
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.Table;
+import granary.cli.terminal.TimeoutOption;
+import granary.client.OperationFields;
+import granary.client.trade.Amounts;
+import granary.client.trade.Dossier;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.register.Account;
+import granary.protocol.transaction.AccountStatus;
+import granary.protocol.transaction.Keyring;
+import granary.runtime.SetupException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+        name = "account",
+        description = "Open, freeze, thaw, close, rekey and show accounts.",
+        synopsisSubcommandLabel = "COMMAND",
+        footer = {
+            "",
+            "Examples:",
+            "  granary account open --member 'Bank 1' --asset USD@40 --owner farmer",
+            "  granary account rekey 10030 --owner ann --owner bob --owner cy --threshold 2",
+            "  granary account freeze 10030"
+        },
+        subcommands = {
+            AccountCommand.Open.class,
+            AccountCommand.Show.class,
+            AccountCommand.Freeze.class,
+            AccountCommand.Thaw.class,
+            AccountCommand.Close.class,
+            AccountCommand.Rekey.class
+        })
+public final class AccountCommand {
+    @Mixin
+    CommonOptions common;
+
+    /** The keys that an account is to have. */
+    static final class Owners {
+        @Option(
+                names = "--owner",
+                paramLabel = "KEY",
+                description = "A key to control it: a name, or a public key. Up to 8.")
+        private List<String> owners = new ArrayList<>();
+
+        @Option(names = "--threshold", paramLabel = "M", description = "With several owners, how many must sign.")
+        private @Nullable Integer threshold;
+
+        ObjectNode fields(List<PublicKey> keys) {
+            if (threshold == null && keys.size() > 1) {
+                throw new SetupException("say with --threshold how many of the " + keys.size() + " owners must sign");
+            }
+            return OperationFields.of(new Keyring(threshold == null ? 1 : threshold, keys));
+        }
+    }
+
+    @Command(
+            name = "open",
+            description =
+                    "Open an account for one asset. Its member signs. With no --owner, the folder's own key controls it.")
+    static final class Open implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Option(
+                names = "--asset",
+                required = true,
+                paramLabel = "ASSET",
+                description = "What it holds: CODE@MEMBER, or UNIT.")
+        String asset;
+
+        @Mixin
+        MemberOption member;
+
+        @Mixin
+        Owners owners;
+
+        @Mixin
+        Sending sending;
+
+        @Override
+        public Integer call() {
+            return sending.run(common, desk -> {
+                List<PublicKey> keys = desk.names().publicKeys(owners.owners);
+                long number = desk.dossier().nextAccount(member.orSelf(desk.ledger()));
+                return Sending.operation("open-account")
+                        .put("account", number)
+                        .put("asset", asset)
+                        .setAll(owners.fields(
+                                keys.isEmpty()
+                                        ? List.of(
+                                                desk.ledger().accountKey(number).publicKey())
+                                        : keys));
+            });
+        }
+    }
+
+    @Command(
+            name = "rekey",
+            description = "Give an account new keys. Its present ones sign, and its member too if it is frozen.")
+    static final class Rekey implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "A", description = "The account's number.")
+        long number;
+
+        @Mixin
+        Owners owners;
+
+        @Mixin
+        Sending sending;
+
+        @Override
+        public Integer call() {
+            if (owners.owners.isEmpty()) {
+                throw new SetupException("name the new keys with --owner");
+            }
+            return sending.run(
+                    common,
+                    desk -> Sending.operation("rekey")
+                            .put("account", number)
+                            .setAll(owners.fields(desk.names().publicKeys(owners.owners))));
+        }
+    }
+
+    abstract static class SetStatus implements Callable<Integer> {
+        private final AccountStatus status;
+
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "A", description = "The account's number.")
+        long number;
+
+        @Mixin
+        Sending sending;
+
+        SetStatus(AccountStatus status) {
+            this.status = status;
+        }
+
+        @Override
+        public Integer call() {
+            return sending.run(
+                    common,
+                    _ -> Sending.operation("set-status").put("account", number).put("status", status.toString()));
+        }
+    }
+
+    @Command(
+            name = "freeze",
+            description = "Stop it from paying and being paid. Its holds stay good. Its member signs.")
+    static final class Freeze extends SetStatus {
+        Freeze() {
+            super(AccountStatus.FROZEN);
+        }
+    }
+
+    @Command(name = "thaw", description = "End a freeze. Its member signs.")
+    static final class Thaw extends SetStatus {
+        Thaw() {
+            super(AccountStatus.OPEN);
+        }
+    }
+
+    @Command(name = "close", description = "Close an empty account, for good. Its member signs.")
+    static final class Close extends SetStatus {
+        Close() {
+            super(AccountStatus.CLOSED);
+        }
+    }
+
+    @Command(name = "show", description = "Read all of an account, proven.")
+    static final class Show implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "A", description = "The account's number.")
+        long number;
+
+        @Mixin
+        TimeoutOption timeout;
+
+        @Override
+        public Integer call() {
+            return Enquiry.run(common, timeout, this::show);
+        }
+
+        private void show(Dossier dossier) {
+            Account account = dossier.account(number);
+            int scale = dossier.scale(account.asset());
+            long height = dossier.proofOf(number).seal().height();
+            ObjectNode json = JsonNodeFactory.instance
+                    .objectNode()
+                    .put("account", number)
+                    .put("member", account.member())
+                    .put("asset", account.asset().toString())
+                    .put("status", account.status().toString())
+                    .put("balance", Amounts.format(account.balance(), scale))
+                    .put("held", Amounts.format(account.held(), scale))
+                    .put("issuer", account.issuer())
+                    .put("height", height)
+                    .setAll(OperationFields.of(account.keys()));
+            var table = new Table()
+                    .row("Account", number + (account.issuer() ? ", an issuer" : ""))
+                    .row(
+                            "Member",
+                            "%s (%d)"
+                                    .formatted(
+                                            dossier.genesis()
+                                                    .members()
+                                                    .get(account.member())
+                                                    .name(),
+                                            account.member()))
+                    .row("Status", account.status())
+                    .row("Balance", Amounts.grouped(account.balance(), scale) + " " + account.asset())
+                    .row("Held", Amounts.grouped(account.held(), scale) + " " + account.asset())
+                    .row(
+                            "Signed by",
+                            "%d of %d"
+                                    .formatted(
+                                            account.keys().threshold(),
+                                            account.keys().keys().size()));
+            var names = new KeyNames(common);
+            account.keys().keys().forEach(key -> table.row("", names.describe(key)));
+            common.print(json, table.row("Proven at", "height " + height).toString());
+        }
+    }
+}

@@ -1,0 +1,276 @@
+package granary.cli.settle;
+
+import granary.cli.folder.Enquiry;
+import granary.cli.folder.Ledger;
+import granary.cli.folder.MemberOption;
+import granary.cli.folder.Visit;
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.Deadline;
+import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.Table;
+import granary.cli.terminal.TimeoutOption;
+import granary.client.OperationFields;
+import granary.client.trade.Amounts;
+import granary.client.trade.Dossier;
+import granary.client.trade.Sentences;
+import granary.protocol.register.Asset;
+import granary.protocol.register.RecordKey;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Goods;
+import granary.runtime.SetupException;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.Callable;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+        name = "asset",
+        description = "Define, issue, redeem and show currencies and grain.",
+        synopsisSubcommandLabel = "COMMAND",
+        footer = {
+            "",
+            "An asset is written CODE@MEMBER, after the member that stands behind it. Examples:",
+            "  granary asset define USD@40 --currency 'US dollars' --scale 2 --issuer 40",
+            "  granary asset define HRW2-27@0 --commodity wheat --grade 'HRW 2' \\",
+            "      --crop-year 2027 --measure bushels --scale 3 --issuer 0",
+            "  granary asset issue USD@40 --to 10030 --amount 50000.00"
+        },
+        subcommands = {
+            AssetCommand.Define.class,
+            AssetCommand.Issue.class,
+            AssetCommand.Redeem.class,
+            AssetCommand.Show.class,
+            AssetCommand.ListAll.class
+        })
+public final class AssetCommand {
+    private static final String ASSET = "The asset, written CODE@MEMBER.";
+    private static final String AMOUNT = "A decimal amount, such as 12.50.";
+
+    @Mixin
+    CommonOptions common;
+
+    @Command(
+            name = "define",
+            description = "Define a currency, or grain of one grade and year. The member and the issuer sign.")
+    static final class Define implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "ASSET", description = ASSET)
+        String asset;
+
+        @Option(
+                names = "--issuer",
+                required = true,
+                paramLabel = "A",
+                description = "The member's account whose keys alone will issue and redeem it.")
+        long issuer;
+
+        @Option(names = "--scale", required = true, paramLabel = "N", description = "Decimal places, 0 to 9.")
+        int scale;
+
+        @Option(names = "--currency", paramLabel = "NAME", description = "For a currency: its name.")
+        @Nullable
+        String currency;
+
+        @Option(names = "--commodity", paramLabel = "NAME", description = "For grain: such as wheat.")
+        @Nullable
+        String commodity;
+
+        @Option(names = "--grade", paramLabel = "NAME", description = "For grain: such as 'HRW 2'.")
+        @Nullable
+        String grade;
+
+        @Option(names = "--crop-year", paramLabel = "YEAR", description = "For grain.")
+        @Nullable
+        Integer cropYear;
+
+        @Option(names = "--measure", paramLabel = "NAME", description = "For grain: such as bushels or tonnes.")
+        @Nullable
+        String measure;
+
+        @Mixin
+        Sending sending;
+
+        @Override
+        public Integer call() {
+            ObjectNode goods = OperationFields.of(goods());
+            return sending.run(
+                    common,
+                    _ -> Sending.operation("define-asset")
+                            .put("asset", asset)
+                            .put("issuer", issuer)
+                            .setAll(goods));
+        }
+
+        private Goods goods() {
+            if (currency != null && commodity == null && grade == null && cropYear == null && measure == null) {
+                return new Goods.Currency(currency, scale);
+            }
+            if (currency == null && commodity != null && grade != null && cropYear != null && measure != null) {
+                return new Goods.Grain(commodity, grade, cropYear, measure, scale);
+            }
+            throw new SetupException(
+                    "give either --currency, or all of --commodity, --grade, --crop-year and --measure");
+        }
+    }
+
+    @Command(name = "issue", description = "Put more of an asset into an account. The issuer signs.")
+    static final class Issue implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "ASSET", description = ASSET)
+        String asset;
+
+        @Option(names = "--to", required = true, paramLabel = "B", description = "The account that gets it.")
+        long to;
+
+        @Option(names = "--amount", required = true, paramLabel = "AMOUNT", description = AMOUNT)
+        String amount;
+
+        @Mixin
+        Sending sending;
+
+        @Override
+        public Integer call() {
+            return sending.run(
+                    common,
+                    _ -> Sending.operation("issue")
+                            .put("asset", asset)
+                            .put("to", to)
+                            .put("amount", amount));
+        }
+    }
+
+    @Command(name = "redeem", description = "Take some of an asset off the ledger. The holder and the issuer sign.")
+    static final class Redeem implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "ASSET", description = ASSET)
+        String asset;
+
+        @Option(names = "--from", required = true, paramLabel = "A", description = "The account that gives it up.")
+        long from;
+
+        @Option(names = "--amount", required = true, paramLabel = "AMOUNT", description = AMOUNT)
+        String amount;
+
+        @Mixin
+        Sending sending;
+
+        @Override
+        public Integer call() {
+            return sending.run(
+                    common,
+                    _ -> Sending.operation("redeem")
+                            .put("asset", asset)
+                            .put("from", from)
+                            .put("amount", amount));
+        }
+    }
+
+    @Command(name = "show", description = "Read an asset, and how much of it is issued, proven.")
+    static final class Show implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "ASSET", description = ASSET)
+        String text;
+
+        @Mixin
+        TimeoutOption timeout;
+
+        @Override
+        public Integer call() {
+            return Enquiry.run(common, timeout, this::show);
+        }
+
+        private void show(Dossier dossier) {
+            Asset asset = dossier.asset(AssetId.parse(text));
+            long height =
+                    dossier.proofOf(new RecordKey.OfAsset(asset.id())).seal().height();
+            String member = dossier.genesis().members().get(asset.id().member()).name();
+            var table = new Table()
+                    .row("Asset", asset.id())
+                    .row("Is", Sentences.of(asset.goods()))
+                    .row("Issuer", "account %d at %s".formatted(asset.issuer(), member))
+                    .row("Issued", Amounts.grouped(asset.issued(), asset.goods().scale()))
+                    .row("Proven at", "height " + height);
+            common.print(fields(asset).put("height", height), table.toString());
+        }
+    }
+
+    @Command(name = "list", description = "List the assets that members have defined, or that one has, proven.")
+    static final class ListAll implements Callable<Integer> {
+        private static final int READS_AT_ONCE = 32;
+
+        @Mixin
+        CommonOptions common;
+
+        @Mixin
+        MemberOption member;
+
+        @Mixin
+        TimeoutOption timeout;
+
+        @Override
+        public Integer call() {
+            try (Ledger ledger = Ledger.open(common.dir());
+                    var visit = new Visit(ledger, ledger.auditor())) {
+                OptionalInt only = member.given(ledger);
+                IntStream members = only.isPresent()
+                        ? only.stream()
+                        : IntStream.range(0, ledger.genesis().members().size());
+                List<Asset> assets = read(members, visit);
+                var table = new Table().row("ASSET", "ISSUED", "BY", "IS");
+                assets.forEach(asset -> table.row(
+                        asset.id(),
+                        Amounts.grouped(asset.issued(), asset.goods().scale()),
+                        ledger.genesis().members().get(asset.id().member()).name(),
+                        Sentences.of(asset.goods())));
+                common.print(
+                        Map.of(
+                                "assets",
+                                assets.stream().map(AssetCommand::fields).toList()),
+                        assets.isEmpty()
+                                ? "None yet. The founding accounts hold UNIT, which has no issuer."
+                                : table.toString());
+                return ExitCode.DONE;
+            }
+        }
+
+        private List<Asset> read(IntStream members, Visit visit) {
+            Deadline deadline = timeout.deadline();
+            return members.boxed()
+                    .gather(Gatherers.mapConcurrent(
+                            READS_AT_ONCE,
+                            number -> visit.proven(deadline, (client, left) -> client.catalogue(number, left))))
+                    .flatMap(reading -> reading.value().stream())
+                    .flatMap(catalogue -> catalogue.assets().stream())
+                    .gather(Gatherers.mapConcurrent(
+                            READS_AT_ONCE, id -> visit.proven(deadline, (client, left) -> client.asset(id, left))))
+                    .flatMap(reading -> reading.value().stream())
+                    .toList();
+        }
+    }
+
+    private static ObjectNode fields(Asset asset) {
+        return JsonNodeFactory.instance
+                .objectNode()
+                .put("asset", asset.id().toString())
+                .put("issuer", asset.issuer())
+                .put("issued", Amounts.format(asset.issued(), asset.goods().scale()))
+                .setAll(OperationFields.of(asset.goods()));
+    }
+}

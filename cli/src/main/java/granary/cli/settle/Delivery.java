@@ -1,0 +1,116 @@
+package granary.cli.settle;
+
+import granary.cli.folder.Ledger;
+import granary.cli.folder.RememberedFloor;
+import granary.cli.folder.Visit;
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.Deadline;
+import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.WholeFile;
+import granary.client.Answer;
+import granary.client.ReceiptFile;
+import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import granary.runtime.SetupException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Sends one order and reports what became of it.
+ *
+ * @param retry what the user must do to learn an outcome that is unknown
+ */
+record Delivery(
+        CommonOptions common, Ledger ledger, @Nullable Path receiptFile, String retry) {
+    int send(Order order, Visit visit, Deadline deadline) {
+        // Said first, so that whoever interrupts this command can still learn the outcome.
+        common.progress("Sending transaction " + order.transaction().key().id());
+        Answer answer = visit.submit(order.transaction(), deadline.remaining());
+        ObjectNode json = fields(answer.key().id(), answer.toString());
+        var lines = new ArrayList<>(List.of(answer + ": " + explain(answer)));
+        if (answer instanceof Answer.Saved saved) {
+            keep(order.transaction(), saved);
+            json.put("height", saved.height()).put("position", saved.position());
+        }
+        if (answer instanceof Answer.Settled) {
+            order.sentences().forEach(sentence -> lines.add("  " + sentence));
+            nameWhatWasMade(order.transaction(), json, lines);
+        }
+        common.print(json, String.join("\n", lines));
+        return switch (answer) {
+            case Answer.Settled _ -> ExitCode.DONE;
+            case Answer.Refused _, Answer.Expired _ -> ExitCode.REFUSED;
+            case Answer.Invalid _ -> ExitCode.BAD_INPUT;
+            case Answer.Unknown _ -> ExitCode.UNKNOWN;
+        };
+    }
+
+    /** This try sent nothing, but an earlier one with the same id may have. */
+    int unanswered(TransactionId id) {
+        common.print(
+                fields(id, "unknown"),
+                "unknown: the ledger did not answer in time. To go on, %s%n%s".formatted(retry, Visit.advice(ledger)));
+        return ExitCode.UNKNOWN;
+    }
+
+    /** Height and position stay null unless it was saved. */
+    private static ObjectNode fields(TransactionId id, String outcome) {
+        return JsonNodeFactory.instance
+                .objectNode()
+                .put("id", id.toString())
+                .put("outcome", outcome)
+                .putNull("height")
+                .putNull("position");
+    }
+
+    private static void nameWhatWasMade(Transaction transaction, ObjectNode json, List<String> lines) {
+        List<Operation> operations = transaction.body().operations();
+        for (int step = 0; step < operations.size(); step++) {
+            if (operations.get(step) instanceof Operation.OpenAccount opening) {
+                json.withArrayProperty("accounts").add(opening.account());
+            } else if (operations.get(step) instanceof Operation.PlaceHold) {
+                HoldId hold = HoldId.of(transaction.key(), step);
+                json.withArrayProperty("holds").add(hold.toString());
+                lines.add("The hold is " + hold);
+            }
+        }
+    }
+
+    private String explain(Answer answer) {
+        return switch (answer) {
+            case Answer.Settled settled ->
+                "final at height %d, position %d.".formatted(settled.height(), settled.position());
+            case Answer.Refused refused ->
+                "%s.%nThis one changed nothing. Final at height %d, position %d."
+                        .formatted(Refusals.explain(refused.outcome()), refused.height(), refused.position());
+            case Answer.Expired _ ->
+                "its window closed before it ran, so it never will. It must be signed anew, with a new id.";
+            case Answer.Invalid invalid -> invalid.fault().explanation() + ".";
+            case Answer.Unknown _ ->
+                "it may have run, or may yet. To find out, %s%n%s".formatted(retry, Visit.advice(ledger));
+        };
+    }
+
+    /** The outcome is final whatever happens to these files, so a failure here must not look like a failed transaction. */
+    private void keep(Transaction transaction, Answer.Saved saved) {
+        try {
+            new RememberedFloor(ledger.dir()).raise(saved.height());
+        } catch (SetupException e) {
+            common.progress("granary: " + e.getMessage() + ". A later balance may be older than this transaction.");
+        }
+        try {
+            if (receiptFile != null) {
+                WholeFile.write(receiptFile, new ReceiptFile(transaction, saved.receipt()).toJson(ledger.genesis()));
+            }
+        } catch (IOException e) {
+            common.progress("granary: cannot write the receipt: %s. To get it, %s".formatted(e, retry));
+        }
+    }
+}

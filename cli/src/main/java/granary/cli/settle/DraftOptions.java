@@ -1,0 +1,68 @@
+package granary.cli.settle;
+
+import granary.cli.folder.KeyNames;
+import granary.cli.terminal.Moment;
+import granary.client.Wallet;
+import granary.client.trade.Dossier;
+import granary.client.trade.Draft;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.TransactionId;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What a drafter decides besides the operations. */
+final class DraftOptions {
+    @Option(names = "--memo", paramLabel = "TEXT", description = "Words to go with it. Every member can read them.")
+    private String memo = "";
+
+    @Option(
+            names = "--at",
+            paramLabel = "TIME",
+            description = "When a draft's window opens (default: now), " + Moment.FORMS + ".")
+    private @Nullable String opens;
+
+    @Option(
+            names = "--signer",
+            paramLabel = "KEY",
+            description = "Of an account with several keys, one that is to sign: a name, or a public key. Repeatable.")
+    private List<String> signers = new ArrayList<>();
+
+    boolean liesAhead() {
+        return opens != null;
+    }
+
+    Bytes memo() {
+        return Bytes.wrap(memo.getBytes(StandardCharsets.UTF_8));
+    }
+
+    TransactionId newId(Genesis genesis) {
+        return newId(genesis, opens);
+    }
+
+    static TransactionId newId(Genesis genesis, @Nullable String opens) {
+        // A little earlier than now, so that it can run at once although ledger time lags.
+        long opensMillis = opens == null
+                ? System.currentTimeMillis() - genesis.timing().idSkewMillis()
+                : Moment.ahead(opens).toEpochMilli();
+        return Draft.idOpeningAt(genesis, opensMillis);
+    }
+
+    Draft draft(
+            TransactionId id,
+            List<Operation> operations,
+            Dossier dossier,
+            Wallet wallet,
+            KeyNames names,
+            List<PublicKey> atHand) {
+        List<PublicKey> preferred = Stream.concat(atHand.stream(), names.publicKeys(signers).stream())
+                .toList();
+        return Draft.of(id, operations, memo(), dossier, wallet, preferred);
+    }
+}

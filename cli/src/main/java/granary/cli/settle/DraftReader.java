@@ -1,0 +1,57 @@
+package granary.cli.settle;
+
+import granary.cli.folder.KeyNames;
+import granary.cli.folder.Ledger;
+import granary.cli.terminal.CommonOptions;
+import granary.client.KeyFolder;
+import granary.client.trade.Draft;
+import granary.client.trade.PlainWords;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.GenesisFile;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** How a party opens a draft: in its folder, or with nothing but genesis and a key. Neither uses the network. */
+final class DraftReader {
+    /** A checked draft, and those of the reader's keys that it may want. */
+    record Opened(Draft draft, List<Signer> keys) {
+        PlainWords words() {
+            return PlainWords.of(draft, keys.stream().map(Signer::publicKey).collect(Collectors.toSet()));
+        }
+    }
+
+    @Parameters(paramLabel = "FILE", description = "The draft.")
+    Path file;
+
+    @Option(names = "--genesis", paramLabel = "FILE", description = "The network's genesis file, if --dir has none.")
+    private @Nullable Path genesisFile;
+
+    @Option(
+            names = "--key",
+            paramLabel = "KEY",
+            description = "Your key: a name or a file (default: all of the folder's). Repeatable.")
+    private List<String> keys = new ArrayList<>();
+
+    Opened open(CommonOptions common) {
+        List<Signer> given = new KeyNames(common).signers(keys);
+        if (genesisFile != null) {
+            Draft draft = Drafts.read(file, GenesisFile.read(genesisFile));
+            return new Opened(draft, given.isEmpty() ? namedIn(draft, new KeyFolder(common.dir())) : given);
+        }
+        try (Ledger ledger = Ledger.open(common.dir())) {
+            Draft draft = Drafts.read(file, ledger.genesis());
+            return new Opened(draft, given.isEmpty() ? draft.signersIn(ledger.wallet()) : given);
+        }
+    }
+
+    private static List<Signer> namedIn(Draft draft, KeyFolder folder) {
+        return draft.body().signers().stream()
+                .flatMap(key -> folder.find(key).stream())
+                .toList();
+    }
+}

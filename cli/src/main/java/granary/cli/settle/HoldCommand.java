@@ -1,0 +1,221 @@
+package granary.cli.settle;
+
+import granary.cli.folder.Enquiry;
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.Moment;
+import granary.cli.terminal.Table;
+import granary.cli.terminal.TimeoutOption;
+import granary.client.OperationFields;
+import granary.client.trade.Amounts;
+import granary.client.trade.Dossier;
+import granary.protocol.register.Hold;
+import granary.protocol.register.RecordKey;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.Operation;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+        name = "hold",
+        description = "Set an amount aside for escrow or a lien, pay it out, or release it.",
+        synopsisSubcommandLabel = "COMMAND",
+        footer = {
+            "",
+            "Example:",
+            "  granary hold place --from 10030 --to 10035 --amount 900.00 --asset USD@40 \\",
+            "      --poster 10035 --releaser 10035 --expires +30d",
+            "  granary hold post HOLD --amount 250.00",
+            "  granary hold release HOLD"
+        },
+        subcommands = {
+            HoldCommand.Place.class,
+            HoldCommand.Post.class,
+            HoldCommand.Release.class,
+            HoldCommand.Show.class
+        })
+public final class HoldCommand {
+    private static final String HOLD = "The hold, as 'hold place' printed it.";
+
+    @Mixin
+    CommonOptions common;
+
+    @Command(name = "place", description = "Set an amount aside in one account for another. The payer signs.")
+    static final class Place implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Option(names = "--from", required = true, paramLabel = "A", description = "The account in which it is held.")
+        long from;
+
+        @Option(
+                names = "--to",
+                required = true,
+                paramLabel = "B",
+                description = "The only account to which it can be paid.")
+        long to;
+
+        @Option(
+                names = "--amount",
+                required = true,
+                paramLabel = "AMOUNT",
+                description = "A decimal amount, such as 12.50.")
+        String amount;
+
+        @Option(names = "--asset", required = true, paramLabel = "ASSET", description = "What both accounts hold.")
+        String asset;
+
+        @Option(
+                names = "--poster",
+                required = true,
+                paramLabel = "P",
+                description = "The account whose keys may pay it out.")
+        long poster;
+
+        @Option(
+                names = "--releaser",
+                required = true,
+                paramLabel = "R",
+                description = "The account whose keys may give it back.")
+        long releaser;
+
+        @Option(
+                names = "--expires",
+                paramLabel = "TIME",
+                description = "When it goes back by itself (default: never), " + Moment.FORMS + ".")
+        @Nullable
+        String expires;
+
+        @Mixin
+        Sending sending;
+
+        @Override
+        public Integer call() {
+            return sending.run(common, _ -> {
+                ObjectNode hold = Sending.operation("place-hold")
+                        .put("from", from)
+                        .put("to", to)
+                        .put("amount", amount)
+                        .put("asset", asset)
+                        .put("poster", poster)
+                        .put("releaser", releaser);
+                return expires == null
+                        ? hold
+                        : hold.put("expires", Moment.ahead(expires).toString());
+            });
+        }
+    }
+
+    @Command(name = "post", description = "Pay out some or all of a hold. Its poster signs. The rest stays held.")
+    static final class Post implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "HOLD", description = HOLD)
+        String id;
+
+        @Option(
+                names = "--amount",
+                paramLabel = "AMOUNT",
+                description = "A decimal amount (default: all that is left).")
+        @Nullable
+        String amount;
+
+        @Mixin
+        Sending sending;
+
+        @Override
+        public Integer call() {
+            return sending.run(common, desk -> {
+                Hold hold = desk.dossier().hold(HoldId.parse(id));
+                AssetId asset = desk.dossier().account(hold.terms().from()).asset();
+                // Of one that has ended nothing is left, and the ledger's refusal should say why.
+                long all = hold.state() == Hold.State.ACTIVE
+                        ? hold.remaining()
+                        : hold.terms().amount();
+                return Sending.operation("post-hold")
+                        .put("hold", id)
+                        .put("asset", asset.toString())
+                        .put(
+                                "amount",
+                                amount != null
+                                        ? amount
+                                        : Amounts.format(all, desk.dossier().scale(asset)));
+            });
+        }
+    }
+
+    @Command(name = "release", description = "Give back what is left of a hold. Its releaser signs.")
+    static final class Release implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "HOLD", description = HOLD)
+        String id;
+
+        @Mixin
+        Sending sending;
+
+        @Override
+        public Integer call() {
+            return sending.run(common, _ -> Sending.operation("release-hold").put("hold", id));
+        }
+    }
+
+    @Command(name = "show", description = "Read a hold, proven. One that has ended is on file for a day.")
+    static final class Show implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "HOLD", description = HOLD)
+        String id;
+
+        @Mixin
+        TimeoutOption timeout;
+
+        @Override
+        public Integer call() {
+            return Enquiry.run(common, timeout, this::show);
+        }
+
+        private void show(Dossier dossier) {
+            Hold hold = dossier.hold(HoldId.parse(id));
+            Operation.PlaceHold terms = hold.terms();
+            AssetId asset = dossier.account(terms.from()).asset();
+            int scale = dossier.scale(asset);
+            long height =
+                    dossier.proofOf(new RecordKey.OfHold(hold.id())).seal().height();
+            ObjectNode json = OperationFields.of(terms)
+                    .put("hold", hold.id().toString())
+                    .put("state", hold.state().toString())
+                    .put("asset", asset.toString())
+                    .put("amount", Amounts.format(terms.amount(), scale))
+                    .put("remaining", Amounts.format(hold.remaining(), scale))
+                    .put("height", height);
+            json.remove("type");
+            boolean expires = terms.expiresMillis() != Operation.PlaceHold.NEVER;
+            var table = new Table()
+                    .row("Hold", hold.id())
+                    .row("State", hold.state())
+                    .row(
+                            "Left",
+                            "%s of %s %s"
+                                    .formatted(
+                                            Amounts.grouped(hold.remaining(), scale),
+                                            Amounts.grouped(terms.amount(), scale),
+                                            asset))
+                    .row("Held", "in account %d, for account %d".formatted(terms.from(), terms.to()))
+                    .row("Poster", "account " + terms.poster())
+                    .row("Releaser", "account " + terms.releaser())
+                    .row("Expires", expires ? Instant.ofEpochMilli(terms.expiresMillis()) : "never")
+                    .row("Proven at", "height " + height);
+            common.print(json, table.toString());
+        }
+    }
+}

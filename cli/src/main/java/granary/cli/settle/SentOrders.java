@@ -1,0 +1,62 @@
+package granary.cli.settle;
+
+import granary.cli.terminal.WholeFile;
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import granary.runtime.SetupException;
+import granary.runtime.disk.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * What this folder's commands have sent, by id. A retry sends these very bytes. Made afresh they could differ, since the
+ * first try may have changed the keys, or taken the account number, that they were made from.
+ */
+record SentOrders(Path dir) {
+    /** An order, and the options that asked for it. */
+    record Sent(String request, Order order) {}
+
+    private record Stored(String request, List<String> sentences, byte[] transaction) {}
+
+    Optional<Sent> find(TransactionId id) {
+        if (Files.notExists(file(id))) {
+            return Optional.empty();
+        }
+        try {
+            Stored stored = JsonMapper.shared().readValue(WholeFile.read(file(id)), Stored.class);
+            var order = new Order(Transaction.parse(Bytes.wrap(stored.transaction())), stored.sentences());
+            return Optional.of(new Sent(stored.request(), order));
+        } catch (JacksonException | MalformedException e) {
+            throw new SetupException(file(id) + " is damaged, so nothing was sent", e);
+        }
+    }
+
+    /** On disk when it returns. */
+    void keep(String request, Order order) {
+        Path file = file(order.transaction().key().id());
+        var stored = new Stored(
+                request, order.sentences(), order.transaction().bytes().array());
+        try {
+            Files.createDirectories(folder());
+            WholeFile.write(file, JsonMapper.shared().writeValueAsString(stored) + "\n");
+            Folders.sync(dir);
+        } catch (IOException e) {
+            throw new SetupException("cannot write " + file + ", so nothing was sent: " + e, e);
+        }
+    }
+
+    private Path file(TransactionId id) {
+        return folder().resolve(id + ".json");
+    }
+
+    private Path folder() {
+        return dir.resolve("sent");
+    }
+}

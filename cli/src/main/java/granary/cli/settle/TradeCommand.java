@@ -1,0 +1,280 @@
+package granary.cli.settle;
+
+import granary.cli.folder.KeyNames;
+import granary.cli.folder.Ledger;
+import granary.cli.folder.Visit;
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.Deadline;
+import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.Moment;
+import granary.cli.terminal.TimeoutOption;
+import granary.cli.terminal.WholeFile;
+import granary.client.Answer;
+import granary.client.trade.Dossier;
+import granary.client.trade.Draft;
+import granary.client.trade.OperationJson;
+import granary.client.trade.PlainWords;
+import granary.client.trade.TradeException;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.state.Outcome;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.TransactionId;
+import granary.runtime.SetupException;
+import java.io.Console;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "trade",
+        description = "Several operations, signed by several parties, that settle together or not at all.",
+        synopsisSubcommandLabel = "COMMAND",
+        footer = {
+            "",
+            "One party drafts, each signs on its own machine and passes the file on, and any submits:",
+            "  granary trade draft terms.json --out trade.json --at +2h",
+            "  granary trade sign trade.json --genesis genesis.json --key farmer.key",
+            "  granary trade submit trade.json --wait --receipt receipt.json"
+        },
+        subcommands = {
+            TradeCommand.Write.class,
+            TradeCommand.Show.class,
+            TradeCommand.Sign.class,
+            TradeCommand.Submit.class,
+            TradeCommand.Renew.class
+        })
+public final class TradeCommand {
+    @Mixin
+    CommonOptions common;
+
+    @Command(
+            name = "draft",
+            description =
+                    "Check a list of operations against the ledger, and write the file that the parties will sign.",
+            footer = {
+                "",
+                "TERMS is a JSON list. docs/commands.md has every type of operation.",
+                "  [{\"type\": \"transfer\", \"from\": 10035, \"to\": 10036,",
+                "    \"amount\": \"5000\", \"asset\": \"HRW2-27@0\"},",
+                "   {\"type\": \"transfer\", \"from\": 10081, \"to\": 10080,",
+                "    \"amount\": \"31250.00\", \"asset\": \"USD@40\"}]"
+            })
+    static final class Write implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "TERMS", description = "The file with the operations.")
+        Path terms;
+
+        @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where the draft goes.")
+        Path out;
+
+        @Mixin
+        DraftOptions drafting;
+
+        @Mixin
+        TimeoutOption timeout;
+
+        @Override
+        public Integer call() {
+            try (Ledger ledger = Ledger.open(common.dir());
+                    var visit = new Visit(ledger, ledger.auditor())) {
+                TransactionId id = drafting.newId(ledger.genesis());
+                Dossier dossier = visit.dossier(timeout.deadline());
+                List<Operation> operations = OperationJson.read(WholeFile.read(terms), dossier);
+                Draft draft = drafting.draft(id, operations, dossier, ledger.wallet(), new KeyNames(common), List.of());
+                return Drafts.create(common, draft, out);
+            }
+        }
+    }
+
+    @Command(name = "show", description = "Check a draft and say in plain words what it does. It needs no network.")
+    static final class Show implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Mixin
+        DraftReader reader;
+
+        @Override
+        public Integer call() {
+            PlainWords words = reader.open(common).words();
+            common.print(words.toJson(), words.text());
+            return ExitCode.DONE;
+        }
+    }
+
+    @Command(
+            name = "sign",
+            description = "Show a draft, ask, and add your signatures to the file. It needs no network.")
+    static final class Sign implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Mixin
+        DraftReader reader;
+
+        @Option(names = "--yes", description = "Sign without being asked.")
+        boolean agreed;
+
+        @Override
+        public Integer call() {
+            DraftReader.Opened opened = reader.open(common);
+            Draft draft = opened.draft();
+            if (opened.keys().isEmpty()) {
+                throw new TradeException(
+                        TradeException.Reason.NOT_A_SIGNER,
+                        draft.body().signers().stream()
+                                .map(draft::nameOf)
+                                .collect(Collectors.joining(", ", "none of your keys is among this draft's: ", "")));
+            }
+            if (draft.closesMillis() < System.currentTimeMillis()) {
+                throw new SetupException("this draft's window closed at %s. For a new one: granary trade renew %s"
+                        .formatted(Instant.ofEpochMilli(draft.closesMillis()), reader.file));
+            }
+            Draft signed = draft.signedBy(opened.keys());
+            common.progress(opened.words().text() + "\n");
+            if (!agreed && !asked()) {
+                common.print(opened.words().toJson(), "Not signed.");
+                return ExitCode.REFUSED;
+            }
+            Drafts.write(signed, reader.file);
+            common.print(
+                    new DraftReader.Opened(signed, opened.keys()).words().toJson(),
+                    "Signed. " + Drafts.nextStep(signed, reader.file));
+            return ExitCode.DONE;
+        }
+
+        private static boolean asked() {
+            Console console = Optional.ofNullable(System.console())
+                    .filter(Console::isTerminal)
+                    .orElseThrow(() -> new SetupException(
+                            "there is no terminal at which to ask you. To sign the above, add --yes"));
+            return "yes"
+                    .equalsIgnoreCase(String.valueOf(console.readLine("Type yes to sign this: "))
+                            .strip());
+        }
+    }
+
+    @Command(
+            name = "submit",
+            description = "Send a draft that all have signed. Anybody may, and again: it runs at most once.")
+    static final class Submit implements Callable<Integer> {
+        private static final long CLOCK_CHECK_MILLIS = 1000;
+
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "FILE", description = "The draft.")
+        Path file;
+
+        @Option(names = "--wait", description = "If its window lies ahead, wait for it.")
+        boolean patient;
+
+        @Option(names = "--receipt", paramLabel = "FILE", description = "Write the receipt here, as JSON.")
+        @Nullable
+        Path receiptFile;
+
+        @Mixin
+        TimeoutOption timeout;
+
+        @Override
+        public Integer call() throws InterruptedException {
+            if (receiptFile != null) {
+                WholeFile.requireWritable(receiptFile);
+            }
+            try (Ledger ledger = Ledger.open(common.dir());
+                    var visit = new Visit(ledger, ledger.auditor())) {
+                Draft draft = Drafts.read(file, ledger.genesis());
+                Order order = Order.of(draft);
+                awaitWindow(draft.opensMillis());
+                return new Delivery(common, ledger, receiptFile, "submit this same file again.")
+                        .send(order, visit, timeout.deadline());
+            }
+        }
+
+        /** In short sleeps, because the machine may be suspended or its clock set meanwhile. */
+        private void awaitWindow(long opensMillis) throws InterruptedException {
+            if (opensMillis > System.currentTimeMillis()) {
+                Instant opens = Instant.ofEpochMilli(opensMillis);
+                if (!patient) {
+                    throw new SetupException("its window opens at " + opens + ". Submit it then, or add --wait");
+                }
+                common.progress("Waiting until " + opens + ".");
+            }
+            while (opensMillis > System.currentTimeMillis()) {
+                Thread.sleep(Math.clamp(opensMillis - System.currentTimeMillis(), 1, CLOCK_CHECK_MILLIS));
+            }
+        }
+    }
+
+    @Command(
+            name = "renew",
+            description =
+                    "Give a draft a new window, to be signed again, once the ledger proves that the old one moved nothing.")
+    static final class Renew implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "FILE", description = "The draft, which is replaced.")
+        Path file;
+
+        @Option(
+                names = "--at",
+                paramLabel = "TIME",
+                description = "When the new window opens (default: now), " + Moment.FORMS + ".")
+        @Nullable
+        String opens;
+
+        @Mixin
+        TimeoutOption timeout;
+
+        @Override
+        public Integer call() {
+            try (Ledger ledger = Ledger.open(common.dir());
+                    var visit = new Visit(ledger, ledger.auditor())) {
+                Draft old = Drafts.read(file, ledger.genesis());
+                TransactionId id = DraftOptions.newId(ledger.genesis(), opens);
+                if (old.closesMillis() >= System.currentTimeMillis()) {
+                    throw new SetupException("it can still run until %s, and with a second draft both might"
+                            .formatted(Instant.ofEpochMilli(old.closesMillis())));
+                }
+                Deadline deadline = timeout.deadline();
+                switch (visit.outcome(old.key(), deadline.remaining())) {
+                    case Answer.Refused refused
+                    when refused.outcome() == Outcome.CONFLICT ->
+                        throw new SetupException(
+                                "another transaction used its id, and may have done the same. Find out what it did");
+                    case Answer.Expired _, Answer.Refused _ -> {}
+                    case Answer.Settled settled ->
+                        throw new SetupException(
+                                "it settled at height " + settled.height() + ", so it needs no renewing");
+                    case Answer.Unknown _, Answer.Invalid _ ->
+                        throw new TradeException(
+                                TradeException.Reason.UNANSWERED, "the ledger did not say in time whether it ran");
+                }
+                return Drafts.replace(common, renewed(old.body(), id, visit.dossier(deadline), ledger), file);
+            }
+        }
+
+        /** It names the same keys, as far as the accounts still have them. */
+        private static Draft renewed(Body old, TransactionId id, Dossier dossier, Ledger ledger) {
+            Draft plain = Draft.of(id, old.operations(), old.memo(), dossier, ledger.wallet(), List.of());
+            boolean sameKeys =
+                    plain.parties().stream().allMatch(party -> party.keys().isSatisfiedBy(old.signers()));
+            List<PublicKey> kept = old.signers().stream()
+                    .filter(key -> !plain.signedForBy(key).isEmpty())
+                    .toList();
+            return sameKeys ? Draft.of(id, old.operations(), old.memo(), dossier, ledger.wallet(), kept) : plain;
+        }
+    }
+}

@@ -1,0 +1,8 @@
+/**
+ * The commands that change the ledger. {@code Sending} is the course that those with one operation all take, and {@code
+ * TradeCommand} is for those that several parties sign.
+ */
+@NullMarked
+package granary.cli.settle;
+
+import org.jspecify.annotations.NullMarked;

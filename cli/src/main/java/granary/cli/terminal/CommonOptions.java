@@ -1,0 +1,74 @@
+package granary.cli.terminal;
+
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The options that every command takes, before its name or after it, and the output that goes with them. */
+public final class CommonOptions {
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
+
+    @Option(names = "--dir", paramLabel = "DIR", description = "Where the local network lives (default: .granary).")
+    private @Nullable Path dir;
+
+    @Option(names = "--json", description = "Print one JSON object. Progress goes to standard error.")
+    private boolean json;
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            description = "Show this help.")
+    boolean help;
+
+    public Path dir() {
+        return givenDir().orElse(Path.of(".granary")).toAbsolutePath().normalize();
+    }
+
+    public Optional<Path> givenDir() {
+        return Optional.ofNullable(dir).or(() -> outer().flatMap(CommonOptions::givenDir));
+    }
+
+    public boolean json() {
+        return json || outer().map(CommonOptions::json).orElse(false);
+    }
+
+    /** The command's one result, in whichever form was asked for. */
+    public void print(Object result, String forPeople) {
+        PrintWriter out = command.commandLine().getOut();
+        out.println(json() ? JsonMapper.shared().writeValueAsString(result) : forPeople.stripTrailing());
+        out.flush();
+    }
+
+    /** For a result that has one form only, such as a file. */
+    public void printVerbatim(String text) {
+        PrintWriter out = command.commandLine().getOut();
+        out.print(text);
+        out.flush();
+    }
+
+    public void progress(String news) {
+        PrintWriter err = command.commandLine().getErr();
+        err.println(news);
+        err.flush();
+    }
+
+    public static Optional<CommonOptions> of(@Nullable CommandSpec command) {
+        return Stream.ofNullable(command)
+                .flatMap(spec -> spec.mixins().values().stream())
+                .map(CommandSpec::userObject)
+                .filter(CommonOptions.class::isInstance)
+                .map(CommonOptions.class::cast)
+                .findFirst();
+    }
+
+    private Optional<CommonOptions> outer() {
+        return of(command.parent());
+    }
+}

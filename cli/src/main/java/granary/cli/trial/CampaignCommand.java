@@ -1,0 +1,52 @@
+package granary.cli.trial;
+
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.testbed.campaign.Campaign;
+import granary.testbed.campaign.CampaignReport;
+import granary.testbed.local.NetworkPlan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "campaign",
+        description = "Put fresh networks through every fault and lie, under load. See docs/campaign.md.",
+        sortOptions = false)
+public final class CampaignCommand implements Callable<Integer> {
+    @Option(names = "--size", paramLabel = "small|full", description = "4/4/4 or 31/60/13 nodes (default: small).")
+    private NetworkPlan.Size size = NetworkPlan.Size.SMALL;
+
+    @Option(names = "--short", description = "Only the faults that strike several layers, and the lost quorums.")
+    private boolean isShort;
+
+    @Option(names = "--only", paramLabel = "NAME", split = ",", description = "Just these parts or scenarios.")
+    private List<String> only = new ArrayList<>();
+
+    @Option(names = "--out", paramLabel = "DIR", required = true, description = "Where the report and records go.")
+    private Path out;
+
+    @Mixin
+    CommonOptions common;
+
+    @Override
+    public Integer call() throws IOException {
+        Path folder = out.toAbsolutePath().normalize();
+        Path dir = common.givenDir().isPresent() ? common.dir() : folder.resolve("network");
+        try {
+            CampaignReport report = new Campaign(size, isShort, only, dir, folder).run(common::progress);
+            common.print(report.json(), report.markdown());
+            return report.passed() ? ExitCode.DONE : ExitCode.REFUSED;
+        } catch (TimeoutException e) {
+            common.print(Map.of("error", String.valueOf(e.getMessage())), "A part could not begin: " + e.getMessage());
+            return ExitCode.UNKNOWN;
+        }
+    }
+}

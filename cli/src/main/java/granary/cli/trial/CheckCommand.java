@@ -1,0 +1,45 @@
+package granary.cli.trial;
+
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.runtime.SetupException;
+import granary.testbed.history.HistoryChecker;
+import granary.testbed.history.Violation;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "check", description = "Judge the record that a benchmark left against the promises.")
+public final class CheckCommand implements Callable<Integer> {
+    @Mixin
+    CommonOptions common;
+
+    @Parameters(paramLabel = "FOLDER", description = "The benchmark's --out.")
+    private Path folder;
+
+    @Override
+    public Integer call() {
+        List<String> violations = judge().stream().map(Violation::toString).toList();
+        common.print(
+                new TreeMap<>(Map.of("violations", violations.size(), "violation_details", violations)),
+                violations.isEmpty() ? "The record breaks no promise." : String.join("\n", violations));
+        return violations.isEmpty() ? ExitCode.DONE : ExitCode.REFUSED;
+    }
+
+    private List<Violation> judge() {
+        try {
+            return HistoryChecker.check(folder);
+        } catch (NoSuchFileException e) {
+            throw new SetupException("there is no file " + e.getFile());
+        } catch (IOException e) {
+            throw new SetupException("cannot read the record: " + e.getMessage());
+        }
+    }
+}

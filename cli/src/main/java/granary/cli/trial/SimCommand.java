@@ -1,0 +1,115 @@
+package granary.cli.trial;
+
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.runtime.SetupException;
+import granary.testbed.sim.TracePrinter;
+import granary.testbed.sim.chaos.ChaosRun;
+import granary.testbed.sim.chaos.RunReport;
+import granary.testbed.sim.chaos.Sizes;
+import granary.testbed.sim.chaos.Sweep;
+import granary.testbed.sim.chaos.Watchdog;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "sim", description = "Run the ledger in the deterministic simulator, under faults drawn from a seed.")
+public final class SimCommand implements Callable<Integer> {
+    private static final long PROGRESS_NANOS = 5_000_000_000L;
+    private static final Duration OVERDUE = Duration.ofMinutes(1);
+
+    @Mixin
+    CommonOptions common;
+
+    @Option(names = "--seed", required = true, paramLabel = "S", description = "The first seed.")
+    long seed;
+
+    @Option(names = "--runs", paramLabel = "N", description = "How many consecutive seeds to run (default: 1).")
+    long runs = 1;
+
+    @Option(names = "--size", paramLabel = "SIZE", description = "small, between, full, or mixed (the default).")
+    Sizes sizes = Sizes.MIXED;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Runs at a time (default: one for each core).")
+    int threads = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--trace", description = "Print every message and fault of one run to standard error.")
+    boolean trace;
+
+    private long finished;
+    private long failed;
+    private long lastProgressNanos = System.nanoTime();
+
+    @Override
+    public Integer call() {
+        if (runs < 1 || threads < 1 || (trace && runs > 1)) {
+            throw new SetupException("--runs and --threads must be at least 1, and --trace is for a single run");
+        }
+        Sweep.Summary summary;
+        try (var watchdog = new Watchdog(OVERDUE, common::progress)) {
+            summary = Sweep.of(seed, runs, threads, watchdog.watching(this::run), this::onFinished);
+        }
+        common.print(asJson(summary), forPeople(summary));
+        return summary.failures().isEmpty() ? ExitCode.DONE : ExitCode.REFUSED;
+    }
+
+    private RunReport run(long runSeed) {
+        var run = new ChaosRun(runSeed, sizes);
+        if (trace) {
+            run.world().observe(new TracePrinter(run.world(), common::progress));
+        }
+        return run.run();
+    }
+
+    private void onFinished(RunReport report) {
+        finished++;
+        if (report.failure() != null) {
+            failed++;
+            common.progress(runs == 1 ? report.describeWithStack() : report.describe());
+        }
+        if (System.nanoTime() - lastProgressNanos > PROGRESS_NANOS) {
+            lastProgressNanos = System.nanoTime();
+            common.progress("%,d of %,d runs, %,d violations".formatted(finished, runs, failed));
+        }
+    }
+
+    private static Map<String, Object> asJson(Sweep.Summary summary) {
+        var json = new LinkedHashMap<String, Object>();
+        json.put("runs", summary.runs());
+        json.put("violations", summary.failures().size());
+        json.put("trace_hash", HexFormat.of().toHexDigits(summary.traceHash()));
+        json.put(
+                "failed_seeds", summary.failures().stream().map(RunReport::seed).toList());
+        json.put("events", summary.events());
+        json.put("simulated_seconds", summary.simulatedMillis() / 1000);
+        json.put("sizes", summary.sizes());
+        json.put("faults", summary.fired());
+        json.put("answers", summary.answers());
+        json.put("counters", summary.counters());
+        return json;
+    }
+
+    private static String forPeople(Sweep.Summary summary) {
+        return table("Sizes", summary.sizes())
+                + table("Faults that fired", summary.fired())
+                + table("Answers to clients", summary.answers())
+                + "%,d runs, %,d simulated seconds, %,d violations. Trace hash %016x."
+                        .formatted(
+                                summary.runs(),
+                                summary.simulatedMillis() / 1000,
+                                summary.failures().size(),
+                                summary.traceHash());
+    }
+
+    private static String table(String title, Map<String, Long> counts) {
+        return counts.entrySet().stream()
+                .map(count -> "  %,14d  %s%n".formatted(count.getValue(), count.getKey()))
+                .collect(Collectors.joining("", title + "\n", "\n"));
+    }
+}

@@ -1,0 +1,94 @@
+package granary.cli.trial;
+
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.runtime.SetupException;
+import granary.testbed.local.Launcher;
+import granary.testbed.local.NetworkPlan;
+import granary.testbed.local.Trial;
+import granary.testbed.local.TrialHost;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "trial",
+        description = "Turn a list of hosts into a folder for each. See docs/bench.md.",
+        sortOptions = false)
+public final class TrialCommand implements Callable<Integer> {
+    @Mixin
+    CommonOptions common;
+
+    @Parameters(paramLabel = "HOSTS", description = "A CSV file: name,address,ordering,storage,execution.")
+    Path hostsFile;
+
+    @Option(names = "--out", required = true, paramLabel = "DIR", description = "A new folder, for the hosts' folders.")
+    Path out;
+
+    @Option(names = "--accounts", paramLabel = "N", description = "How many accounts (default: 2000000).")
+    int accounts = 2_000_000;
+
+    @Option(names = "--opening-balance", paramLabel = "N", description = "Of each account (default: 10^12).")
+    long openingBalance = 1_000_000_000_000L;
+
+    @Option(
+            names = "--signing",
+            paramLabel = "each|shared",
+            description = "A key for each account (the default), or for each member.")
+    NetworkPlan.Signing signing = NetworkPlan.Signing.EACH;
+
+    @Option(
+            names = "--first-port",
+            paramLabel = "N",
+            description = "The nodes take the ports from here up (default: 7001). 0 finds free ones on this machine.")
+    int firstPort = 7001;
+
+    @Option(names = "--liars", description = "Run the testbed's nodes, which 'node lie' can turn.")
+    boolean liars;
+
+    @Override
+    public Integer call() {
+        List<TrialHost> hosts = TrialHost.readAll(hostsFile);
+        var plan = new NetworkPlan(TrialHost.sizeOf(hosts), accounts, openingBalance, signing, false);
+        var trial = new Trial(hosts, plan, liars ? Launcher.TESTBED : Launcher.PRODUCTION);
+        Genesis genesis;
+        try {
+            genesis = trial.found(out, firstPort);
+        } catch (IOException e) {
+            throw new SetupException("cannot write the folders: " + e, e);
+        }
+        genesis.ownershipWarnings().forEach(warning -> common.progress("Warning: " + warning));
+        var nodes = new LinkedHashMap<String, List<String>>();
+        hosts.forEach(host -> nodes.put(host.name(), words(trial.nodesOf(host))));
+        List<String> dispersers = words(genesis.disperserRanking().subList(0, genesis.preferredDispersers()));
+        common.print(
+                new TreeMap<>(Map.of("hosts", nodes, "preferred_dispersers", dispersers)),
+                forPeople(nodes, dispersers));
+        return ExitCode.DONE;
+    }
+
+    private String forPeople(Map<String, List<String>> nodes, List<String> dispersers) {
+        var text = new StringBuilder();
+        nodes.forEach((host, own) ->
+                text.append("  %-12s  %s%n".formatted(host, own.isEmpty() ? "load" : String.join(" ", own))));
+        return text + """
+
+                Clients prefer the dispersers %s.
+                Copy each folder of %s to its host, and there run: granary up --dir FOLDER
+                """.formatted(String.join(" ", dispersers), out);
+    }
+
+    private static List<String> words(List<NodeId> nodes) {
+        return nodes.stream().map(NodeId::toString).toList();
+    }
+}
