@@ -33,5 +33,7 @@ Transactions are signed just before they are sent, 512 to a sync, with one signa
 filed strictly one after another, because a restart reads them until the first that is missing. Up to 16 are out at once.
 Checking reads founding accounts 1,024 at a time where the file names many of them, and other accounts singly.
 
-On a small network, on a machine that was very busy with other work, 100,000 rows from 5 payers to founding accounts among
-200,000 took 17 s in all, 7 s of it sending. The folder then held 92 MB, mostly receipts.
+Measured on a small network, on a machine that was busy with other work: 100,000 rows from 5 payers to 9,000 founding
+accounts took 7 s from start to end, 3 s of it sending. Running the finished file again took 8 s, since it reads back every
+transaction and receipt. A run of that size leaves about 90 MB. The same file was interrupted once and killed three times in
+mid-flow, and the payers' balances came out exact. Files that name many opened accounts were not timed.

@@ -60,6 +60,7 @@ class CeremonyIT {
         assertThat(awaitReady().valueStream().mapToLong(CeremonyIT::diskLosses)).containsOnly(0L);
 
         membersSpendWithTheirOwnKeysAlone();
+        whatTwoMembersMustSignGoesFromFolderToFolder();
         aLostMachineIsReplaced(NodeId.ordering(1));
         aRestoredOrdererIsFenced(NodeId.ordering(2));
         assertThat(transfer("silo", "--from 6 --to 4 --amount 1", ExitCode.DONE))
@@ -110,6 +111,25 @@ class CeremonyIT {
                         .get("balance")
                         .asLong())
                 .isEqualTo(1320);
+    }
+
+    private void whatTwoMembersMustSignGoesFromFolderToFolder() {
+        String bank = " --timeout 150 --dir ~/bank";
+        String mill = " --timeout 150 --dir ~/mill";
+        granary("asset define USD@0 --currency dollars --scale 2 --issuer 0" + bank);
+        long cash =
+                granary("account open --asset USD@0" + mill).at("/accounts/0").asLong();
+        granary("asset issue USD@0 --amount 9 --to " + cash + mill, ExitCode.BAD_INPUT);
+        granary("account freeze " + cash + bank, ExitCode.BAD_INPUT);
+        granary("asset issue USD@0 --amount 9 --to " + cash + bank);
+
+        granary("asset redeem USD@0 --amount 2.50 --draft ~/redeem.json --from " + cash + mill);
+        granary("trade sign ~/redeem.json --yes --dir ~/mill");
+        granary("trade submit ~/redeem.json" + mill, ExitCode.BAD_INPUT);
+        granary("trade sign ~/redeem.json --yes --dir ~/bank");
+        granary("trade submit ~/redeem.json" + mill);
+
+        assertThat(granary("balance " + cash + mill).get("balance").asLong()).isEqualTo(650);
     }
 
     private void aLostMachineIsReplaced(NodeId orderer) throws IOException {
