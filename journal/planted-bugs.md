@@ -74,6 +74,16 @@ means that something the storm waited for never came. Seeds shift with any chang
 | moved-row-breaks-its-chain | none in 10 | `AccountRulesTest.rowThatMovesInTheMiddleOfABlockKeepsOneChain` |
 | large-origins-share-ids | none in 10 | `AccountRulesTest.everyKindOfOriginUsesAnIdOnceAndOnlyItsOwn` |
 
+## Against statements and feeds (20 storms each)
+
+| Bug | First storm that fails | Named tests that fail |
+|---|---|---|
+| checkpoint-outruns-index | none in 20 | `KeeperRecoveryTest.powerCutsLeaveNoHole` |
+| feed-tail-unchecked | seed 10, `RightReads` | `FalseKeepersTest.isCaughtInAFeedAndInAStatementAndTheTruthStillArrives` |
+| index-takes-unchecked-slices | none in 20 | `KeeperRecoveryTest.afterASnapshotItServesWhatItHasAndFillsInTheRestPastALyingTeacher` |
+| keeper-serves-across-hole | seed 1, `FairBlame` | `KeeperRecoveryTest.afterASnapshotItServesWhatItHasAndFillsInTheRestPastALyingTeacher` |
+| statement-hashes-unchecked | none in 20 | `FalseKeepersTest.isCaughtInAFeedAndInAStatementAndTheTruthStillArrives` |
+
 ## What it showed
 
 - `full-batch-waits` had survived storage's own tests, and survived the first test written for it. That test spent the
