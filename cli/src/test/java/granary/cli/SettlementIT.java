@@ -109,6 +109,7 @@ class SettlementIT {
         granary.run("transfer --from %d --to %d --amount 1.5", cash, payee).wasBadInput("give --asset too");
         granary.run("transfer --from %s --to %d --amount 1 --asset %s", stranger, cash, USD)
                 .wasBadInput("does not have the key", "--draft");
+        granary.run("account rekey %d --owner %s", cash, "0".repeat(64)).wasBadInput("nobody's public key");
         granary.run("asset issue UNIT --to 5 --amount 1").wasBadInput("has no issuer");
         granary.run("trade draft ~/broken.json --out ~/never.json").wasBadInput("broken JSON at line 2");
         granary.run("hold release 1.%s.0", idAt(0)).wasBadInput("there is no hold");

@@ -5,10 +5,12 @@ import granary.client.KeyFolder;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import granary.runtime.NodeFiles;
+import granary.runtime.SetupException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /** The ways to name a key on the command line. */
 public record KeyNames(KeyFolder folder) {
@@ -25,7 +27,7 @@ public record KeyNames(KeyFolder folder) {
     public List<PublicKey> publicKeys(List<String> words) {
         return words.stream()
                 .map(word -> word.matches("\\p{XDigit}{64}")
-                        ? PublicKey.of(HexFormat.of().parseHex(word))
+                        ? typed(word)
                         : signer(word).publicKey())
                 .toList();
     }
@@ -37,6 +39,15 @@ public record KeyNames(KeyFolder folder) {
                 .map(named -> key + " (" + named.getKey() + ")")
                 .findFirst()
                 .orElse(key.toString());
+    }
+
+    /** An account that is given a mistyped key is lost for good. Fifteen such keys in sixteen are no key at all. */
+    private static PublicKey typed(String hexadecimal) {
+        byte[] bytes = HexFormat.of().parseHex(hexadecimal);
+        if (!Ed25519.validatePublicKeyFull(bytes, 0)) {
+            throw new SetupException(hexadecimal + " is nobody's public key. Was it copied exactly?");
+        }
+        return PublicKey.of(bytes);
     }
 
     private Signer signer(String word) {

@@ -149,7 +149,7 @@ public final class PayCommand implements Callable<Integer> {
 
         private boolean send(List<Vetting.Vetted> vetted, Tally tally) {
             runs.note(name, false);
-            common.progress("Run %s: %,d rows, all checked, of which %,d remain."
+            common.progress("Run %s: the file is sound. Rows: %,d. Still to pay: %,d."
                     .formatted(name, tally.rows(), vetted.size() + tally.unknown()));
             var progress =
                     new Progress(common, tally.settled() + tally.refusals().size(), tally.rows());
