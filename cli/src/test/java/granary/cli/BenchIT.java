@@ -120,6 +120,17 @@ class BenchIT {
             assertThat(summary.get("signatures").asInt())
                     .isLessThan(summary.get("offered").asInt());
             assertThat(granary("balance 1")).as(err::toString).isZero();
+
+            assertThat(granary("account freeze 3")).as(err::toString).isZero();
+            summary = bench("--rate 100 --duration 4 --dump 1:3:50 --trades-per-second 30");
+
+            assertThat(summary.get("outcomes").get("refused:account-frozen").asInt())
+                    .isPositive();
+            for (String figure : List.of("settled", "record_reads", "feed_entries", "statements")) {
+                assertThat(summary.get("side_load").get(figure).asInt())
+                        .as(figure)
+                        .isPositive();
+            }
         } finally {
             granary("down");
         }

@@ -92,6 +92,12 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--reads-per-second", paramLabel = "N", description = "Verified reads (default: 200).")
     private double readsPerSecond = 200;
 
+    @Option(
+            names = "--trades-per-second",
+            paramLabel = "N",
+            description = "A side load of trades, holds, account changes, feeds and statements (default: none).")
+    private double tradesPerSecond;
+
     @Option(names = "--bytes", paramLabel = "N", description = "The size of each signed transaction (default: 500).")
     private int bytes = 500;
 
@@ -163,6 +169,7 @@ public final class BenchCommand implements Callable<Integer> {
                 Optional.ofNullable(faults),
                 Optional.ofNullable(warmUp),
                 readsPerSecond,
+                tradesPerSecond,
                 bytes,
                 Duration.ofSeconds(patienceSeconds));
     }

@@ -65,9 +65,10 @@ public final class Bench {
         try (Venue venue = Venue.choose(options)) {
             if (venue.isFresh()
                     || options.faults().isPresent()
+                    || options.tradesPerSecond() > 0
                     || !(options.source() instanceof BenchOptions.Generated)) {
                 throw new SetupException(
-                        "--share needs a network that is running in --dir, a generated load, and no --faults");
+                        "--share needs a network that is running in --dir, a generated load, and no --faults or --trades-per-second");
             }
             progress.accept("preparing the load");
             Programme programme = Programme.of(options, venue, rendezvous.share());
@@ -81,7 +82,7 @@ public final class Bench {
         }
     }
 
-    private RunRecord perform(Programme programme, Venue venue) throws TimeoutException {
+    private RunRecord perform(Programme programme, Venue venue) throws TimeoutException, IOException {
         progress.accept(venue.isFresh() ? "starting a fresh network" : "using the network running in " + options.dir());
         venue.open();
         try (var members = new Members(venue.network(), Share.ALL, options.transactionBytes())) {

@@ -12,6 +12,7 @@ import java.util.Optional;
  * What to run.
  *
  * @param warmUpSeconds empty to choose by the network's size
+ * @param tradesPerSecond of the side load, or 0 for none
  * @param patience how long to wait for one more outcome, once the load and the faults are over
  */
 public record BenchOptions(
@@ -22,6 +23,7 @@ public record BenchOptions(
         Optional<Path> faults,
         Optional<Double> warmUpSeconds,
         double readsPerSecond,
+        double tradesPerSecond,
         int transactionBytes,
         Duration patience) {
 
@@ -45,13 +47,13 @@ public record BenchOptions(
             Optional<NetworkPlan.Signing> signing,
             Optional<Boolean> indexed) {
 
-        NetworkPlan freshPlan() {
+        NetworkPlan freshPlan(boolean readsEntries) {
             return new NetworkPlan(
                     size.orElse(NetworkPlan.Size.SMALL),
                     accounts.orElse(2_000_000),
                     openingBalance.orElse(1_000_000_000_000L),
                     signing.orElse(NetworkPlan.Signing.EACH),
-                    indexed.orElse(false));
+                    indexed.orElse(readsEntries));
         }
 
         void requireMetBy(NetworkPlan running) {
@@ -78,6 +80,7 @@ public record BenchOptions(
         require(
                 transactionBytes >= MIN_TRANSACTION_BYTES && transactionBytes <= Transaction.MAX_BYTES,
                 "--bytes must be between " + MIN_TRANSACTION_BYTES + " and " + Transaction.MAX_BYTES);
+        require(tradesPerSecond >= 0 && tradesPerSecond <= 1000, "--trades-per-second must be between 0 and 1000");
         require(patience.isPositive(), "--patience must be above 0");
     }
 

@@ -120,7 +120,7 @@ public final class Merge {
                                 .max(Comparator.comparingLong(RunRecord.Balances::height))
                         : Optional.empty();
         Usage usage = Usage.joined(all(share -> share.end().usage()));
-        return new RunRecord.End(faults, shares.getFirst().end().notReady(), balances, roots(), usage);
+        return new RunRecord.End(faults, shares.getFirst().end().notReady(), balances, roots(), usage, new TreeMap<>());
     }
 
     private List<SignedRoots.Root> roots() {
@@ -132,11 +132,11 @@ public final class Merge {
 
     private List<String> witnessed() {
         var witness = new Witness();
-        long[] starting = shares.getFirst().start().balances().orElseThrow();
+        long[] starting = shares.getFirst().start().balances().orElseThrow().byAccount();
         for (ShareRecord share : shares) {
             share.violations().forEach(witness::report);
             share.sealedRoots().forEach(witness::seeSealedRoot);
-            if (!Arrays.equals(starting, share.start().balances().orElseThrow())) {
+            if (!Arrays.equals(starting, share.start().balances().orElseThrow().byAccount())) {
                 witness.report("share " + share.share() + " read other starting balances than the first");
             }
         }

@@ -10,6 +10,7 @@ import granary.testbed.bench.load.TangledLoad;
 import granary.testbed.bench.load.TraceFile;
 import granary.testbed.local.NetworkPlan;
 import java.util.List;
+import java.util.Set;
 
 /**
  * All that a run will do, read and checked before anything starts.
@@ -57,9 +58,9 @@ record Programme(Load load, long loadMicros, double warmUpSeconds, List<PlannedF
     }
 
     /** It climbs to the load's busiest rate, as a network that has run for a while would have seen. */
-    Load warmUp(int accounts, Share share) {
+    Load warmUp(int accounts, Share share, Set<Long> avoided) {
         return new LoadGenerator(accounts, -1, share)
-                .warmUp(Math.clamp(busiestRate(), MIN_WARM_UP_RATE, MAX_WARM_UP_RATE), warmUpSeconds);
+                .warmUp(Math.clamp(busiestRate(), MIN_WARM_UP_RATE, MAX_WARM_UP_RATE), warmUpSeconds, avoided);
     }
 
     private double busiestRate() {

@@ -5,6 +5,7 @@ import granary.client.NodeQueries;
 import granary.client.WholeState;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.register.Account;
 import granary.protocol.verify.Verifier;
 import granary.testbed.bench.drive.Driver;
 import granary.testbed.bench.drive.Members;
@@ -23,15 +24,21 @@ import granary.testbed.bench.measure.SignedRoots;
 import granary.testbed.bench.measure.TransferLog;
 import granary.testbed.bench.measure.Usage;
 import granary.testbed.bench.report.RunRecord;
+import granary.testbed.bench.side.SideLoad;
 import granary.testbed.local.LocalNetwork;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One run on a network that is up: warm up, load and break it, let it recover, and read what it holds at the end. */
@@ -56,6 +63,7 @@ final class Run {
     private final Meter meter;
     private final Saboteur saboteur;
     private volatile @Nullable FaultSchedule schedule;
+    private Optional<WholeState> sideLoadsStart = Optional.empty();
 
     Run(
             BenchOptions options,
@@ -77,7 +85,7 @@ final class Run {
         saboteur = new Saboteur(venue, meter, switchboard);
     }
 
-    RunRecord perform() throws TimeoutException {
+    RunRecord perform() throws TimeoutException, IOException {
         RunRecord.Start start = prepare();
         meter.begin();
         RunRecord record = perform(start, RunClock.startingNow());
@@ -87,23 +95,30 @@ final class Run {
     }
 
     /** Plays one share of the members, in step with the machines that play the others. */
-    ShareRecord perform(Rendezvous rendezvous) throws TimeoutException {
+    ShareRecord perform(Rendezvous rendezvous) throws TimeoutException, IOException {
         RunClock clock = RunClock.startingAt(rendezvous.zero());
         RunRecord record = perform(prepare(clock), clock);
         return ShareRecord.of(options, rendezvous, record, witness, meter.offsets());
     }
 
-    private RunRecord perform(RunRecord.Start start, RunClock clock) {
+    private RunRecord perform(RunRecord.Start start, RunClock clock) throws IOException {
         var queries = new NodeQueries(network.operator(), new Verifier(network.genesis(), Ed25519.SCHEME));
         var roots = new SignedRoots(queries, venue.isFresh() ? 1 : start.height());
-        RunRecord.Measured measured = measure(roots, clock);
+        Optional<SideLoad> side = sideLoadsStart.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new SideLoad(network, members, witness, clock, sideLoadsStart.get(), options.out()));
+        RunRecord.Measured measured = measure(roots, clock, side);
         List<ExecutedFault> faults = awaitFaults(clock, roots);
         List<NodeId> notReady = awaitRecovery(faults);
 
+        side.ifPresent(load -> load.awaitOutcomes(options.patience()));
         progress.accept("reading every balance");
-        Optional<RunRecord.Balances> balances = allAccounts();
+        Optional<RunRecord.Balances> balances = wholeState().map(this::balancesIn);
+        members.shareFloor();
+        SortedMap<String, Long> sideTally =
+                side.isEmpty() ? new TreeMap<>() : side.get().finish();
         collectRoots(roots, balances.map(RunRecord.Balances::height).orElse(0L));
-        var end = new RunRecord.End(faults, notReady, balances, roots.all(), meter.soFar(clock));
+        var end = new RunRecord.End(faults, notReady, balances, roots.all(), meter.soFar(clock), sideTally);
         return new RunRecord(
                 network.genesis(),
                 venue.plan(),
@@ -133,8 +148,9 @@ final class Run {
 
     private RunRecord.Start prepare(RunClock clock) throws TimeoutException {
         long warmUpMicros = Rendezvous.WARM_UP_ENDS_MICROS - (long) (programme.warmUpSeconds() * 1e6);
-        Load warmUp = programme.warmUp(venue.plan().accounts(), members.share());
-        RunRecord.Balances balances = startingBalances();
+        WholeState start = startingState();
+        Load warmUp = programme.warmUp(venue.plan().accounts(), members.share(), unusualAccounts(start));
+        RunRecord.Balances balances = balancesIn(start);
         Rendezvous.require("reading the starting balances", clock, warmUpMicros - Rendezvous.MAX_SKEW_MICROS);
         progress.accept("the warm-up begins in " + (warmUpMicros - clock.micros()) / 1_000_000 + " s");
         clock.sleepUntil(warmUpMicros);
@@ -148,7 +164,7 @@ final class Run {
         metering.join();
         members.shareFloor();
         clock.sleepUntil(0);
-        return new RunRecord.Start(members.highestFloor(), Optional.of(balances.byAccount()));
+        return new RunRecord.Start(members.highestFloor(), Optional.of(balances));
     }
 
     private void warmUp(Load thereAndBack) throws TimeoutException {
@@ -163,25 +179,36 @@ final class Run {
     private RunRecord.Start prepare() throws TimeoutException {
         int accounts = venue.plan().accounts();
         if (programme.warmUpSeconds() > 0 && accounts > 1) {
-            warmUp(programme.warmUp(accounts, Share.ALL));
+            warmUp(programme.warmUp(
+                    accounts, Share.ALL, venue.isFresh() ? Set.of() : unusualAccounts(startingState())));
         }
         if (saboteur.copyOlderDisks(director.map(Director::repertoire).orElse(programme.faults()))) {
             // The paused nodes catch up, and their disks move on from the copies.
             RunClock.startingNow().sleepUntil(SETTLE_MICROS);
         }
-        if (venue.isFresh()) {
+        if (venue.isFresh() && options.tradesPerSecond() == 0) {
             return new RunRecord.Start(members.highestFloor(), Optional.empty());
         }
-        RunRecord.Balances balances = startingBalances();
-        return new RunRecord.Start(balances.height(), Optional.of(balances.byAccount()));
+        WholeState start = startingState();
+        sideLoadsStart = Optional.of(start).filter(_ -> options.tradesPerSecond() > 0);
+        return new RunRecord.Start(start.height(), Optional.of(balancesIn(start)));
     }
 
-    private RunRecord.Balances startingBalances() throws TimeoutException {
+    /** Any account in the register may be frozen, or have keys that the load lacks. */
+    private static Set<Long> unusualAccounts(WholeState state) {
+        return state.records(Account.class).map(Account::number).collect(Collectors.toSet());
+    }
+
+    private RunRecord.Balances balancesIn(WholeState state) {
+        return RunRecord.Balances.of(state, network.keys());
+    }
+
+    private WholeState startingState() throws TimeoutException {
         progress.accept("reading the starting balances");
-        return allAccounts().orElseThrow(() -> new TimeoutException("the running network does not answer reads"));
+        return wholeState().orElseThrow(() -> new TimeoutException("the running network does not answer reads"));
     }
 
-    private RunRecord.Measured measure(SignedRoots roots, RunClock clock) {
+    private RunRecord.Measured measure(SignedRoots roots, RunClock clock, Optional<SideLoad> side) {
         // No member may read from before the start, where a warm-up transfer might not yet be undone.
         members.shareFloor();
         long signaturesBefore = members.signaturesMade();
@@ -191,6 +218,7 @@ final class Run {
         schedule = faults;
         driver.start();
         readers.start(readsPerSecond());
+        side.ifPresent(load -> load.start(options.tradesPerSecond()));
         faults.start(programme.faults());
         var period = new MeasuredPeriod(clock, driver, meter, () -> askForNewRoots(roots), progress);
         Programme played = programme;
@@ -205,6 +233,7 @@ final class Run {
         period.await(played, options.patience());
         driver.stop();
         readers.stop();
+        side.ifPresent(SideLoad::stopDrawing);
         Usage usage = meter.soFar(clock);
         long signatures = members.signaturesMade() - signaturesBefore;
         List<ReadRecord> reads = readers.finish();
@@ -242,14 +271,14 @@ final class Run {
                 .toList();
     }
 
-    private Optional<RunRecord.Balances> allAccounts() {
+    private Optional<WholeState> wholeState() {
         members.shareFloor();
         GranaryClient reader = members.client(members.share().index());
         try {
             WholeState reading = reader.wholeState(options.patience()).join();
             witness.seeSeal(reading.seal());
             reader.raiseFloor(reading.height());
-            return Optional.of(RunRecord.Balances.of(reading));
+            return Optional.of(reading);
         } catch (CompletionException e) {
             if (e.getCause() instanceof TimeoutException) {
                 return Optional.empty();

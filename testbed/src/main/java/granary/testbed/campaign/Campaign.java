@@ -32,7 +32,13 @@ public record Campaign(NetworkPlan.Size size, boolean isShort, List<String> only
     private static final int TRANSACTION_BYTES = 500;
     private static final Duration PATIENCE = Duration.ofMinutes(3);
 
-    private record Scale(int accounts, int rate, int readsPerSecond, double warmUpSeconds, Duration leastHold) {}
+    private record Scale(
+            int accounts,
+            int rate,
+            int readsPerSecond,
+            int tradesPerSecond,
+            double warmUpSeconds,
+            Duration leastHold) {}
 
     /**
      * Runs the parts one after another, also after one has failed.
@@ -76,11 +82,11 @@ public record Campaign(NetworkPlan.Size size, boolean isShort, List<String> only
 
     private Scale scale() {
         if (size == NetworkPlan.Size.FULL) {
-            return new Scale(2_000_000, 5000, 200, 30, Duration.ofSeconds(10));
+            return new Scale(2_000_000, 5000, 200, 20, 30, Duration.ofSeconds(10));
         }
         return isShort
-                ? new Scale(10_000, 50, 20, 2, Duration.ofSeconds(5))
-                : new Scale(100_000, 500, 200, 5, Duration.ofSeconds(8));
+                ? new Scale(10_000, 50, 20, 5, 2, Duration.ofSeconds(5))
+                : new Scale(100_000, 500, 200, 20, 5, Duration.ofSeconds(8));
     }
 
     private BenchOptions benchOptions(Part part) {
@@ -90,7 +96,7 @@ public record Campaign(NetworkPlan.Size size, boolean isShort, List<String> only
                 Optional.of(scale.accounts()),
                 Optional.of(OPENING_BALANCE),
                 Optional.of(NetworkPlan.Signing.EACH),
-                Optional.of(false));
+                Optional.of(true));
         return new BenchOptions(
                 dir,
                 out.resolve(part.name()),
@@ -99,12 +105,14 @@ public record Campaign(NetworkPlan.Size size, boolean isShort, List<String> only
                 Optional.empty(),
                 Optional.of(scale.warmUpSeconds()),
                 scale.readsPerSecond(),
+                scale.tradesPerSecond(),
                 TRANSACTION_BYTES,
                 PATIENCE);
     }
 
     private String setting() {
-        return "The %s network, %,d accounts, %,d transfers and %,d reads a second"
-                .formatted(size, scale().accounts(), scale().rate(), scale().readsPerSecond());
+        return "The %s network, %,d accounts, %,d transfers, %,d trades and %,d reads a second"
+                .formatted(
+                        size, scale().accounts(), scale().rate(), scale().tradesPerSecond(), scale().readsPerSecond());
     }
 }

@@ -60,12 +60,8 @@ final class Catalogue {
                 Stream.concat(Stream.of(together(WIPE)), storms().stream()).toList()));
     }
 
-    /** The load reads no feed and no statement, so a keeper would have nobody to lie to. */
     private List<Scenario> lies() {
-        return Arrays.stream(Lie.values())
-                .filter(lie -> lie != Lie.FALSE_ENTRIES)
-                .map(this::alone)
-                .toList();
+        return Arrays.stream(Lie.values()).map(this::alone).toList();
     }
 
     private List<Scenario> crashes() {

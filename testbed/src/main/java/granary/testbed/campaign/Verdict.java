@@ -2,6 +2,7 @@ package granary.testbed.campaign;
 
 import granary.testbed.bench.measure.TransferLog;
 import granary.testbed.bench.report.RunRecord;
+import granary.testbed.bench.side.SideLoad;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,6 +24,10 @@ record Verdict(String part, int transfers, List<ScenarioFigures> scenarios, Fina
         if (unproven > 0) {
             failures.add(unproven + " transfers ended without a proven outcome");
         }
+        SideLoad.SHORTFALLS.stream()
+                .filter(name -> record.end().sideLoad().getOrDefault(name, 0L) > 0)
+                .forEach(name -> failures.add("the side load ended with " + name + ": "
+                        + record.end().sideLoad().get(name)));
         if (log.rows() == log.load().rows()) {
             failures.add("the load ran out before the scenarios did");
         }

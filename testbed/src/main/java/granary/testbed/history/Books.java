@@ -11,32 +11,47 @@ final class Books {
     private final long[] mayHaveLost;
     private final long[] mayHaveGained;
 
-    Books(long[] opening) {
+    private final Setting setting;
+
+    Books(Setting setting) {
+        this.setting = setting;
+        long[] opening = setting.opening().balances();
         known = opening.clone();
         mayHaveLost = new long[opening.length];
         mayHaveGained = new long[opening.length];
     }
 
     void settle(long from, long to, long amount) {
-        known[(int) from] -= amount;
-        known[(int) to] += amount;
+        known[setting.slot(from)] -= amount;
+        known[setting.slot(to)] += amount;
     }
 
     void doubt(long from, long to, long amount) {
-        mayHaveLost[(int) from] = plusAtMostMax(mayHaveLost[(int) from], amount);
-        mayHaveGained[(int) to] = plusAtMostMax(mayHaveGained[(int) to], amount);
+        mayHaveLost[setting.slot(from)] = plusAtMostMax(mayHaveLost[setting.slot(from)], amount);
+        mayHaveGained[setting.slot(to)] = plusAtMostMax(mayHaveGained[setting.slot(to)], amount);
+    }
+
+    void gain(long account, long amount) {
+        known[setting.slot(account)] += amount;
+    }
+
+    /** A hold that was there at the start gives this back, at a height that the record does not have. */
+    void mayGain(long account, long amount) {
+        mayHaveGained[setting.slot(account)] = plusAtMostMax(mayHaveGained[setting.slot(account)], amount);
     }
 
     long known(long account) {
-        return known[(int) account];
+        return known[setting.slot(account)];
     }
 
     long least(long account) {
-        return isUnbounded(account) ? 0 : Math.max(0, Math.max(0, known(account)) - mayHaveLost[(int) account]);
+        return isUnbounded(account) ? 0 : Math.max(0, Math.max(0, known(account)) - mayHaveLost[setting.slot(account)]);
     }
 
     long most(long account) {
-        return isUnbounded(account) ? Long.MAX_VALUE : plusAtMostMax(known(account), mayHaveGained[(int) account]);
+        return isUnbounded(account)
+                ? Long.MAX_VALUE
+                : plusAtMostMax(known(account), mayHaveGained[setting.slot(account)]);
     }
 
     boolean mayHold(long account, long balance) {
@@ -50,9 +65,9 @@ final class Books {
 
     /** Whether a known balance below 0 could be a huge one that wrapped, or the doubts are too large to add up. */
     private boolean isUnbounded(long account) {
-        long lost = mayHaveLost[(int) account];
+        long lost = mayHaveLost[setting.slot(account)];
         return lost == Long.MAX_VALUE
-                || mayHaveGained[(int) account] == Long.MAX_VALUE
+                || mayHaveGained[setting.slot(account)] == Long.MAX_VALUE
                 || (known(account) < 0 && known(account) - lost > 0);
     }
 

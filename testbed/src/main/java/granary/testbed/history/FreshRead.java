@@ -2,7 +2,7 @@ package granary.testbed.history;
 
 /** A lying executor can hide other members' transfers from a reader for 30 s, and no longer. */
 final class FreshRead {
-    private static final long MAX_AGE_MICROS = 30_000_000;
+    static final long MAX_AGE_MICROS = 30_000_000;
 
     private FreshRead() {}
 

@@ -26,6 +26,20 @@ public final class HistoryChecker {
         FreshRead.check(history, findings);
         SameRoots.check(outDir, history.setting, findings);
         NoQuorumNoSave.check(history, findings);
+        SideRecord.in(outDir, history.setting).ifPresent(side -> check(history, side, findings));
         return findings.toList();
+    }
+
+    private static void check(History history, SideRecord side, Findings findings) {
+        var sightings = new SideSightings(history, side);
+        sightings.checkReads(side, findings);
+        var order = new TradeOrder(history, side, sightings, findings);
+        var replay = new TradeReplay(history.setting, side, order, findings);
+        var feeds = new RightFeeds(history, replay.records, findings);
+        for (int member = 0; member < side.followedMembers; member++) {
+            var feed = new Feed(member, history.setting, side, findings);
+            feeds.check(feed, order.horizon);
+            RightStatements.check(history.setting, side, feed, findings);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package granary.testbed.history;
 
+import granary.protocol.register.Account;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -14,7 +15,11 @@ import java.util.stream.IntStream;
  */
 final class NothingLost {
     private final Sends sends;
+    private final Setting setting;
+
+    /** By slot, as are the two arrays below. */
     private final long[] closing;
+
     private final Books books;
     private final int[] doubtsAt;
 
@@ -26,8 +31,9 @@ final class NothingLost {
 
     private NothingLost(History history, long[] closing) {
         this.sends = history.sends;
+        this.setting = history.setting;
         this.closing = closing;
-        books = new Books(history.setting.opening().balances());
+        books = new Books(history.setting);
         doubtsAt = new int[closing.length];
         rowsAt = new int[closing.length];
         Arrays.stream(history.order)
@@ -53,9 +59,18 @@ final class NothingLost {
             return inDoubt;
         }
         var check = new NothingLost(history, closing.balances());
+        check.creditExpiries(closing.register());
         check.decide(inDoubt);
         check.compare(findings);
         return Arrays.stream(inDoubt).filter(row -> !check.ruledOut.get(row)).toArray();
+    }
+
+    /** Holds that were there at the start may have expired, and that is no transfer's doing. */
+    private void creditExpiries(Register end) {
+        setting.opening()
+                .register()
+                .all(Account.class)
+                .forEach(account -> books.gain(account.number(), account.held() - end.held(account.number())));
     }
 
     private void decide(int[] inDoubt) {
@@ -65,16 +80,17 @@ final class NothingLost {
                 .filter(account -> doubtsAt[account] == 1)
                 .forEach(accounts::add);
         while (!accounts.isEmpty()) {
-            int account = accounts.remove();
-            if (doubtsAt[account] == 1) {
-                int row = rowsAt[account];
-                if (closing[account] == books.known(account)) {
+            int slot = accounts.remove();
+            if (doubtsAt[slot] == 1) {
+                long account = setting.accountAt(slot);
+                int row = rowsAt[slot];
+                if (closing[slot] == books.known(account)) {
                     ruledOut.set(row);
                 } else {
                     settle(row);
                 }
                 toggleDoubt(row, -1);
-                accounts.add((int) (sends.from[row] == account ? sends.to[row] : sends.from[row]));
+                accounts.add(setting.slot(sends.from[row] == account ? sends.to[row] : sends.from[row]));
             }
         }
         undecided.stream().forEach(row -> books.doubt(sends.from[row], sends.to[row], sends.amount[row]));
@@ -82,17 +98,18 @@ final class NothingLost {
 
     private void compare(Findings findings) {
         IntStream.range(0, closing.length)
-                .filter(account -> !books.mayHold(account, closing[account]))
-                .forEach(account -> findings.add(
+                .filter(slot -> !books.mayHold(setting.accountAt(slot), closing[slot]))
+                .forEach(slot -> findings.add(
                         Promise.NOTHING_LOST,
-                        () -> "by the receipts " + books.describe(account) + " at the end, not " + closing[account]));
+                        () -> "by the receipts " + books.describe(setting.accountAt(slot)) + " at the end, not "
+                                + closing[slot]));
     }
 
     private void toggleDoubt(int row, int change) {
         undecided.flip(row);
         for (long account : new long[] {sends.from[row], sends.to[row]}) {
-            doubtsAt[(int) account] += change;
-            rowsAt[(int) account] ^= row;
+            doubtsAt[setting.slot(account)] += change;
+            rowsAt[setting.slot(account)] ^= row;
         }
     }
 

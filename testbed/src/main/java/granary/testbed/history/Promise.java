@@ -15,7 +15,10 @@ public enum Promise {
     READ_YOUR_SAVES,
     FRESH_READ,
     SAME_ROOTS,
-    NO_QUORUM_NO_SAVE;
+    NO_QUORUM_NO_SAVE,
+    WHOLE_FEED,
+    RIGHT_FEED,
+    RIGHT_STATEMENT;
 
     @Override
     public String toString() {

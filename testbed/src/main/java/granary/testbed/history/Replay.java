@@ -1,5 +1,8 @@
 package granary.testbed.history;
 
+import granary.protocol.register.Hold;
+import granary.protocol.transaction.AccountStatus;
+import granary.protocol.transaction.Operation;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -23,7 +26,14 @@ final class Replay {
         this.sends = history.sends;
         this.setting = history.setting;
         this.findings = findings;
-        books = new Books(setting.opening().balances());
+        books = new Books(setting);
+        Register start = setting.opening().register();
+        start.all(Hold.class)
+                .filter(hold -> hold.terms().expiresMillis() != Operation.PlaceHold.NEVER)
+                .filter(hold -> setting.closing()
+                        .map(end -> hold.terms().expiresMillis() < end.timeMillis())
+                        .orElse(true))
+                .forEach(hold -> books.mayGain(hold.terms().from(), hold.remaining()));
         history.reads.stream().sorted(Comparator.comparingLong(Read::height)).forEach(reads::add);
         Arrays.stream(inDoubt)
                 .mapToObj(row -> new Doubt(
@@ -40,10 +50,15 @@ final class Replay {
     /** Whether some balances would let it settle. */
     static boolean canMoveMoney(History history, int row) {
         Sends sends = history.sends;
+        Register start = history.setting.opening().register();
         return history.setting.exists(sends.from[row])
                 && history.setting.exists(sends.to[row])
                 && sends.from[row] != sends.to[row]
-                && sends.amount[row] > 0;
+                && sends.amount[row] > 0
+                && start.isSignedFor(sends.from[row])
+                && start.asset(sends.from[row]).equals(start.asset(sends.to[row]))
+                && start.status(sends.from[row]) == AccountStatus.OPEN
+                && start.status(sends.to[row]) == AccountStatus.OPEN;
     }
 
     private void run() {
@@ -61,13 +76,17 @@ final class Replay {
         judgeReadsBelow(Table.NONE);
     }
 
-    /** Where several reasons to refuse apply, no document says which is given, so any of them will do. */
+    /** Where several reasons to refuse apply, any will do here. The side load is held to their order. */
     private boolean isPossible(int row) {
         long from = sends.from[row];
         long to = sends.to[row];
         long amount = sends.amount[row];
         if (!setting.exists(from)) {
             return sends.ending[row] == Ending.UNKNOWN_ORIGIN;
+        }
+        Register start = setting.opening().register();
+        if (!start.isSignedFor(from)) {
+            return sends.ending[row] == Ending.WRONG_KEY;
         }
         return switch (sends.ending[row]) {
             case SETTLED ->
@@ -77,6 +96,11 @@ final class Replay {
             case BAD_AMOUNT -> amount <= 0;
             case UNKNOWN_ACCOUNT -> !setting.exists(to);
             case SAME_ACCOUNT -> from == to;
+            case WRONG_ASSET -> setting.exists(to) && !start.asset(from).equals(start.asset(to));
+            case ACCOUNT_FROZEN ->
+                start.status(from) == AccountStatus.FROZEN || start.status(to) == AccountStatus.FROZEN;
+            case ACCOUNT_CLOSED ->
+                start.status(from) == AccountStatus.CLOSED || start.status(to) == AccountStatus.CLOSED;
             case CONFLICT -> true;
             // Members sign with the payer's own key.
             case MISSING_SIGNER, WRONG_KEY, UNKNOWN_ORIGIN -> false;

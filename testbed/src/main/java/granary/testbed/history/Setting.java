@@ -1,13 +1,16 @@
 package granary.testbed.history;
 
+import granary.protocol.register.Account;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -15,11 +18,15 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * {@code run.json}, and the balances at both ends of the run.
  *
+ * @param accounts how many founding accounts there are
+ * @param opened the other accounts that there were at the start, in order
  * @param machines how many played the members, which were dealt to them in turn
  * @param skewMicros the most by which the clocks of two of them differed
  * @param closing empty if the final balances could not be read
  */
 record Setting(
+        int accounts,
+        List<Long> opened,
         int members,
         int machines,
         long skewMicros,
@@ -31,9 +38,9 @@ record Setting(
         Map<String, Integer> layerSizes,
         List<Fault> faults) {
 
-    /** Every account's balance after one block. */
+    /** The ledger after one block. The balances are by {@link #slot}. */
     @SuppressWarnings("ArrayRecordComponent") // Millions of balances, never compared as a whole.
-    record Snapshot(long height, long[] balances) {}
+    record Snapshot(long height, long timeMillis, long[] balances, Register register) {}
 
     /** It held all of its nodes from {@code struckMicros} until {@code releasedMicros}. */
     record Fault(String action, List<String> nodes, long struckMicros, long releasedMicros) {
@@ -51,26 +58,50 @@ record Setting(
         }
     }
 
-    int accounts() {
-        return opening.balances().length;
+    /** Where an account that was there at the start lies in an array of balances. Negative for any other. */
+    int slot(long account) {
+        if (account >= 0 && account < accounts) {
+            return (int) account;
+        }
+        int index = Collections.binarySearch(opened, account);
+        return index < 0 ? -1 : accounts + index;
+    }
+
+    long accountAt(int slot) {
+        return slot < accounts ? slot : opened.get(slot - accounts);
     }
 
     boolean exists(long account) {
-        return account >= 0 && account < accounts();
+        return slot(account) >= 0;
     }
 
     private static Setting of(JsonNode run, Path folder) throws IOException {
         int accounts = run.required("accounts").asInt();
+        Register first = Register.in(folder.resolve("start-register.csv"));
+        List<Long> opened = first.all(Account.class)
+                .map(Account::number)
+                .filter(number -> number >= accounts)
+                .sorted()
+                .toList();
         Optional<Snapshot> closing = Optional.empty();
         if (run.hasNonNull("balances_height")) {
             long height = run.required("balances_height").asLong();
-            closing = Optional.of(new Snapshot(height, balances(folder.resolve("balances.csv"), accounts)));
+            Register last = Register.in(folder.resolve("register.csv"));
+            long[] balances = withOpened(balances(folder.resolve("balances.csv"), accounts), opened, last);
+            closing = Optional.of(
+                    new Snapshot(height, run.path("balances_time_ms").asLong(0), balances, last));
         }
         return new Setting(
+                accounts,
+                opened,
                 run.required("members").asInt(),
                 run.path("load_machines").asInt(1),
                 run.path("clock_skew_us").asLong(0),
-                new Snapshot(run.required("start_height").asLong(), startingBalances(run, folder, accounts)),
+                new Snapshot(
+                        run.required("start_height").asLong(),
+                        0,
+                        withOpened(startingBalances(run, folder, accounts), opened, first),
+                        first),
                 closing,
                 run.path("balances_state_root").asString(""),
                 1000 * run.required("id_window_ms").asLong(),
@@ -80,6 +111,16 @@ record Setting(
                         .collect(Collectors.toMap(
                                 Map.Entry::getKey, layer -> layer.getValue().asInt())),
                 run.required("faults").valueStream().map(Setting::fault).toList());
+    }
+
+    private static long[] withOpened(long[] founding, List<Long> opened, Register register) {
+        return LongStream.concat(
+                        Arrays.stream(founding),
+                        opened.stream()
+                                .mapToLong(number -> register.account(number)
+                                        .map(Account::balance)
+                                        .orElse(-1L)))
+                .toArray();
     }
 
     private static Fault fault(JsonNode fault) {

@@ -1,11 +1,15 @@
 package granary.testbed.history;
 
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** One file of the record, streamed line by line without a string for each field. */
 final class Table {
@@ -42,7 +46,7 @@ final class Table {
                 action.accept(this);
                 row++;
             }
-        } catch (IllegalArgumentException | ArithmeticException e) {
+        } catch (IllegalArgumentException | ArithmeticException | MalformedException e) {
             throw new IOException(file + ", line " + (row + 2) + ": " + e.getMessage(), e);
         }
     }
@@ -66,6 +70,14 @@ final class Table {
 
     long numberOrNone(int column) {
         return length(column) == 0 ? NONE : number(column);
+    }
+
+    /** The field is a layout in hex, with nothing left over. */
+    <T> T decode(int column, Function<Reader, T> layout) {
+        var in = new Reader(HexFormat.of().parseHex(line, start(column), ends[column]));
+        T value = layout.apply(in);
+        MalformedException.require(in.remaining() == 0, "bytes are left over");
+        return value;
     }
 
     private int start(int column) {

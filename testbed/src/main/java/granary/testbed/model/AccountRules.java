@@ -1,7 +1,6 @@
 package granary.testbed.model;
 
 import granary.protocol.crypto.Hash;
-import granary.protocol.genesis.Genesis;
 import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
 import granary.protocol.register.Catalogue;
@@ -16,7 +15,7 @@ import granary.protocol.transaction.Operation;
 import java.util.stream.Stream;
 
 /** Opening accounts, changing their status and keys, and making one the issuer of an asset. */
-record AccountRules(Genesis genesis, Attempt attempt, Consent consent) {
+record AccountRules(Charter charter, Attempt attempt, Consent consent) {
     void define(Operation.DefineAsset define) throws Refusal {
         Account issuer = attempt.account(define.issuer());
         int member = issuer.member();
@@ -39,8 +38,8 @@ record AccountRules(Genesis genesis, Attempt attempt, Consent consent) {
 
     void open(Operation.OpenAccount open) throws Refusal {
         long number = open.account();
-        Refusal.unless(number >= genesis.accounts().count() && number < 1L << 53, Outcome.NOT_PERMITTED);
-        int member = (int) (number % genesis.members().size());
+        Refusal.unless(number >= charter.foundingAccounts() && number < 1L << 53, Outcome.NOT_PERMITTED);
+        int member = (int) (number % charter.members());
         Refusal.unless(
                 open.asset().equals(AssetId.UNIT)
                         || attempt.find(new RecordKey.OfAsset(open.asset())).isPresent(),

@@ -1,7 +1,6 @@
 package granary.testbed.model;
 
 import granary.protocol.crypto.PublicKey;
-import granary.protocol.genesis.Genesis;
 import granary.protocol.register.Account;
 import granary.protocol.transaction.Keyring;
 import java.util.HashMap;
@@ -11,13 +10,13 @@ import java.util.Optional;
 
 /** Who has signed a transaction, judged by the keys as they were before it. */
 final class Consent {
-    private final Genesis genesis;
+    private final Charter charter;
     private final Records before;
     private final List<PublicKey> signers;
     private final Map<Long, Keyring> opened = new HashMap<>();
 
-    Consent(Genesis genesis, Records before, List<PublicKey> signers) {
-        this.genesis = genesis;
+    Consent(Charter charter, Records before, List<PublicKey> signers) {
+        this.charter = charter;
         this.before = before;
         this.signers = signers;
     }
@@ -36,6 +35,6 @@ final class Consent {
     }
 
     boolean ofMember(int member) {
-        return signers.contains(genesis.members().get(member).clientKey());
+        return signers.contains(charter.memberKeys().get(member));
     }
 }

@@ -1,6 +1,5 @@
 package granary.testbed.model;
 
-import granary.protocol.genesis.Genesis;
 import granary.protocol.register.Hold;
 import granary.protocol.register.RecordKey;
 import granary.protocol.state.Entry;
@@ -19,14 +18,14 @@ public final class Rules {
     private static final int SWEPT_IN_A_BLOCK = 4096;
     private static final long DAY_MILLIS = 86_400_000;
 
-    private final Genesis genesis;
+    private final Charter charter;
     private final Records records;
     private final Map<UsedId, TransactionKey> usedIds = new HashMap<>();
 
     private record UsedId(long origin, TransactionId id) {}
 
-    public Rules(Genesis genesis, Records records) {
-        this.genesis = genesis;
+    public Rules(Charter charter, Records records) {
+        this.charter = charter;
         this.records = records;
     }
 
@@ -36,8 +35,8 @@ public final class Rules {
     }
 
     public boolean isInWindow(TransactionId id, Moment moment) {
-        return moment.timeMillis() >= id.timeMillis() - genesis.timing().idSkewMillis()
-                && moment.timeMillis() <= id.timeMillis() + genesis.timing().idWindowMillis();
+        return moment.timeMillis() >= id.timeMillis() - charter.idSkewMillis()
+                && moment.timeMillis() <= id.timeMillis() + charter.idWindowMillis();
     }
 
     /** Every block begins with this. */
@@ -53,7 +52,7 @@ public final class Rules {
     /** For a body that is in its window, and has had no result before. */
     public Outcome run(Body body, Moment moment, int position) {
         var key = new TransactionKey(body.origin(), body.id(), body.hash());
-        var consent = new Consent(genesis, records, body.signers());
+        var consent = new Consent(charter, records, body.signers());
         var attempt = new Attempt(records, moment, position, key);
         try {
             checkOrigin(body.origin(), consent);
@@ -71,7 +70,7 @@ public final class Rules {
 
     private void checkOrigin(long origin, Consent consent) throws Refusal {
         long first = 1L << 62;
-        if (origin >= first && origin - first < genesis.members().size()) {
+        if (origin >= first && origin - first < charter.members()) {
             Refusal.unless(consent.ofMember((int) (origin - first)), Outcome.WRONG_KEY);
         } else {
             Refusal.unless(records.latest(new RecordKey.OfAccount(origin)).isPresent(), Outcome.UNKNOWN_ORIGIN);
@@ -81,7 +80,7 @@ public final class Rules {
 
     private void apply(Operation operation, Attempt attempt, Consent consent) throws Refusal {
         var money = new MoneyRules(attempt, consent);
-        var accounts = new AccountRules(genesis, attempt, consent);
+        var accounts = new AccountRules(charter, attempt, consent);
         var holds = new HoldRules(attempt, consent);
         switch (operation) {
             case Operation.Transfer transfer -> money.transfer(transfer);

@@ -16,13 +16,15 @@ import java.util.stream.IntStream;
 /** Lists of operations that make sense by what was last heard. Each is empty if the market has nothing for it. */
 final class Deals {
     private final int members;
+    private final int managers;
     private final Market market;
     private final Keys keys;
     private final RandomGenerator random;
     private long nextNumber;
 
-    Deals(int members, Market market, Keys keys, RandomGenerator random, long firstNumber) {
+    Deals(int members, int managers, Market market, Keys keys, RandomGenerator random, long firstNumber) {
         this.members = members;
+        this.managers = managers;
         this.market = market;
         this.keys = keys;
         this.random = random;
@@ -135,6 +137,9 @@ final class Deals {
 
     long newNumber() {
         nextNumber += random.nextInt(1, members + 1);
+        while (nextNumber % members >= managers) {
+            nextNumber += random.nextInt(1, managers + 1);
+        }
         return nextNumber;
     }
 

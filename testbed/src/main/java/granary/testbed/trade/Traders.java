@@ -29,13 +29,13 @@ public final class Traders {
     private final Deals deals;
     private final Blunders blunders;
 
-    /** The accounts that they open are numbered above {@code firstNumber}, and their assets are named after such numbers. */
-    public Traders(Genesis genesis, Market market, Keys keys, RandomGenerator random, long firstNumber) {
+    /** The accounts that they open are numbered above {@code firstNumber}, and belong to the first {@code managers} members. */
+    public Traders(Genesis genesis, Market market, Keys keys, RandomGenerator random, int managers, long firstNumber) {
         this.genesis = genesis;
         this.market = market;
         this.keys = keys;
         this.random = random;
-        deals = new Deals(genesis.members().size(), market, keys, random, firstNumber);
+        deals = new Deals(genesis.members().size(), managers, market, keys, random, firstNumber);
         blunders = new Blunders(market, keys, deals, random);
     }
 

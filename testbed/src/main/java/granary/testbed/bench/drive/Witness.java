@@ -22,7 +22,7 @@ public final class Witness {
     private final Map<Long, Hash> sealedRoots = new ConcurrentHashMap<>();
     private final List<String> violations = new ArrayList<>();
 
-    void seeReceipt(TransactionKey sent, Answer.Saved answer) {
+    public void seeReceipt(TransactionKey sent, Answer.Saved answer) {
         TransactionKey proven = answer.receipt().key();
         // After the id's window, a conflict is proven by the receipt of the body that did run.
         boolean isOfRival = answer.outcome() == Outcome.CONFLICT && proven.sharesIdWith(sent);

@@ -3,6 +3,7 @@ package granary.testbed.bench.load;
 import granary.protocol.transaction.Operation;
 import granary.runtime.SetupException;
 import granary.testbed.local.NetworkPlan;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /** Makes a load from a seed: Poisson arrivals, with payers and payees drawn by Zipf's law. */
@@ -63,6 +64,11 @@ public final class LoadGenerator {
      * peak, which cold nodes can bear, and stays at the peak for the last third.
      */
     public Load warmUp(double peakRate, double seconds) {
+        return warmUp(peakRate, seconds, Set.of());
+    }
+
+    /** Leaves some accounts alone, such as those from which a unit might not come back. */
+    public Load warmUp(double peakRate, double seconds, Set<Long> avoided) {
         var load = new Load();
         var after = new Column();
         int nextToUndo = 0;
@@ -77,8 +83,11 @@ public final class LoadGenerator {
                     after.add(nextToUndo + 1L);
                 }
             }
-            load.add(micros(at), unitAmongOurs());
-            after.add(0);
+            Operation.Transfer unit = unitAmongOurs();
+            if (!avoided.contains(unit.from()) && !avoided.contains(unit.to())) {
+                load.add(micros(at), unit);
+                after.add(0);
+            }
             at += gapSeconds(peakRate / 2 * Math.clamp(1.5 * at / seconds, 0.05, 1));
         }
         load.link(after);

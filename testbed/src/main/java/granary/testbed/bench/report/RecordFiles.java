@@ -10,6 +10,7 @@ import granary.testbed.bench.measure.SignedRoots;
 import granary.testbed.bench.measure.Statistics;
 import granary.testbed.bench.measure.TransferLog;
 import granary.testbed.bench.measure.Usage;
+import granary.testbed.bench.side.SideLog;
 import granary.testbed.local.NetworkPlan;
 import java.io.IOException;
 import java.io.Writer;
@@ -36,10 +37,22 @@ public final class RecordFiles {
     private static final String ROOTS = "roots.csv";
     private static final String BALANCES = "balances.csv";
     private static final String START_BALANCES = "start-balances.csv";
+    private static final String REGISTER = "register.csv";
+    private static final String START_REGISTER = "start-register.csv";
     private static final String RUN = "run.json";
 
-    private static final List<String> ALL =
-            List.of(TRANSFERS, READS, ROOTS, BALANCES, START_BALANCES, RUN, SUMMARY, REPORT, TIMELINE);
+    private static final List<String> ALL = List.of(
+            TRANSFERS,
+            READS,
+            ROOTS,
+            BALANCES,
+            START_BALANCES,
+            REGISTER,
+            START_REGISTER,
+            RUN,
+            SUMMARY,
+            REPORT,
+            TIMELINE);
 
     private RecordFiles() {}
 
@@ -61,8 +74,12 @@ public final class RecordFiles {
         balances(
                 out.resolve(BALANCES),
                 run.end().balances().map(RunRecord.Balances::byAccount).orElse(new long[0]));
+        register(
+                out.resolve(REGISTER),
+                run.end().balances().map(RunRecord.Balances::register).orElse(List.of()));
         if (run.start().balances().isPresent()) {
-            balances(out.resolve(START_BALANCES), run.start().balances().get());
+            balances(out.resolve(START_BALANCES), run.start().balances().get().byAccount());
+            register(out.resolve(START_REGISTER), run.start().balances().get().register());
         }
         Files.writeString(out.resolve(RUN), setting(run).toPrettyString() + "\n");
     }
@@ -86,7 +103,8 @@ public final class RecordFiles {
     public static void clear(Path out) {
         try {
             Files.createDirectories(out);
-            for (String name : ALL) {
+            for (String name :
+                    Stream.concat(ALL.stream(), SideLog.FILES.stream()).toList()) {
                 Files.deleteIfExists(out.resolve(name));
             }
         } catch (IOException e) {
@@ -128,6 +146,9 @@ public final class RecordFiles {
                 .put(
                         "balances_state_root",
                         balances.map(all -> all.sealed().stateRoot().toString()).orElse(null))
+                .put(
+                        "balances_time_ms",
+                        balances.map(all -> all.sealed().timeMillis()).orElse(null))
                 .put("id_window_ms", run.genesis().timing().idWindowMillis())
                 .put("signing", run.plan().signing().toString())
                 .put("transaction_bytes", run.transactionBytes())
@@ -160,6 +181,14 @@ public final class RecordFiles {
 
     private static void balances(Path file, long[] byAccount) throws IOException {
         table(file, "account,balance", byAccount.length, row -> row + "," + byAccount[row]);
+    }
+
+    private static void register(Path file, List<RunRecord.Filing> records) throws IOException {
+        table(
+                file,
+                "record,bench_key",
+                records.size(),
+                row -> records.get(row).record() + "," + records.get(row).benchKey());
     }
 
     private static String step(Statistics.Step step, Usage usage) {

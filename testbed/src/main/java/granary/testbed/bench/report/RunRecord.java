@@ -4,15 +4,19 @@ import granary.client.WholeState;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.register.Account;
+import granary.protocol.register.Filed;
 import granary.protocol.state.Attestation;
 import granary.testbed.bench.fault.ExecutedFault;
 import granary.testbed.bench.measure.ReadRecord;
 import granary.testbed.bench.measure.SignedRoots;
 import granary.testbed.bench.measure.TransferLog;
 import granary.testbed.bench.measure.Usage;
+import granary.testbed.local.DemoKeys;
 import granary.testbed.local.NetworkPlan;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 
 /** All that one run saw. */
 public record RunRecord(
@@ -28,16 +32,19 @@ public record RunRecord(
         public static final Machines ONE = new Machines(1, 0);
     }
 
-    /** Every founding account's balance, as proven under the seal of this attestation. */
+    /** Every founding account's balance and the whole register, as proven under the seal of this attestation. */
     @SuppressWarnings("ArrayRecordComponent") // Millions of balances, never compared as a whole.
-    public record Balances(Attestation sealed, long[] byAccount) {
-        public static Balances of(WholeState all) {
+    public record Balances(Attestation sealed, long[] byAccount, List<Filing> register) {
+        public static Balances of(WholeState all, DemoKeys keys) {
             return new Balances(
                     all.seal().attestation(),
                     all.accounts()
                             .limit(all.rows().size())
                             .mapToLong(Account::balance)
-                            .toArray());
+                            .toArray(),
+                    all.records().stream()
+                            .map(record -> Filing.of(record, keys))
+                            .toList());
         }
 
         public long height() {
@@ -45,8 +52,19 @@ public record RunRecord(
         }
     }
 
-    /** The ledger at time 0. Its balances are by account, and absent if each account has its opening balance. */
-    public record Start(long height, Optional<long[]> balances) {}
+    /** A record of the register in hex and, if it is an account, the key with which the load would sign for it. */
+    public record Filing(String record, String benchKey) {
+        static Filing of(Filed record, DemoKeys keys) {
+            byte[] key = record instanceof Account account
+                    ? keys.account(account.number()).publicKey().encode()
+                    : new byte[0];
+            return new Filing(
+                    HexFormat.of().formatHex(record.encode()), HexFormat.of().formatHex(key));
+        }
+    }
+
+    /** The ledger at time 0. Its balances are absent if each account has its opening balance. */
+    public record Start(long height, Optional<Balances> balances) {}
 
     /** From time 0 to the last outcome. */
     public record Measured(
@@ -67,11 +85,13 @@ public record RunRecord(
      *
      * @param balances empty if they could not be read
      * @param usage from time 0 until now, since a lie may be told or caught after the last outcome
+     * @param sideLoad how often each thing happened in it; empty if there was none
      */
     public record End(
             List<ExecutedFault> faults,
             List<NodeId> notReady,
             Optional<Balances> balances,
             List<SignedRoots.Root> roots,
-            Usage usage) {}
+            Usage usage,
+            SortedMap<String, Long> sideLoad) {}
 }

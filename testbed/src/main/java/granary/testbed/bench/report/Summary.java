@@ -9,8 +9,10 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -66,6 +68,9 @@ public final class Summary {
         addWork(json);
         addFaults(json);
         addProcesses(json);
+        if (!run.end().sideLoad().isEmpty()) {
+            run.end().sideLoad().forEach(json.putObject("side_load")::put);
+        }
         return json;
     }
 
@@ -98,6 +103,20 @@ public final class Summary {
                 + ".");
         lies().forEach(lie ->
                 lines.add("Lie %s: told %,d, caught %,d.".formatted(lie.name(), lie.told(), lie.caught())));
+        SortedMap<String, Long> side = run.end().sideLoad();
+        if (!side.isEmpty()) {
+            lines.add(
+                    "Side load: %,d settled, %,d unknown; %,d reads, %,d statements, %,d entries in feeds, %,d feeds behind."
+                            .formatted(Stream.of(
+                                            "settled",
+                                            "unknown",
+                                            "record_reads",
+                                            "statements",
+                                            "feed_entries",
+                                            "feeds_behind")
+                                    .map(name -> side.getOrDefault(name, 0L))
+                                    .toArray()));
+        }
         if (!run.end().notReady().isEmpty()) {
             lines.add("Dead or not ready at the end: " + run.end().notReady());
         }

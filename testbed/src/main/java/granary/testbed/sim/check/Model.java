@@ -14,6 +14,7 @@ import granary.protocol.state.StateSummary;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
+import granary.testbed.model.Charter;
 import granary.testbed.model.Moment;
 import granary.testbed.model.Records;
 import granary.testbed.model.Rules;
@@ -45,7 +46,7 @@ public final class Model {
     Model(Genesis genesis, OpeningAccounts opening) {
         foundingAccounts = opening.count();
         records = new Records(foundingAccounts);
-        rules = new Rules(genesis, records);
+        rules = new Rules(Charter.of(genesis), records);
         for (int number = 0; number < opening.count(); number++) {
             OpeningAccounts.Opening account = opening.get(number);
             records.put(

@@ -64,7 +64,7 @@ public final class Trading {
                 LongStream.range(0, TestGenesis.ACCOUNTS)
                         .mapToObj(genesis::accountSigner)
                         .toList());
-        traders = new Traders(world.genesis(), market, keys, random, TestGenesis.ACCOUNTS);
+        traders = new Traders(world.genesis(), market, keys, random, TestGenesis.MEMBERS, TestGenesis.ACCOUNTS);
     }
 
     /** They act about this often, for as long as the workload runs. */

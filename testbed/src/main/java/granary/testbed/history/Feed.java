@@ -1,0 +1,83 @@
+package granary.testbed.history;
+
+import granary.protocol.register.MemberBook;
+import granary.protocol.state.Entry;
+import granary.testbed.model.Moment;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One member's pages, joined. Each must go on from the last, or repeat what an earlier one said. */
+final class Feed {
+    final int member;
+    final List<Entry> entries = new ArrayList<>();
+
+    private final long firstSequence;
+    private final List<SideRecord.Page> pages;
+
+    /** The pages have every entry up to and including this block. */
+    private Moment wholeThrough;
+
+    Feed(int member, Setting setting, SideRecord side, Findings findings) {
+        this.member = member;
+        firstSequence = setting.opening()
+                .register()
+                .all(MemberBook.class)
+                .filter(book -> book.member() == member)
+                .mapToLong(MemberBook::entries)
+                .sum();
+        pages = side.pages.stream()
+                .filter(page -> page.call().member() == member)
+                .toList();
+        wholeThrough = new Moment(setting.opening().height(), side.startMillis);
+        for (SideRecord.Page page : pages) {
+            if (!take(page)) {
+                findings.add(Promise.WHOLE_FEED, () -> page.call() + " leaves a gap, repeats an entry or changes one");
+                break;
+            }
+        }
+        checkTotals(findings);
+    }
+
+    Moment wholeThrough() {
+        return wholeThrough;
+    }
+
+    private boolean take(SideRecord.Page page) {
+        long index = page.cursor() - firstSequence;
+        if (index < 0
+                || index > entries.size()
+                || page.entries().size() != Math.clamp(page.total() - page.cursor(), 0, 1024)) {
+            return false;
+        }
+        for (Entry entry : page.entries()) {
+            if (index == entries.size()) {
+                entries.add(entry);
+            }
+            if (entry.member() != member
+                    || entry.sequence() != firstSequence + index
+                    || !entry.equals(entries.get((int) index++))) {
+                return false;
+            }
+        }
+        Moment through = page.cursor() + page.entries().size() >= page.total()
+                ? page.call().block()
+                : new Moment(
+                        page.entries().getLast().height() - 1,
+                        page.entries().getLast().timeMillis() - 1);
+        wholeThrough = through.height() > wholeThrough.height() ? through : wholeThrough;
+        return true;
+    }
+
+    private void checkTotals(Findings findings) {
+        long[] heights = entries.stream().mapToLong(Entry::height).toArray();
+        for (SideRecord.Page page : pages) {
+            long total =
+                    firstSequence + Sightings.countBelow(heights, page.call().height() + 1);
+            if (page.call().height() <= wholeThrough.height() && page.total() != total) {
+                findings.add(
+                        Promise.WHOLE_FEED,
+                        () -> page.call() + " counts " + page.total() + " entries, but there were " + total);
+            }
+        }
+    }
+}

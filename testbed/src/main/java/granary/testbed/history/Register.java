@@ -1,0 +1,65 @@
+package granary.testbed.history;
+
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.register.Account;
+import granary.protocol.register.Filed;
+import granary.protocol.register.RecordKey;
+import granary.protocol.transaction.AccountStatus;
+import granary.protocol.transaction.AssetId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The register at one end of the run. A record of a run that had none has no such file.
+ *
+ * @param benchKeys for each account, the one key with which the benchmark signs its plain transfers
+ */
+record Register(Map<RecordKey, Filed> records, Map<Long, PublicKey> benchKeys) {
+    static Register in(Path file) throws IOException {
+        var register = new Register(new LinkedHashMap<>(), new HashMap<>());
+        if (Files.exists(file)) {
+            new Table(file, "record,bench_key").forEachRow(line -> {
+                Filed record = line.decode(0, Filed::read);
+                register.records.put(record.key(), record);
+                if (record instanceof Account account && line.length(1) > 0) {
+                    register.benchKeys.put(account.number(), line.decode(1, PublicKey::read));
+                }
+            });
+        }
+        return register;
+    }
+
+    /** Empty for a founding account that is still a row. */
+    Optional<Account> account(long number) {
+        return Optional.ofNullable((Account) records.get(new RecordKey.OfAccount(number)));
+    }
+
+    long held(long number) {
+        return account(number).map(Account::held).orElse(0L);
+    }
+
+    AccountStatus status(long number) {
+        return account(number).map(Account::status).orElse(AccountStatus.OPEN);
+    }
+
+    AssetId asset(long number) {
+        return account(number).map(Account::asset).orElse(AssetId.UNIT);
+    }
+
+    boolean isSignedFor(long number) {
+        return account(number)
+                .map(Account::keys)
+                .map(ring -> ring.threshold() == 1 && ring.keys().contains(benchKeys.get(number)))
+                .orElse(true);
+    }
+
+    <T> Stream<T> all(Class<T> type) {
+        return records.values().stream().filter(type::isInstance).map(type::cast);
+    }
+}
