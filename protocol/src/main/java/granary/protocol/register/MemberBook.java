@@ -12,7 +12,7 @@ import granary.protocol.genesis.Genesis;
  * @param highestAccount the highest number that it has opened, or -1
  */
 public record MemberBook(int member, long entries, int records, long highestAccount) implements Filed {
-    public static final int MAX_RECORDS = 250_000;
+    public static final int MAX_RECORDS = 100_000;
 
     public static MemberBook empty(int member) {
         return new MemberBook(member, 0, 0, -1);
