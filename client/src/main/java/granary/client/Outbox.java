@@ -1,6 +1,7 @@
 package granary.client;
 
 import granary.client.Pending.Caller;
+import granary.protocol.batch.BatchBytes;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Clock;
 import granary.protocol.transaction.Transaction;
@@ -187,7 +188,7 @@ final class Outbox implements Docket<Pending> {
         Parcel parcel = pending.parcel;
         parcel.answered(pending);
         if (parcel.isLaunched()) {
-            window.removeOne(pending.transaction.bytes().length());
+            window.removeOne(BatchBytes.roomFor(pending.transaction.bytes()));
         }
         if (parcel.openCount() == 0) {
             parcels.remove(parcel.number);

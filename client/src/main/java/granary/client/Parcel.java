@@ -1,5 +1,6 @@
 package granary.client;
 
+import granary.protocol.batch.BatchBytes;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
@@ -30,12 +31,12 @@ final class Parcel {
     void add(Pending pending) {
         contents.add(pending);
         openCount++;
-        openBytes += pending.transaction.bytes().length();
+        openBytes += BatchBytes.roomFor(pending.transaction.bytes());
     }
 
     void answered(Pending pending) {
         openCount--;
-        openBytes -= pending.transaction.bytes().length();
+        openBytes -= BatchBytes.roomFor(pending.transaction.bytes());
     }
 
     boolean isFull() {

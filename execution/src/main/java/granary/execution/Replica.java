@@ -165,11 +165,11 @@ final class Replica {
             advance();
         });
         node.index.add(block, this::advance);
-        indexDesk.ran(block);
-        updateStanding();
-        clients.ran(block, source.finalization() != null);
         long replacedBytes = register.heapBytesNotIn(ledger.register());
         register = ledger.register();
+        indexDesk.ran(block, replacedBytes);
+        updateStanding();
+        clients.ran(block, source.finalization() != null);
         teacher.ran(block, replacedBytes);
         appetite.ran(
                 block.head().timeMillis(),

@@ -45,6 +45,6 @@ record Parcel(Submission submission, int firstIndex, List<Bytes> transactions, i
     }
 
     private static int bytesInBatch(Bytes transaction) {
-        return transaction.length() + BatchBytes.OVERHEAD_PER_TRANSACTION;
+        return BatchBytes.roomFor(transaction) + BatchBytes.OVERHEAD_PER_TRANSACTION;
     }
 }

@@ -2,6 +2,7 @@ package granary.execution.index;
 
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.RanBlock;
+import granary.execution.ledger.RecentRegisters;
 import granary.execution.ledger.Register;
 import granary.execution.ledger.SealedHead;
 import granary.execution.limit.Allowance;
@@ -25,10 +26,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +68,7 @@ public final class IndexDesk {
     private final Host host;
     private final EntryIndex index;
     private final Allowance allowance;
-    private final NavigableMap<Long, Register> unsealed = new TreeMap<>();
+    private final RecentRegisters registers;
 
     /** By member, and whoever was served last is last. */
     private final SequencedMap<Integer, List<Pending>> waiting = new LinkedHashMap<>();
@@ -82,7 +81,7 @@ public final class IndexDesk {
         this.host = host;
         this.index = index;
         allowance = new Allowance(genesis.members().size(), ENTRIES_PER_MEMBER_PER_TICK);
-        remember(ledger.head().height(), ledger.register());
+        registers = new RecentRegisters(MAX_UNSEALED_BLOCKS + 1, ledger.head().height(), ledger.register());
     }
 
     public void setOpen(boolean open) {
@@ -103,14 +102,14 @@ public final class IndexDesk {
         serve(client.member());
     }
 
-    public void ran(RanBlock block) {
-        remember(block.height(), block.register());
+    /** The bytes are what the block replaced of the register. */
+    public void ran(RanBlock block, long replacedBytes) {
+        registers.ran(block.height(), block.register(), replacedBytes);
     }
 
     public void sealed(SealedHead sealed) {
-        Register register = unsealed.get(sealed.height());
-        unsealed.headMap(sealed.height(), true).clear();
-        if (register != null) {
+        Register register = registers.at(sealed.height());
+        if (register != null && index.isKept()) {
             index.afterQueued(() -> {
                 view = new View(sealed, register, new HashMap<>());
                 serveAll();
@@ -126,13 +125,6 @@ public final class IndexDesk {
                         pending.arrivedMillis < staleMillis || !host.network().isConnected(pending.client)));
         waiting.values().removeIf(List::isEmpty);
         serveAll();
-    }
-
-    private void remember(long height, Register register) {
-        if (index.isKept()) {
-            unsealed.put(height, register);
-            unsealed.headMap(height - MAX_UNSEALED_BLOCKS).clear();
-        }
     }
 
     private void serveAll() {

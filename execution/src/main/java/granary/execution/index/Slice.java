@@ -19,7 +19,7 @@ import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 
 /**
- * The entries under one node of a block's tree, and the path from there to its root. A block can make a million entries,
+ * The entries under one node of a block's tree, and the path from there to its root. A block can make 200,000 entries,
  * so they are indexed, stored and handed to learners a slice at a time.
  */
 public record Slice(long height, int number, MerklePath path, PackedEntries entries) implements Encodable {

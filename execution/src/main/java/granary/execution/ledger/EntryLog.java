@@ -58,7 +58,7 @@ final class EntryLog {
      */
     int add(long account, int member, int latest, Hash head, Posting posting, long balance, long held) {
         if (count == earlier.length) {
-            // The fullest block has over a million entries, and doubling could leave 150 MB of this unused.
+            // The fullest block has over 200,000 entries, and doubling could leave much of this unused.
             resize(count + (count < MOST_KEPT ? count : count / 4));
         }
         earlier[count] = latest;

@@ -32,9 +32,6 @@ public final class Register {
     /** With its array's header and padding, but not the record itself. */
     private static final int LEAF_HEAP_BYTES = 68;
 
-    /** Hashed keys make 1 / ln 2 forks for each record. */
-    private static final int HEAP_BYTES_PER_RECORD = LEAF_HEAP_BYTES + FORK_HEAP_BYTES * 1443 / 1000;
-
     /** Is told how one register differs from another, from left to right. */
     public interface Differences {
         void filed(Slot slot, Bytes layout);
@@ -44,12 +41,12 @@ public final class Register {
 
     private final @Nullable TrieNode top;
     private final long size;
-    private final long recordBytes;
+    private final long heapBytes;
 
-    private Register(@Nullable TrieNode top, long size, long recordBytes) {
+    private Register(@Nullable TrieNode top, long size, long heapBytes) {
         this.top = top;
         this.size = size;
-        this.recordBytes = recordBytes;
+        this.heapBytes = heapBytes;
     }
 
     public long size() {
@@ -58,7 +55,7 @@ public final class Register {
 
     /** Roughly what it takes of the heap. */
     public long heapBytes() {
-        return recordBytes + size * HEAP_BYTES_PER_RECORD;
+        return heapBytes;
     }
 
     public Hash root() {
@@ -78,13 +75,17 @@ public final class Register {
         return new Register(
                 inserted(top, 0, slot, leaf),
                 old == null ? size + 1 : size,
-                recordBytes + leaf.recordBytes() - TrieNode.recordBytesOf(old));
+                heapBytes + leaf.recordBytes() + (old == null ? bytesToMakeRoom(top, slot) : -old.recordBytes()));
     }
 
     public Register without(RecordKey key) {
         Slot slot = key.slot();
         Leaf old = leafAt(slot);
-        return old == null ? this : new Register(removed(top, 0, slot), size - 1, recordBytes - old.recordBytes());
+        if (old == null) {
+            return this;
+        }
+        TrieNode rest = removed(top, 0, slot);
+        return new Register(rest, size - 1, heapBytes - old.recordBytes() - bytesToMakeRoom(rest, slot));
     }
 
     /** From left to right. */
@@ -134,6 +135,17 @@ public final class Register {
             node = fork.half(slot.goesRightAt(depth));
         }
         return node instanceof Leaf leaf && leaf.slot().equals(slot) ? leaf : null;
+    }
+
+    /** A new leaf, and the forks that part it from its neighbour. Keys can be chosen to need dozens. */
+    private static long bytesToMakeRoom(@Nullable TrieNode top, Slot slot) {
+        TrieNode node = top;
+        int depth = 0;
+        while (node instanceof Fork fork) {
+            node = fork.half(slot.goesRightAt(depth++));
+        }
+        long forks = node instanceof Leaf neighbour ? neighbour.slot().sharedDepth(slot) - depth + 1 : 0;
+        return LEAF_HEAP_BYTES + forks * FORK_HEAP_BYTES;
     }
 
     /** Finds the subtree that answers for a branch, and notes the siblings on the way, highest first. */

@@ -10,18 +10,18 @@ import java.util.function.Function;
 
 /** What a read asks for, of the table or of the register. */
 sealed interface Query {
-    /** A path to the root weighs about as much as this many rows. */
-    int PATH_WEIGHT = 8;
-
     long floorHeight();
 
-    /** The size of its answer, in rows. */
+    /** The cost of its answer, in rows. */
     int weight(Ledger ledger);
 
     /** Proves it at the ledger's height or a little below. The answer then lacks only the seal of that height. */
     Function<Seal, ClientMessage> proveAt(long height, Vantage vantage);
 
     record OfTable(ClientMessage.Read read) implements Query {
+        /** A path to the root weighs about as much as this many rows. */
+        private static final int PATH_WEIGHT = 8;
+
         @Override
         public long floorHeight() {
             return read.floorHeight();
@@ -40,6 +40,12 @@ sealed interface Query {
     }
 
     record OfRegister(ClientMessage.Lookup lookup) implements Query {
+        /** The way down misses the cache at each step, and may pass a catalogue, which has to be hashed. */
+        private static final int PATH_WEIGHT = 128;
+
+        /** Records are dearer to decode than rows. */
+        private static final int BYTES_PER_ROW = AccountRow.BYTES / 2;
+
         @Override
         public long floorHeight() {
             return lookup.floorHeight();
@@ -47,7 +53,7 @@ sealed interface Query {
 
         @Override
         public int weight(Ledger ledger) {
-            return Math.ceilDiv(ledger.register().provenBytes(lookup.branch()), AccountRow.BYTES) + PATH_WEIGHT;
+            return Math.ceilDiv(ledger.register().provenBytes(lookup.branch()), BYTES_PER_ROW) + PATH_WEIGHT;
         }
 
         @Override

@@ -33,7 +33,7 @@ final class Vantage {
     /** And only while the next seal is not overdue, so that an answer is never much older than what we know. */
     private static final long MAX_UNSEALED_MILLIS = 250;
 
-    /** Not the whole block, whose entries may take hundreds of megabytes. */
+    /** Not the whole block, whose entries may take tens of megabytes. */
     private record Ran(long height, Accounts.Replaced replaced, Register before, long atMillis) {}
 
     private record Recent(BlockRecord record, ResultTree tree, Frontier before, List<Hash> completed) {}
@@ -88,7 +88,8 @@ final class Vantage {
         sealable = finalizedItself;
         latest.add(new Ran(block.height(), block.replaced(), register, nowMillis));
         register = ledger.register();
-        if (latest.size() > MAX_UNSEALED_BLOCKS) {
+        // What is too old to be of use goes at once, since a block that took so long may have replaced much.
+        while (latest.size() > MAX_UNSEALED_BLOCKS || nowMillis - latest.getFirst().atMillis > MAX_UNSEALED_MILLIS) {
             latest.removeFirst();
         }
         recent.put(block.height(), new Recent(block.record(), block.tree(), history, block.completed()));

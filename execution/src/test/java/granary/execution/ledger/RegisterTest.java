@@ -10,6 +10,7 @@ import granary.protocol.crypto.PublicKey;
 import granary.protocol.register.Account;
 import granary.protocol.register.Branch;
 import granary.protocol.register.Filed;
+import granary.protocol.register.MemberBook;
 import granary.protocol.register.ProvenRecords;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.Slot;
@@ -21,12 +22,42 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RegisterTest {
     private static final RecordKey MISSING = new RecordKey.OfAccount(-1);
 
     private final SplittableRandom random = new SplittableRandom(1);
+
+    /** Members choose keys, and two whose slots begin alike hang from a long chain of forks. */
+    @Test
+    void keysThatWereGroundToLieTogetherAreCountedAtWhatTheyTake() {
+        List<MemberBook> sorted = IntStream.range(0, 1 << 16)
+                .mapToObj(MemberBook::empty)
+                .collect(Collectors.toMap(book -> book.key().slot(), book -> book, (one, _) -> one, TreeMap::new))
+                .values()
+                .stream()
+                .toList();
+        var ground = new ArrayList<MemberBook>();
+        for (int i = 1; i < sorted.size(); i++) {
+            if (sorted.get(i - 1).key().slot().sharedDepth(sorted.get(i).key().slot()) >= 24) {
+                ground.addAll(sorted.subList(i - 1, i + 1));
+            }
+        }
+        assertThat(ground).hasSizeGreaterThan(100);
+
+        Register register = Register.EMPTY;
+        for (MemberBook book : ground) {
+            register = register.with(book);
+            assertThat(register.heapBytes()).isEqualTo(register.heapBytesNotIn(Register.EMPTY));
+        }
+        for (MemberBook book : ground) {
+            register = register.without(book.key());
+            assertThat(register.heapBytes()).isEqualTo(register.heapBytesNotIn(Register.EMPTY));
+        }
+    }
 
     @Test
     void rootDependsOnlyOnWhatIsFiledWhateverCameAndWent() {

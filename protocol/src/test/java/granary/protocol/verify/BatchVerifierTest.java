@@ -3,16 +3,19 @@ package granary.protocol.verify;
 import static granary.protocol.Samples.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.batch.BatchBytes;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.codec.Bytes;
+import granary.protocol.codec.Writer;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Transaction;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -97,6 +100,35 @@ class BatchVerifierTest {
         assertVerdictFromAnyPieces(code(List.of(ALONE.bytes(), Bytes.wrap(new byte[40]))), "malformed");
     }
 
+    /** A faulty disperser must not get work past the quotas, which count only bytes. */
+    @Test
+    void aTransactionOfManyOperationsVoidsABatchInWhichItTakesTooLittleRoom() {
+        byte[] wide = withOperations(Body.MAX_OPERATIONS).array();
+        byte[] bare = new Writer().u16(wide.length).raw(wide).toArray();
+        byte[] filled = Arrays.copyOf(bare, 2 + 8192);
+
+        assertVerdictFromAnyPieces(batches.code().encode(bare), "malformed");
+        assertVerdictFromAnyPieces(batches.code().encode(Arrays.copyOf(filled, filled.length - 1)), "malformed");
+        assertVerdictFromAnyPieces(batches.code().encode(filled), "ok");
+        filled[filled.length - 1] = 1;
+        assertVerdictFromAnyPieces(batches.code().encode(filled), "malformed");
+    }
+
+    /** An executor holds a block's entries in memory, and a transfer makes two. */
+    @Test
+    void noBlockHasRoomForMoreOperationsThanItHasForLoneTransfers() {
+        int loneBytes = BatchBytes.join(List.of(withOperations(1))).length;
+        assertThat(loneBytes).isEqualTo(2 + withOperations(1).length());
+
+        for (int operations = 2; operations <= Body.MAX_OPERATIONS; operations++) {
+            Bytes wide = withOperations(operations);
+            assertThat(BatchBytes.join(List.of(wide)).length).isGreaterThan(operations * loneBytes);
+            assertThat(BatchBytes.split(BatchBytes.join(List.of(wide, ALONE.bytes(), wide))))
+                    .map(Transaction::bytes)
+                    .containsExactly(wide, ALONE.bytes(), wide);
+        }
+    }
+
     @Test
     void aWronglyCodedBatchIsVoidEvenFromThePlainPieces() {
         byte[][] pieces = BATCH.pieces().stream()
@@ -147,6 +179,18 @@ class BatchVerifierTest {
                         .isEqualTo(expected.equals("bad-coding"));
             }
         }
+    }
+
+    private static Bytes withOperations(int count) {
+        Body one = body(9, 0);
+        var wide = new Body(
+                one.networkTag(),
+                one.id(),
+                0,
+                one.signers(),
+                Collections.nCopies(count, one.operations().getFirst()),
+                Bytes.EMPTY);
+        return Transaction.signAlone(GENESIS, wide, payer(0)).bytes();
     }
 
     private static String describe(Verdict<?> verdict) {

@@ -67,7 +67,7 @@ final class MiscodingDisperser extends Liar {
     private void take(Bytes transaction) {
         if (transaction.length() <= Transaction.MAX_BYTES && takenBytes < MAX_TAKEN_BYTES) {
             taken.add(transaction);
-            takenBytes += transaction.length() + BatchBytes.OVERHEAD_PER_TRANSACTION;
+            takenBytes += BatchBytes.roomFor(transaction) + BatchBytes.OVERHEAD_PER_TRANSACTION;
         }
     }
 
@@ -75,7 +75,7 @@ final class MiscodingDisperser extends Liar {
     private byte[] batchWith(Flaw flaw) {
         var junk = new Junk(scene);
         Bytes last = junk.transaction(0);
-        if ((takenBytes + last.length() + BatchBytes.OVERHEAD_PER_TRANSACTION) % code.piecesNeeded() == 0) {
+        if ((takenBytes + BatchBytes.roomFor(last) + BatchBytes.OVERHEAD_PER_TRANSACTION) % code.piecesNeeded() == 0) {
             last = junk.transaction(1);
         }
         byte[] bytes = last.array().clone();

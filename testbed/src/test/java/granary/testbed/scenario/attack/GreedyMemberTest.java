@@ -10,13 +10,21 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.Timing;
 import granary.protocol.message.ClientMessage.Busy;
 import granary.protocol.message.ClientMessage.Dispersed;
+import granary.protocol.message.ClientMessage.Found;
+import granary.protocol.message.ClientMessage.Lookup;
 import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.register.Branch;
+import granary.protocol.register.RecordKey;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
 import granary.testbed.sim.Puppet;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.Size;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.World;
 import granary.testbed.sim.ledger.Simulation;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +83,54 @@ class GreedyMemberTest {
         assertThat(ledger.execution().subList(0, 3))
                 .allMatch(node ->
                         node.monitor().figure("sustainable_results_per_second") == SMALL_HEAP.resultsPerSecond());
+    }
+
+    /** Each may take 24 µs of the thread that runs the blocks. */
+    @Test
+    void lookupsAreAnsweredAtAPaceThatLeavesTimeForBlocks() {
+        Simulation ledger = Simulation.small(1);
+        World world = ledger.start().awaitReady().world();
+        Puppet greedy = world.puppetClient(1);
+        world.runFor(2000);
+
+        var lookup = new Lookup(0, Branch.of(new RecordKey.OfCatalogue(1)), 0);
+        for (int millis = 0; millis < 1000; millis++) {
+            for (int each = 0; each < 20; each++) {
+                greedy.send(ledger.execution().getFirst().id(), lookup);
+            }
+            world.runFor(1);
+        }
+
+        assertThat(greedy.received(Found.class).size()).isBetween(4000, 10_500);
+    }
+
+    /** Requests that are small on the wire, and together far more than one batch may hold. */
+    @Test
+    void transactionsOfManyOperationsPayForThemInBytesAndRun() {
+        Simulation ledger = Simulation.small(1);
+        World world = ledger.start().awaitReady().world();
+        Puppet greedy = world.puppetClient(1);
+        world.runFor(100);
+        List<Transaction> wide = Stream.generate(() -> widened(ledger.transfer(0, 1, 1), world))
+                .limit(300)
+                .toList();
+
+        greedy.send(
+                ledger.disperser(0).id(),
+                new Submit(0, wide.stream().map(Transaction::bytes).toList()));
+        world.runFor(10_000);
+
+        assertThat(ledger.disperser(0).monitor().figure("batches_cut")).isGreaterThan(1);
+        assertThat(ledger.execution().getFirst().monitor().figure("results")).isEqualTo(wide.size());
+        assertThat(ledger.save(widened(ledger.transfer(0, 1, 1), world))).isInstanceOf(Answer.Saved.class);
+    }
+
+    private static Transaction widened(Transaction transfer, World world) {
+        Body one = transfer.body();
+        List<Operation> many =
+                Collections.nCopies(Body.MAX_OPERATIONS, one.operations().getFirst());
+        var body = new Body(one.networkTag(), one.id(), one.origin(), one.signers(), many, Bytes.EMPTY);
+        return Transaction.signAlone(world.genesis(), body, world.keys().accountSigner(0));
     }
 
     private static Simulation withHeaps(Appetite.Limits... limits) {
