@@ -108,6 +108,8 @@ final class Replica {
     void tick(boolean pause) {
         paused = pause;
         updateStanding();
+        host.monitor().gauge("lag_blocks", Math.max(0, node.follower.tip().height() - height()));
+        host.monitor().gauge("head_time_millis", ledger.head().timeMillis());
         node.capacities.makeRoomFor(register);
         clients.tick();
         indexDesk.tick();

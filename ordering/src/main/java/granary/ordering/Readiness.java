@@ -4,6 +4,7 @@ import granary.protocol.message.NodeStatus;
 import granary.protocol.message.NodeStatus.State;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Disk;
+import granary.protocol.port.Monitor;
 import granary.protocol.port.Writes;
 import java.util.Optional;
 
@@ -65,6 +66,14 @@ final class Readiness {
         return startCheck.stage() == StartCheck.Stage.PASSED
                 && chain.head().view() >= finalizedViewAtStart
                 && chain.knowsLiveBatches();
+    }
+
+    /** The lag goes by finalizations that it has verified, so no liar can raise it. */
+    void report(Monitor monitor) {
+        monitor.gauge(
+                "lag_blocks",
+                Math.max(0, certificates.finalizedView() - chain.head().view()));
+        monitor.gauge("head_time_millis", chain.head().timeMillis());
     }
 
     NodeStatus status() {

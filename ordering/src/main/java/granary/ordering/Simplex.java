@@ -106,6 +106,7 @@ final class Simplex {
     }
 
     NodeStatus status() {
+        readiness.report(host.monitor());
         return readiness.status();
     }
 

@@ -194,6 +194,8 @@ public final class Samples {
                 new OperatorMessage.Roots(4, List.of(attestation)),
                 new OperatorMessage.RecordsRequest(6, 1),
                 new OperatorMessage.Records(6, SEAL, List.of(RECEIPT.block())),
+                new OperatorMessage.StateRequest(),
+                new OperatorMessage.OwnState(NodeStatus.State.REFILLING),
                 new OperatorMessage.EvidenceRequest(5, 0),
                 new OperatorMessage.EvidenceItem(5, DOUBLE_VOTE),
                 new OperatorMessage.EvidenceItem(5, null));

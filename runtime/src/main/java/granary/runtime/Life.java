@@ -42,6 +42,10 @@ final class Life implements Executor, Clock, Workers {
         return over.get();
     }
 
+    int waitingEvents() {
+        return mailbox.size();
+    }
+
     void end() {
         over.set(true);
     }

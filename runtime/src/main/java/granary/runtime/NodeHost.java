@@ -14,6 +14,7 @@ import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.GroupCommitDisk;
 import granary.runtime.disk.Store;
 import granary.runtime.link.Transport;
+import granary.runtime.metrics.OperatorPort;
 import granary.runtime.monitor.Figures;
 import granary.runtime.monitor.ThrottledLog;
 import io.netty.channel.EventLoop;
@@ -56,8 +57,9 @@ public final class NodeHost implements AutoCloseable {
     private final ThrottledLog log = new ThrottledLog(LOG);
     private final Pools pools;
     private final NodeSlot slot;
-    private @Nullable Life life;
-    private @Nullable GroupCommitDisk disk;
+    private volatile @Nullable Life life;
+    private volatile @Nullable GroupCommitDisk disk;
+    private @Nullable OperatorPort operatorPort;
     private boolean damaged;
     private boolean closed;
 
@@ -141,6 +143,12 @@ public final class NodeHost implements AutoCloseable {
         }
     }
 
+    /** Serves metrics, health and readiness until this is closed. */
+    public synchronized void serveOperator(InetSocketAddress address) {
+        var subject = new HostedNode(identity, folder.path(), figures, loop, slot, pools, () -> life, () -> disk);
+        operatorPort = OperatorPort.open(subject, address);
+    }
+
     /** Not for the machine's own thread. */
     @Override
     public synchronized void close() {
@@ -148,6 +156,9 @@ public final class NodeHost implements AutoCloseable {
             return;
         }
         closed = true;
+        if (operatorPort != null) {
+            operatorPort.close();
+        }
         endLife();
         loop.submit(slot.links()::close).awaitUninterruptibly();
         loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();

@@ -7,7 +7,9 @@ import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
 import granary.protocol.port.NodeMachine;
 import granary.runtime.disk.DataFolder;
+import granary.runtime.metrics.OperatorPort;
 import granary.runtime.monitor.DefaultLogging;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.function.BiFunction;
@@ -23,15 +25,25 @@ public final class NodeProcess {
 
     private NodeProcess() {}
 
-    /** At the node's address in genesis. */
+    /** At the node's address in genesis, and with its operator's at the usual place. */
     public static void run(Identity identity, Path dataDir, BiFunction<Host, Disk, NodeMachine> factory)
             throws InterruptedException {
-        run(identity, dataDir, NodeHost.addressInGenesis(identity), factory);
+        run(identity, dataDir, NodeHost.addressInGenesis(identity), usualOperatorAddress(identity), factory);
+    }
+
+    public static InetSocketAddress usualOperatorAddress(Identity identity) {
+        return new InetSocketAddress(
+                InetAddress.ofLiteral(OperatorPort.LOOPBACK),
+                OperatorPort.usualPort(identity.genesis().seat(identity.self())));
     }
 
     /** Runs until the process is told to stop. Throws a {@link SetupException} if the node cannot start. */
     public static void run(
-            Identity identity, Path dataDir, InetSocketAddress address, BiFunction<Host, Disk, NodeMachine> factory)
+            Identity identity,
+            Path dataDir,
+            InetSocketAddress address,
+            InetSocketAddress operatorAddress,
+            BiFunction<Host, Disk, NodeMachine> factory)
             throws InterruptedException {
         DefaultLogging.includeNews();
         NodeId self = identity.self();
@@ -44,15 +56,18 @@ public final class NodeProcess {
             // Left alone, the JVM would report the signal, and a supervisor would take that for a failure.
             Runtime.getRuntime().halt(0);
         }));
+        host.serveOperator(operatorAddress);
         SignatureWarmUp.start();
         if (self.layer() == Layer.EXECUTION) {
             HashWarmUp.start();
         }
         LOG.info(
-                "{} is listening on {}:{}, as process {}",
+                "{} is listening on {}:{}, and for its operator on {}:{}, as process {}",
                 self,
                 address.getHostString(),
                 address.getPort(),
+                operatorAddress.getHostString(),
+                operatorAddress.getPort(),
                 ProcessHandle.current().pid());
         Thread.currentThread().join();
     }

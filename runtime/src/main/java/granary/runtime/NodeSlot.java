@@ -4,6 +4,8 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
+import granary.protocol.message.OperatorMessage.OwnState;
+import granary.protocol.message.OperatorMessage.StateRequest;
 import granary.protocol.message.OperatorMessage.Status;
 import granary.protocol.message.OperatorMessage.StatusRequest;
 import granary.protocol.port.Host;
@@ -11,10 +13,14 @@ import granary.protocol.port.Identity;
 import granary.protocol.port.NodeMachine;
 import granary.runtime.link.LinkListener;
 import granary.runtime.link.Links;
+import granary.runtime.metrics.Subject.Connections;
 import granary.runtime.monitor.Figures;
 import granary.runtime.monitor.ProcessFigures;
 import io.netty.channel.EventLoop;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +34,9 @@ final class NodeSlot implements LinkListener {
     private final NodeId self;
     private final Figures figures;
     private final Links links;
+    private final RollCall rollCall;
     private @Nullable Occupant occupant;
-    private NodeStatus lastStatus = new NodeStatus(NodeStatus.State.CATCHING_UP, 0, "starting");
+    private volatile NodeStatus lastStatus = new NodeStatus(NodeStatus.State.CATCHING_UP, 0, "starting");
     private boolean opened;
 
     private record Occupant(Life life, NodeMachine machine) {}
@@ -38,10 +45,27 @@ final class NodeSlot implements LinkListener {
         this.self = identity.self();
         this.figures = figures;
         links = new Links(loop, identity.genesis(), identity.signer(), pools.handshakes(), figures, this);
+        rollCall = new RollCall(loop, links);
     }
 
     Links links() {
         return links;
+    }
+
+    /** For any thread. */
+    NodeStatus lastStatus() {
+        return lastStatus;
+    }
+
+    Connections examine() {
+        var _ = status();
+        Set<NodeId> nodes = links.nodes();
+        return new Connections(nodes, links.count() - nodes.size(), links.unsentBytes());
+    }
+
+    CompletableFuture<Map<NodeId, NodeStatus.State>> callRoll() {
+        rollCall.heard(self, status().state());
+        return rollCall.take();
     }
 
     void begin(Life life, Function<Host, NodeMachine> factory) {
@@ -74,6 +98,9 @@ final class NodeSlot implements LinkListener {
 
     @Override
     public void disconnected(Peer peer) {
+        if (peer instanceof NodeId node) {
+            rollCall.lost(node);
+        }
         tell(machine -> machine.disconnected(peer));
     }
 
@@ -83,6 +110,10 @@ final class NodeSlot implements LinkListener {
             SortedMap<String, Long> snapshot = figures.snapshot();
             ProcessFigures.addTo(snapshot);
             links.send(sender, new Status(request, status(), snapshot));
+        } else if (message instanceof StateRequest) {
+            links.send(sender, new OwnState(lastStatus.state()));
+        } else if (message instanceof OwnState(var state) && sender instanceof NodeId node) {
+            rollCall.heard(node, state);
         } else {
             tell(machine -> machine.receive(sender, message));
         }

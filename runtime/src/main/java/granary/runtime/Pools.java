@@ -1,13 +1,13 @@
 package granary.runtime;
 
 import granary.protocol.genesis.Layer;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** The threads that machines hand their heavy work to. They start when first needed. */
-record Pools(ExecutorService live, ExecutorService background, ExecutorService handshakes) implements AutoCloseable {
+record Pools(ThreadPoolExecutor live, ThreadPoolExecutor background, ThreadPoolExecutor handshakes)
+        implements AutoCloseable {
     private static final int BACKGROUND_THREADS = 2;
     /** Past this, a new connection is closed. */
     private static final int QUEUED_HANDSHAKES = 4096;
@@ -35,7 +35,7 @@ record Pools(ExecutorService live, ExecutorService background, ExecutorService h
         handshakes.shutdown();
     }
 
-    private static ExecutorService pool(String name, int mostThreads, int mostQueued) {
+    private static ThreadPoolExecutor pool(String name, int mostThreads, int mostQueued) {
         int threads = Math.min(mostThreads, Runtime.getRuntime().availableProcessors());
         return new ThreadPoolExecutor(
                 threads,

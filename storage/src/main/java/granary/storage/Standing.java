@@ -111,6 +111,9 @@ final class Standing {
 
     NodeStatus status() {
         long height = shelf.followed().height();
+        host.monitor().gauge("lag_blocks", Math.max(0, tipHeight - height));
+        host.monitor().gauge("head_time_millis", shelf.followed().timeMillis());
+        host.monitor().gauge("pieces_owed", missing.owed().size());
         if (!reachedTip || behind) {
             String detail = height < tipHeight
                     ? "following the chain to height " + tipHeight

@@ -64,6 +64,7 @@ final class NodeRunCommand implements Callable<Integer> {
             return new NodeConfig(
                     new NodeFiles(genesis, key, data),
                     Optional.empty(),
+                    Optional.empty(),
                     true,
                     Objects.requireNonNullElse(indexing, Indexing.OFF));
         }

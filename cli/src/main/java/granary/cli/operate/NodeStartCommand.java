@@ -47,7 +47,7 @@ final class NodeStartCommand implements Callable<Integer> {
             boolean started = !network.start(List.of(node), network.launcher()).isEmpty();
             NodeReport report = firstAnswer(network, node);
             common.print(
-                    StatusCommand.asJson(report, false),
+                    StatusCommand.asJson(network.genesis(), report, false),
                     "%s %s as process %d, and is %s. %s"
                             .formatted(
                                     node,

@@ -3,6 +3,7 @@ package granary.cli.operate;
 import granary.cli.folder.Ledger;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
+import granary.protocol.genesis.Genesis;
 import granary.testbed.local.NodeReport;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,19 +56,22 @@ public final class StatusCommand implements Callable<Integer> {
         var status = new LinkedHashMap<String, Object>();
         status.put(
                 "nodes",
-                reports.stream().map(report -> asJson(report, withFigures)).toList());
+                reports.stream()
+                        .map(report -> asJson(network.genesis(), report, withFigures))
+                        .toList());
         status.put("genesis", network.genesisFile().toString());
         status.putAll(GatewayCommand.asJson(network.dir()));
         return status;
     }
 
-    static Map<String, @Nullable Object> asJson(NodeReport report, boolean withFigures) {
+    static Map<String, @Nullable Object> asJson(Genesis genesis, NodeReport report, boolean withFigures) {
         var node = new LinkedHashMap<String, @Nullable Object>();
         node.put("layer", report.node().layer().toString());
         node.put("index", report.node().index());
         node.put("pid", report.pid().isPresent() ? report.pid().getAsLong() : null);
         node.put("data_dir", report.dataDir().map(Path::toString).orElse(null));
         node.put("address", report.address());
+        node.put("metrics", report.metricsUrl(genesis.seat(report.node())).orElse(null));
         node.put("state", report.state());
         node.put("height", report.height());
         node.put("detail", report.detail());

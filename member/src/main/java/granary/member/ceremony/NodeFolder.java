@@ -97,7 +97,9 @@ public final class NodeFolder {
                             .packed()
                             .array());
         }
-        PublicFiles.write(configFile(), new NodeConfig(FILES, Optional.empty(), sharedMachine, indexing).toToml());
+        PublicFiles.write(
+                configFile(),
+                new NodeConfig(FILES, Optional.empty(), Optional.empty(), sharedMachine, indexing).toToml());
     }
 
     private SetupException alreadyCreated() {

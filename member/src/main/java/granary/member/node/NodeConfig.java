@@ -14,24 +14,32 @@ import org.tomlj.Toml;
  * What a node's TOML file says.
  *
  * @param listen empty for the node's address in genesis
+ * @param metrics where it serves its operator; empty for the usual place on loopback
  * @param sharedMachine whether other nodes run beside it, so that it should be frugal
  * @param indexing whether an executor keeps the index behind statements and feeds
  */
-public record NodeConfig(NodeFiles files, Optional<Address> listen, boolean sharedMachine, Indexing indexing) {
+public record NodeConfig(
+        NodeFiles files,
+        Optional<Address> listen,
+        Optional<Address> metrics,
+        boolean sharedMachine,
+        Indexing indexing) {
     private static final Settings.Key GENESIS = new Settings.Key("genesis", "\"genesis.json\"");
     private static final Settings.Key KEY = new Settings.Key("key", "\"node.key\"");
     private static final Settings.Key DATA = new Settings.Key("data", "\"data\"");
     private static final Settings.Key LISTEN = new Settings.Key("listen", "\"0.0.0.0:7100\"");
+    private static final Settings.Key METRICS = new Settings.Key("metrics", "\"127.0.0.1:13100\"");
     private static final Settings.Key SHARED_MACHINE = new Settings.Key("shared_machine", "true");
     private static final Settings.Key INDEX = new Settings.Key("index", "\"keep\"");
 
     /** Throws a {@link SetupException} that names every mistake, in the file or in what it points to, by its line. */
     public static NodeConfig read(Path file) {
-        var settings = Settings.read(file, List.of(GENESIS, KEY, DATA, LISTEN, SHARED_MACHINE, INDEX));
+        var settings = Settings.read(file, List.of(GENESIS, KEY, DATA, LISTEN, METRICS, SHARED_MACHINE, INDEX));
         Optional<Path> genesisFile = settings.path(GENESIS);
         Optional<Path> keyFile = settings.path(KEY);
         Optional<Path> dataDir = settings.path(DATA);
         Optional<Address> listen = settings.text(LISTEN).flatMap(settings.checking(LISTEN, Address::parse));
+        Optional<Address> metrics = settings.text(METRICS).flatMap(settings.checking(METRICS, Address::parse));
         boolean sharedMachine = settings.flag(SHARED_MACHINE).orElse(false);
         Indexing indexing = settings.text(INDEX)
                 .flatMap(settings.checking(INDEX, Indexing::parse))
@@ -46,6 +54,7 @@ public record NodeConfig(NodeFiles files, Optional<Address> listen, boolean shar
         return new NodeConfig(
                 new NodeFiles(genesisFile.orElseThrow(), keyFile.orElseThrow(), dataDir.orElseThrow()),
                 listen,
+                metrics,
                 sharedMachine,
                 indexing);
     }
@@ -68,6 +77,10 @@ public record NodeConfig(NodeFiles files, Optional<Address> listen, boolean shar
                 # Where to listen, if not at this node's address in genesis: behind NAT, say, or on every interface.
                 %s
 
+                # Where to serve /metrics, /health and /ready, if not on loopback at 6000 above this node's port in genesis.
+                # Whoever can reach this address can read them: there is no password.
+                %s
+
                 # Set to true if other nodes run on this machine: the node then takes less memory and compiles less.
                 shared_machine = %s
 
@@ -77,9 +90,14 @@ public record NodeConfig(NodeFiles files, Optional<Address> listen, boolean shar
                         Toml.tomlEscape(files.genesisFile().toString()),
                         Toml.tomlEscape(files.keyFile().toString()),
                         Toml.tomlEscape(files.dataDir().toString()),
-                        listen.map(address -> "listen = \"" + address + "\"").orElse("# " + LISTEN.exampleLine()),
+                        lineFor(LISTEN, listen),
+                        lineFor(METRICS, metrics),
                         sharedMachine,
                         indexing);
+    }
+
+    private static String lineFor(Settings.Key key, Optional<Address> address) {
+        return address.map(chosen -> key.name() + " = \"" + chosen + "\"").orElse("# " + key.exampleLine());
     }
 
     /** A mistyped path or a disk that is not mounted must not pass for a lost disk, which costs a recovery. */

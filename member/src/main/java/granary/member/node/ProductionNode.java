@@ -15,6 +15,7 @@ import granary.runtime.NodeFiles;
 import granary.runtime.NodeProcess;
 import granary.runtime.SetupException;
 import granary.storage.StorageNode;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.function.BiFunction;
 
@@ -44,7 +45,10 @@ public final class ProductionNode {
         NodeFiles files = config.files();
         Identity identity = files.identity();
         Address listen = config.listen().orElse(Address.of(identity.genesis().seat(identity.self())));
-        NodeProcess.run(identity, files.dataDir(), listen.resolve(), machine(identity, files, config.indexing()));
+        InetSocketAddress metrics =
+                config.metrics().map(Address::resolve).orElseGet(() -> NodeProcess.usualOperatorAddress(identity));
+        NodeProcess.run(
+                identity, files.dataDir(), listen.resolve(), metrics, machine(identity, files, config.indexing()));
     }
 
     public static BiFunction<Host, Disk, NodeMachine> machine(Identity identity, NodeFiles files, Indexing indexing) {

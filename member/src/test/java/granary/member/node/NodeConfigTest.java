@@ -56,7 +56,8 @@ class NodeConfigTest {
         var relative = new NodeFiles(Path.of("genesis.json"), Path.of("node.key"), Path.of("data"));
         Optional<Address> listen = Optional.of(new Address("::", 7100));
 
-        NodeConfig config = read(new NodeConfig(relative, listen, true, Indexing.KEEP).toToml());
+        NodeConfig config = read(
+                new NodeConfig(relative, listen, Optional.of(new Address("::1", 9100)), true, Indexing.KEEP).toToml());
 
         assertThat(config.files().dataDir()).isEqualTo(folder.resolve("data"));
         assertThat(config.files().identity().self()).isEqualTo(NodeId.storage(2));

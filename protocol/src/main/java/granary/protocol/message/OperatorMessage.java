@@ -16,6 +16,11 @@ public sealed interface OperatorMessage extends Message {
 
     record Status(long request, NodeStatus status, SortedMap<String, Long> figures) implements OperatorMessage {}
 
+    /** From one node's host to another's, while the first one's operator is watching. */
+    record StateRequest() implements OperatorMessage {}
+
+    record OwnState(NodeStatus.State state) implements OperatorMessage {}
+
     /** To an executor: the attestations that it signed and still has, from this height up. */
     record RootsRequest(long request, long fromHeight) implements OperatorMessage {}
 

@@ -11,10 +11,12 @@ import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
+import granary.protocol.message.OperatorMessage.OwnState;
 import granary.protocol.message.OperatorMessage.Records;
 import granary.protocol.message.OperatorMessage.RecordsRequest;
 import granary.protocol.message.OperatorMessage.Roots;
 import granary.protocol.message.OperatorMessage.RootsRequest;
+import granary.protocol.message.OperatorMessage.StateRequest;
 import granary.protocol.message.OperatorMessage.Status;
 import granary.protocol.message.OperatorMessage.StatusRequest;
 import granary.protocol.state.Attestation;
@@ -37,6 +39,8 @@ final class OperatorWire {
                                 .setHeight(status.height())
                                 .setDetail(status.detail())
                                 .putAllFigures(figures));
+            case StateRequest() -> out.setStateRequest(true);
+            case OwnState(var state) -> out.setOwnState(state.name());
             case RootsRequest(var request, var fromHeight) ->
                 out.setRequest(request).setRootsRequest(fromHeight);
             case Roots(var request, var attestations) ->
@@ -60,6 +64,8 @@ final class OperatorWire {
         return switch (in.getKindCase()) {
             case STATUS_REQUEST -> new StatusRequest(request);
             case STATUS -> decodeStatus(request, in.getStatus());
+            case STATE_REQUEST -> new StateRequest();
+            case OWN_STATE -> new OwnState(Fields.named(NodeStatus.State.class, in.getOwnState()));
             case ROOTS_REQUEST -> new RootsRequest(request, in.getRootsRequest());
             case ROOTS -> new Roots(request, unpackAll(in.getRoots().getAttestationsList(), Attestation::readSigned));
             case RECORDS_REQUEST -> new RecordsRequest(request, in.getRecordsRequest());

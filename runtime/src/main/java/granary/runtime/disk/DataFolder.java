@@ -58,6 +58,10 @@ public final class DataFolder implements AutoCloseable {
         return Files.exists(folder.resolve(DATABASE).resolve("CURRENT"));
     }
 
+    public Path path() {
+        return path;
+    }
+
     public boolean isEmpty() {
         return Files.notExists(database());
     }

@@ -23,6 +23,8 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
     private final Queue<Request> queue = new ConcurrentLinkedQueue<>();
     private final Thread writer;
     private volatile boolean closed;
+    private volatile boolean writing;
+    private volatile long writeBeganNanos;
 
     private record Request(Writes writes, boolean sync, Runnable callback) {}
 
@@ -59,6 +61,15 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
     @Override
     public void sync(Writes writes, Runnable durable) {
         submit(new Request(writes, true, durable));
+    }
+
+    public int waitingWrites() {
+        return queue.size();
+    }
+
+    /** How long the write that is with the store has taken so far; zero if there is none. */
+    public long waitMillis() {
+        return writing ? Math.max(0, (System.nanoTime() - writeBeganNanos) / 1_000_000) : 0;
     }
 
     /** Drops what is still queued, as a crash would. */
@@ -111,7 +122,10 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
     private void commit(List<Request> group) {
         boolean sync = group.stream().anyMatch(Request::sync);
         long startNanos = System.nanoTime();
+        writeBeganNanos = startNanos;
+        writing = true;
         store.apply(group.stream().map(Request::writes).toList(), sync);
+        writing = false;
         group.forEach(request -> callbacks.execute(request.callback()));
         if (sync) {
             monitor.count("disk.syncs", 1);

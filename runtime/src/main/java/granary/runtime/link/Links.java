@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,12 +33,8 @@ import org.slf4j.LoggerFactory;
 /** All the links of one node or client. Apart from {@link #listen}, use it only on its event loop. */
 public final class Links implements Network {
     private static final Logger LOG = LoggerFactory.getLogger(Links.class);
-    private static final ClassValue<String> SENT_BYTES_OF_KIND = new ClassValue<>() {
-        @Override
-        protected String computeValue(Class<?> kind) {
-            return "sent_bytes." + kind.getSimpleName();
-        }
-    };
+    private static final ClassValue<String> SENT_BYTES_OF_KIND = namedByKind("sent_bytes.");
+    private static final ClassValue<String> RECEIVED_BYTES_OF_KIND = namedByKind("received_bytes.");
 
     private final EventLoop loop;
     private final Genesis genesis;
@@ -140,6 +137,22 @@ public final class Links implements Network {
         return link != null && link.outbox().hasRoom();
     }
 
+    /** The nodes whose links are up. */
+    public Set<NodeId> nodes() {
+        return genesis.nodes().stream().filter(links::containsKey).collect(Collectors.toSet());
+    }
+
+    /** Links to nodes and to clients alike. */
+    public int count() {
+        return links.size();
+    }
+
+    public long unsentBytes() {
+        return links.values().stream()
+                .mapToLong(link -> link.outbox().heldBytes())
+                .sum();
+    }
+
     EventLoop loop() {
         return loop;
     }
@@ -176,6 +189,7 @@ public final class Links implements Network {
             monitor.blame(sender, Fault.MALFORMED);
             return;
         }
+        monitor.count(RECEIVED_BYTES_OF_KIND.get(message.getClass()), Integer.BYTES + frame.length);
         if (admission.admits(message)) {
             listener.received(sender, message);
         } else {
@@ -247,5 +261,14 @@ public final class Links implements Network {
         List<Outbox> due = List.copyOf(unflushed);
         unflushed.clear();
         due.forEach(Outbox::flush);
+    }
+
+    private static ClassValue<String> namedByKind(String prefix) {
+        return new ClassValue<>() {
+            @Override
+            protected String computeValue(Class<?> kind) {
+                return prefix + kind.getSimpleName();
+            }
+        };
     }
 }

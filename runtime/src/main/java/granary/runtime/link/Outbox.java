@@ -30,6 +30,10 @@ final class Outbox {
         this.allowance = allowance;
     }
 
+    long heldBytes() {
+        return heldBytes;
+    }
+
     boolean hasRoom() {
         return heldBytes < ROOMY_BYTES && allowance.isMostlyFree();
     }

@@ -54,7 +54,7 @@ public final class Transport {
     }
 
     /** Accepts nothing until its channel is told to read. */
-    static ServerBootstrap listening(EventLoop loop, Consumer<Channel> accepted) {
+    public static ServerBootstrap listening(EventLoop loop, Consumer<Channel> accepted) {
         return new ServerBootstrap()
                 .group(loop)
                 .channelFactory(() -> EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel())

@@ -1,7 +1,9 @@
 package granary.testbed.local;
 
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Seat;
 import granary.protocol.message.NodeStatus;
+import granary.runtime.metrics.OperatorPort;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -26,6 +28,12 @@ public record NodeReport(
     public static final String STOPPED = "stopped";
     public static final String PAUSED = "paused";
     public static final String UNREACHABLE = "unreachable";
+
+    /** On the node's own machine. One that is silent is taken to use the usual port. */
+    public Optional<String> metricsUrl(Seat seat) {
+        long port = figures.getOrDefault(OperatorPort.PORT_FIGURE, (long) OperatorPort.usualPort(seat));
+        return port == 0 ? Optional.empty() : Optional.of("http://" + OperatorPort.LOOPBACK + ":" + port + "/metrics");
+    }
 
     public boolean isStopped() {
         return state.equals(STOPPED);

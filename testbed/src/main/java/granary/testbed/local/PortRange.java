@@ -2,6 +2,7 @@ package granary.testbed.local;
 
 import granary.protocol.genesis.Genesis;
 import granary.runtime.SetupException;
+import granary.runtime.metrics.OperatorPort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -14,13 +15,14 @@ import java.util.stream.IntStream;
 
 /**
  * Loopback ports for one network, in blocks of 16. No node listens on the first port of a block: whoever is working with
- * the network holds that one, which keeps other new networks away even while the nodes are not running.
+ * the network holds that one, which keeps other new networks away even while the nodes are not running. The same
+ * guard covers the ports on which the nodes serve their operator, which lie in the upper half of the range.
  */
 final class PortRange implements AutoCloseable {
     static final String HOST = "127.0.0.1";
 
     private static final int LOWEST = 4096;
-    private static final int LIMIT = 16384;
+    private static final int LIMIT = LOWEST + OperatorPort.USUAL_OFFSET;
     private static final int BLOCK = 16;
     private static final int ATTEMPTS = 200;
 
@@ -40,7 +42,9 @@ final class PortRange implements AutoCloseable {
                     .limit(nodes)
                     .boxed()
                     .toList());
-            if (range.guard() && range.ports.stream().allMatch(PortRange::isFree)) {
+            if (range.guard()
+                    && range.ports.stream()
+                            .allMatch(port -> isFree(port) && isFree(port + OperatorPort.USUAL_OFFSET))) {
                 return range;
             }
             range.close();

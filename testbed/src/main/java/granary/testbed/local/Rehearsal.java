@@ -17,6 +17,7 @@ import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.NodeFiles;
 import granary.runtime.NodeHost;
+import granary.runtime.NodeProcess;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -55,11 +56,13 @@ final class Rehearsal {
     private static NodeHost start(NodeId node, Layout layout) {
         NodeFiles files = layout.files(node);
         Identity identity = files.identity();
-        return NodeHost.start(
+        NodeHost host = NodeHost.start(
                 identity,
                 files.dataDir(),
                 TestbedNode.machine(identity, files, Indexing.OFF),
                 _ -> Runtime.getRuntime().halt(1));
+        host.serveOperator(NodeProcess.usualOperatorAddress(identity));
+        return host;
     }
 
     private static void settleSome(LocalNetwork network) {

@@ -163,7 +163,8 @@ public final class Trial {
                 home.relativize(files.keyFile()),
                 home.relativize(files.dataDir()));
         Files.writeString(
-                layout.config(node), new NodeConfig(relative, Optional.empty(), sharedMachine, Indexing.OFF).toToml());
+                layout.config(node),
+                new NodeConfig(relative, Optional.empty(), Optional.empty(), sharedMachine, Indexing.OFF).toToml());
     }
 
     private TrialHost hostOf(NodeId node) {

@@ -1,0 +1,61 @@
+package granary.runtime;
+
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.port.Identity;
+import granary.runtime.disk.GroupCommitDisk;
+import granary.runtime.metrics.Subject;
+import granary.runtime.monitor.Figures;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link NodeHost} as its operator's thread sees it. It never takes the host's lock, which a stuck disk may hold. */
+record HostedNode(
+        Identity identity,
+        Path dataDir,
+        Figures figures,
+        Executor loop,
+        NodeSlot slot,
+        Pools pools,
+        Supplier<@Nullable Life> life,
+        Supplier<@Nullable GroupCommitDisk> disk)
+        implements Subject {
+    @Override
+    public NodeStatus lastStatus() {
+        return slot.lastStatus();
+    }
+
+    @Override
+    public CompletableFuture<Connections> examine() {
+        return CompletableFuture.supplyAsync(slot::examine, loop);
+    }
+
+    @Override
+    public CompletableFuture<Map<NodeId, NodeStatus.State>> callRoll() {
+        return CompletableFuture.completedFuture(slot).thenComposeAsync(NodeSlot::callRoll, loop);
+    }
+
+    @Override
+    public SortedMap<String, Integer> queueDepths() {
+        Life current = life.get();
+        GroupCommitDisk opened = disk.get();
+        return new TreeMap<>(Map.of(
+                "events", current == null ? 0 : current.waitingEvents(),
+                "disk", opened == null ? 0 : opened.waitingWrites(),
+                "workers", pools.live().getQueue().size(),
+                "background", pools.background().getQueue().size(),
+                "handshakes", pools.handshakes().getQueue().size()));
+    }
+
+    @Override
+    public long diskWaitMillis() {
+        GroupCommitDisk opened = disk.get();
+        return opened == null ? 0 : opened.waitMillis();
+    }
+}

@@ -1,0 +1,165 @@
+package granary.runtime.metrics;
+
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.message.NodeStatus.State;
+import granary.runtime.metrics.Subject.Connections;
+import granary.runtime.monitor.Figures;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+
+/** One scrape. What could not be learned in time is left out, rather than shown as it once was. */
+final class MetricsPage {
+    private static final long[] BUCKET_MILLIS = {1, 2, 5, 10, 25, 50, 100, 250, 500, 1_000, 2_500, 5_000, 10_000};
+
+    private final Exposition page = new Exposition();
+    private final Subject node;
+    private final Genesis genesis;
+
+    record Space(long freeBytes, long totalBytes) {}
+
+    record Findings(
+            boolean healthy,
+            Optional<Connections> connections,
+            Optional<Map<NodeId, State>> roll,
+            Optional<Space> space) {}
+
+    private MetricsPage(Subject node) {
+        this.node = node;
+        genesis = node.identity().genesis();
+    }
+
+    static String of(Subject node, Catalogue catalogue, Findings findings) {
+        var scrape = new MetricsPage(node);
+        scrape.standing(findings);
+        scrape.thresholds();
+        findings.roll().ifPresent(scrape::roll);
+        findings.connections().ifPresent(scrape::connections);
+        findings.space().ifPresent(scrape::space);
+        scrape.queues();
+        catalogue.write(scrape.page, node.figures().counters(), node.figures().gauges());
+        scrape.blames();
+        scrape.stages();
+        ProcessMetrics.addTo(scrape.page);
+        return scrape.page.toString();
+    }
+
+    private void standing(Findings findings) {
+        NodeId self = node.identity().self();
+        NodeStatus status = node.lastStatus();
+        page.gauge("granary_node_info", "Which node this is.")
+                .sample(
+                        1,
+                        "network",
+                        genesis.name(),
+                        "node",
+                        self.toString(),
+                        "layer",
+                        self.layer().toString());
+        page.gauge("granary_state", "1 for the state that it is in.");
+        for (State state : State.values()) {
+            page.sample(state == status.state() ? 1 : 0, "state", state.toString());
+        }
+        page.gauge("granary_healthy", "1 unless it has halted, or its main loop or its disk is stuck.")
+                .sample(findings.healthy() ? 1 : 0);
+        page.gauge("granary_loop_responsive", "1 if its main loop answered this scrape in time.")
+                .sample(findings.connections().isPresent() ? 1 : 0);
+        page.gauge(
+                        "granary_height",
+                        "The highest block that it has finalized, followed or run, according to its layer.")
+                .sample(status.height());
+    }
+
+    private void thresholds() {
+        byLayer("granary_layer_nodes", "The nodes that each layer has in genesis.", Committee::size);
+        byLayer(
+                "granary_layer_quorum_nodes",
+                "With fewer working nodes than this, the layer stops.",
+                Committee::quorum);
+        byLayer(
+                "granary_layer_tolerated_faults",
+                "The faulty nodes that the layer is built to survive.",
+                Committee::faults);
+    }
+
+    private void roll(Map<NodeId, State> states) {
+        byLayer(
+                "granary_layer_ready_nodes",
+                "Nodes that tell this one that they are ready, itself included.",
+                committee -> among(committee, states, Set.of(State.READY)));
+        byLayer(
+                "granary_layer_working_nodes",
+                "Nodes that tell this one that they are ready or refilling, itself included.",
+                committee -> among(committee, states, Set.of(State.READY, State.REFILLING)));
+    }
+
+    private void connections(Connections connections) {
+        byLayer(
+                "granary_links",
+                "Its links that are up, by the layer of the other node.",
+                committee -> committee.nodes().stream()
+                        .filter(connections.nodes()::contains)
+                        .count());
+        page.gauge("granary_client_links", "Members' clients that are connected.")
+                .sample(connections.clients());
+        page.gauge("granary_link_queue_bytes", "What waits to be sent, on all links.")
+                .sample(connections.unsentBytes());
+    }
+
+    private void space(Space space) {
+        page.gauge("granary_disk_free_bytes", "Room left for its data.").sample(space.freeBytes());
+        page.gauge("granary_disk_size_bytes", "The size of the file system that holds its data.")
+                .sample(space.totalBytes());
+    }
+
+    private void queues() {
+        page.gauge("granary_queue_depth", "Items that wait for one of its threads.");
+        node.queueDepths().forEach((queue, depth) -> page.sample(depth, "queue", queue));
+        page.gauge("granary_disk_wait_seconds", "How long the write that is with its disk has taken so far.")
+                .seconds(node.diskWaitMillis());
+    }
+
+    private void blames() {
+        page.counter("granary_blames_total", "Messages that an honest peer would not have sent.");
+        node.figures()
+                .blames()
+                .forEach((blame, count) -> page.sample(
+                        count, "peer", blame.peer(), "fault", blame.fault().toString()));
+    }
+
+    private void stages() {
+        page.family(
+                "granary_stage_duration_seconds",
+                "histogram",
+                "The time that each item spent in a stage, to the millisecond.");
+        node.figures().times(BUCKET_MILLIS).forEach(this::stage);
+    }
+
+    private void stage(String stage, Figures.Times times) {
+        for (int i = 0; i < BUCKET_MILLIS.length; i++) {
+            String bound = Exposition.asSeconds(BUCKET_MILLIS[i]);
+            page.line("_bucket", times.countsUpTo().get(i).toString(), "stage", stage, "le", bound);
+        }
+        page.line("_bucket", Long.toString(times.count()), "stage", stage, "le", "+Inf");
+        page.line("_sum", Exposition.asSeconds(times.sumMillis()), "stage", stage);
+        page.line("_count", Long.toString(times.count()), "stage", stage);
+    }
+
+    private void byLayer(String name, String help, ToLongFunction<Committee> measure) {
+        page.gauge(name, help);
+        for (Layer layer : Layer.values()) {
+            page.sample(measure.applyAsLong(genesis.committee(layer)), "layer", layer.toString());
+        }
+    }
+
+    private static long among(Committee committee, Map<NodeId, State> states, Set<State> wanted) {
+        return states.entrySet().stream()
+                .filter(word -> word.getKey().layer() == committee.layer() && wanted.contains(word.getValue()))
+                .count();
+    }
+}

@@ -1,0 +1,30 @@
+package granary.runtime.metrics;
+
+import granary.runtime.monitor.ProcessFigures;
+import java.util.HashMap;
+import java.util.Optional;
+
+/** What any of our processes uses, under the names that Prometheus has made customary. */
+public final class ProcessMetrics {
+    private ProcessMetrics() {}
+
+    public static void addTo(Exposition page) {
+        var figures = new HashMap<String, Long>();
+        ProcessFigures.addTo(figures);
+        Optional.ofNullable(figures.get("process.cpu_millis"))
+                .ifPresent(millis -> page.counter("process_cpu_seconds_total", "Processor time used.")
+                        .seconds(millis));
+        Optional.ofNullable(figures.get("process.rss_bytes"))
+                .ifPresent(bytes -> page.gauge("process_resident_memory_bytes", "Resident memory.")
+                        .sample(bytes));
+        ProcessHandle.current()
+                .info()
+                .startInstant()
+                .ifPresent(start -> page.gauge("process_start_time_seconds", "When the process started.")
+                        .seconds(start.toEpochMilli()));
+        Runtime jvm = Runtime.getRuntime();
+        page.gauge("granary_heap_used_bytes", "Heap in use, garbage included.")
+                .sample(jvm.totalMemory() - jvm.freeMemory());
+        page.gauge("granary_heap_limit_bytes", "The most heap that it may use.").sample(jvm.maxMemory());
+    }
+}
