@@ -37,3 +37,6 @@ Measured on a small network, on a machine that was busy with other work: 100,000
 accounts took 7 s from start to end, 3 s of it sending. Running the finished file again took 8 s, since it reads back every
 transaction and receipt. A run of that size leaves about 90 MB. The same file was interrupted once and killed three times in
 mid-flow, and the payers' balances came out exact. Files that name many opened accounts were not timed.
+
+With ordering stopped, a file of 20,000 rows ended with 8,192 signed and unknown. Run again six minutes later, it had those
+proven expired, signed them anew and paid the rest, in 6 s. The payer that we checked had paid exactly its rows' total.
