@@ -10,6 +10,8 @@ import { checkEntries, ProvenEntry } from './feed.ts';
 import { checkRecord, RecordProof } from './register.ts';
 import { checkSeal, ProvenBlock, Seal, type Trail } from './seal.ts';
 
+export const EntryProof = struct({ proven: ProvenEntry, block: ProvenBlock, seal: Seal });
+
 export const StatementProof = checked(
   struct({
     fromMillis: count,
@@ -18,7 +20,7 @@ export const StatementProof = checked(
     asset: optional(RecordProof),
     // From the last entry before the period, or else the account's first, to the last in the period.
     chain: list(i32, Entry),
-    later: optional(struct({ proven: ProvenEntry, block: ProvenBlock, seal: Seal })),
+    later: optional(EntryProof),
   }),
   ({ fromMillis, toMillis }) => fromMillis >= 0 && fromMillis <= toMillis,
   'the period ends before it begins',
@@ -61,7 +63,7 @@ export function checkStatement(genesis: Genesis, proof: StatementProof, trail?: 
   return { account, scale, fromMillis, toMillis, opening: entries[0] ? before(entries[0]) : closing, entries, closing };
 }
 
-function provenScale(genesis: Genesis, id: AssetId, proof: RecordProof | undefined): number {
+export function provenScale(genesis: Genesis, id: AssetId, proof: RecordProof | undefined): number {
   if (id === UNIT && proof === undefined) return 0;
   const asset = proof && checkRecord(genesis, { type: 'asset', id }, proof);
   wellFormed(asset !== undefined, "the asset is not the account's");

@@ -142,6 +142,27 @@ class GatewayIT {
     }
 
     @Test
+    void theConsolesRoutesRetraceATransferAndRefuseWhatIsNotThere() {
+        JsonNode paid = gateway.signed(TRANSFERS, transfer(900, 901, "3")).ok();
+
+        JsonNode journey = gateway.get(pathOf(paid) + "/journey").ok();
+        long height = journey.at("/block/height").longValue();
+        String batch =
+                "/v1/blocks/%d/batches/%s?from=%s".formatted(height, journey.get("batch_index"), journey.get("place"));
+
+        assertThat(ReceiptFile.check(journey.get("receipt_file").stringValue(), verifier))
+                .isInstanceOf(Finding.Genuine.class);
+        assertThat(gateway.get(batch).ok().at("/transactions/0/id")).isEqualTo(paid.get("id"));
+        assertThat(gateway.get("/v1/blocks/" + height).ok().get("hash")).isEqualTo(journey.at("/block/hash"));
+        assertThat(gateway.get("/v1/blocks?below=3").ok().findValuesAsString("height"))
+                .containsExactly("2", "1");
+        assertThat(gateway.get("/v1/network").ok().findValues("node")).hasSize(12);
+        gateway.get("/v1/blocks/999999999").problem("not-found");
+        gateway.get("/v1/blocks/" + height + "/batches/64").problem("not-found");
+        gateway.get("/v1/blocks?limit=101").problem("bad-request");
+    }
+
+    @Test
     void theStreamResumesAcrossAKillWithNoGapAndNoRepeat() {
         long start = gateway.get("/v1/members/31").ok().get("entries").longValue();
         var sequences = new ArrayList<Long>();

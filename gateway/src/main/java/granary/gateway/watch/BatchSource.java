@@ -30,6 +30,7 @@ final class BatchSource {
     private final Signer clientKey;
     private final ReentrantLock turn = new ReentrantLock(true);
     private @Nullable HostedClient<Gatherer> gatherer;
+    private boolean closed;
 
     private record Gatherer(PieceFetcher pieces) implements Machine {
         @Override
@@ -60,6 +61,7 @@ final class BatchSource {
     }
 
     synchronized void close() {
+        closed = true;
         if (gatherer != null) {
             gatherer.close();
         }
@@ -83,7 +85,10 @@ final class BatchSource {
         }
     }
 
-    private synchronized HostedClient<Gatherer> dialed() {
+    private synchronized HostedClient<Gatherer> dialed() throws InterruptedException {
+        if (closed) {
+            throw new InterruptedException("the watching has ended");
+        }
         if (gatherer == null) {
             gatherer = runtime.host(
                     verifier.genesis(),

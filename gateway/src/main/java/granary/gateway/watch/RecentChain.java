@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,13 +86,11 @@ public final class RecentChain {
 
     /** Whether the chain is proven to be this long, within that time. */
     synchronized boolean reaches(long height, Duration patience) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + patience.toNanos();
-        for (long left = patience.toNanos();
-                finalHeight() < height && left > 0;
-                left = deadlineNanos - System.nanoTime()) {
-            wait(Duration.ofNanos(left).toMillis() + 1);
-        }
-        return finalHeight() >= height;
+        return await(() -> finalHeight() >= height, System.nanoTime() + patience.toNanos());
+    }
+
+    synchronized void awaitSeal(long deadlineNanos) throws InterruptedException {
+        var _ = await(() -> sealed != null, deadlineNanos);
     }
 
     synchronized void finalized(long height) {
@@ -118,7 +118,10 @@ public final class RecentChain {
             }
         }
         if (seal.height() > sealedHeight()) {
-            sealed = new Sealed(seal, System.nanoTime());
+            // The first was not seen to arrive, and may be the last that a stalled ledger made.
+            long ageMillis = sealed == null ? Math.max(0, nowMillis - seal.timeMillis()) : 0;
+            sealed = new Sealed(seal, System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis));
+            notifyAll();
         }
         finalized(seal.height());
         trim();
@@ -129,6 +132,13 @@ public final class RecentChain {
         if (idTimesMillis.size() > MAX_SAMPLES) {
             idTimesMillis.pollFirstEntry();
         }
+    }
+
+    private boolean await(BooleanSupplier condition, long deadlineNanos) throws InterruptedException {
+        while (!condition.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
+            TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+        }
+        return condition.getAsBoolean();
     }
 
     private void trim() {

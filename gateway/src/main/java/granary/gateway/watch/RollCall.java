@@ -15,7 +15,7 @@ final class RollCall {
     static final Duration PERIOD = Duration.ofSeconds(2);
 
     /** Also enough for the first question, which waits for a handshake. */
-    private static final Duration PATIENCE = Duration.ofSeconds(4);
+    static final Duration PATIENCE = Duration.ofSeconds(4);
 
     /** Storage follows the chain only twice a second, and any node may stumble for a moment. */
     private static final Duration ALLOWED_LAG = Duration.ofSeconds(5);

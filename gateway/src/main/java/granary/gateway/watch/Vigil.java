@@ -24,6 +24,7 @@ public final class Vigil {
     private static final Duration BETWEEN_SEALS = Duration.ofMillis(20);
 
     private final ExecutorService rounds = Executors.newVirtualThreadPerTaskExecutor();
+    private final long beganNanos = System.nanoTime();
     private final Genesis genesis;
     private final Convictions convictions;
     private final Operator operator;
@@ -59,9 +60,10 @@ public final class Vigil {
         repeat(SECOND, eachSecond::run);
     }
 
-    /** Waits, when the vigil is new, until every node has answered or has had time to. */
+    /** Waits, when the vigil is new, until the nodes and a first seal have come or have had time to. */
     public List<LayerHealth> layers() throws InterruptedException {
         roll.awaitFirst();
+        chain.awaitSeal(beganNanos + RollCall.PATIENCE.toNanos());
         return Stream.of(Layer.values())
                 .map(layer -> LayerHealth.of(genesis.committee(layer), roll.words(), convictions.all()))
                 .toList();

@@ -1132,9 +1132,9 @@ var bitMask = (n) => {
   anumber3(n, "n");
   return (_1n << BigInt(n)) - _1n;
 };
-function validateObject(object, fields2 = {}, optFields = {}, title = "object") {
+function validateObject(object, fields3 = {}, optFields = {}, title = "object") {
   aobject(object, title);
-  aobject(fields2, "fields");
+  aobject(fields3, "fields");
   aobject(optFields, "optFields");
   function checkField(fieldName, expectedType, isOpt) {
     const label = title === "object" ? `param "${String(fieldName)}"` : `"${title}.${String(fieldName)}"`;
@@ -1155,7 +1155,7 @@ function validateObject(object, fields2 = {}, optFields = {}, title = "object") 
       throw new TypeError(`${label} is invalid: expected ${expectedType}, got ${current}`);
   }
   const iter = (f, isOpt) => Object.entries(f).forEach(([k, v]) => checkField(k, v, isOpt));
-  iter(fields2, false);
+  iter(fields3, false);
   iter(optFields, true);
 }
 
@@ -2566,13 +2566,13 @@ function parseJson(text2) {
       return items;
     }
     if (token === "{") {
-      const fields2 = /* @__PURE__ */ new Map();
+      const fields3 = /* @__PURE__ */ new Map();
       for (let quoted = next(); quoted !== "}"; quoted = next()) {
         const name = JSON.parse(quoted);
-        wellFormed(!fields2.has(name), `${quoted} is named twice`);
-        fields2.set(name, value(next(), depth + 1));
+        wellFormed(!fields3.has(name), `${quoted} is named twice`);
+        fields3.set(name, value(next(), depth + 1));
       }
-      return Object.fromEntries(fields2);
+      return Object.fromEntries(fields3);
     }
     return /^-?\d{1,40}$/.test(token) ? BigInt(token) : JSON.parse(token);
   };
@@ -2587,8 +2587,8 @@ ${inner}${lines.join(`,
 ${inner}`)}
 ${indent}${close}`;
   if (isObject(value)) {
-    const fields2 = Object.entries(value).map(([name, field]) => `${JSON.stringify(name)}: ${printJson(field, inner)}`);
-    return block("{", fields2, "}");
+    const fields3 = Object.entries(value).map(([name, field]) => `${JSON.stringify(name)}: ${printJson(field, inner)}`);
+    return block("{", fields3, "}");
   }
   if (Array.isArray(value)) {
     const items = value.map((item) => printJson(item, inner));
@@ -2757,12 +2757,12 @@ function optional(item) {
     }
   };
 }
-function struct(fields2) {
-  const names = Object.keys(fields2);
+function struct(fields3) {
+  const names = Object.keys(fields3);
   return {
-    read: (input) => Object.fromEntries(names.map((name) => [name, fields2[name].read(input)])),
+    read: (input) => Object.fromEntries(names.map((name) => [name, fields3[name].read(input)])),
     write(value, output) {
-      for (const name of names) fields2[name].write(value[name], output);
+      for (const name of names) fields3[name].write(value[name], output);
     }
   };
 }
@@ -3687,6 +3687,184 @@ function layOut(id, words2) {
   ].join("\n");
 }
 
+// src/ledger/entry.ts
+var Kind = oneOf("kind of entry", 0, [
+  "transfer",
+  "issue",
+  "redeem",
+  "hold",
+  "post",
+  "release",
+  "expiry",
+  "open",
+  "freeze",
+  "thaw",
+  "close",
+  "rekey"
+]);
+var Entry = struct({
+  previous: hash,
+  account: i64,
+  member: u16,
+  sequence: count,
+  height: count,
+  timeMillis: count,
+  position: i32,
+  transaction: TransactionKey,
+  step: u8,
+  kind: Kind,
+  counterparty: i64,
+  amount: i64,
+  heldAmount: i64,
+  balance: i64,
+  held: i64
+});
+function entryHash(entry) {
+  return hashOf("entry", Entry, entry);
+}
+
+// src/proof/feed.ts
+var PAGE_ENTRIES = 1024;
+var ProvenEntry = struct({ entry: Entry, index: i32, path: Path });
+var BlockEntries = struct({
+  block: ProvenBlock,
+  entries: checked(list(u16, ProvenEntry), (entries) => entries.length > 0, "a block is shown without entries")
+});
+var FeedProof = struct({
+  member: u16,
+  cursor: checked(count, (cursor) => cursor >= 0, "a cursor is not negative"),
+  blocks: list(u16, BlockEntries),
+  book: RecordProof
+});
+function checkFeed(genesis, member, cursor, proof) {
+  holds(proof.member === member && proof.cursor === cursor, "wrong-subject", "it is another page of a feed");
+  const length = checkRecord(genesis, { type: "book", member }, proof.book)?.entries ?? 0;
+  const entries = proof.blocks.flatMap((proven) => checkEntries(proof.book.seal, proven.block, proven.entries));
+  const areInSequence = entries.every((entry, at) => entry.member === member && entry.sequence === cursor + at);
+  holds(areInSequence, "false-entries");
+  holds(entries.length === Math.min(PAGE_ENTRIES, Math.max(0, length - cursor)), "withheld-entries");
+  const nextCursor = cursor + entries.length;
+  return { entries, nextCursor, hasMore: nextCursor < length };
+}
+function checkEntries(seal, block, proven) {
+  checkBlock(seal, block);
+  return proven.map(({ entry, index, path }) => {
+    holds(rootFrom(path, entryHash(entry), index, block.record.entries) === block.record.entriesRoot, "bad-proof");
+    return entry;
+  });
+}
+
+// src/proof/statement.ts
+var EntryProof = struct({ proven: ProvenEntry, block: ProvenBlock, seal: Seal });
+var StatementProof = checked(
+  struct({
+    fromMillis: count,
+    toMillis: count,
+    account: AccountProof,
+    asset: optional(RecordProof),
+    // From the last entry before the period, or else the account's first, to the last in the period.
+    chain: list(i32, Entry),
+    later: optional(EntryProof)
+  }),
+  ({ fromMillis, toMillis }) => fromMillis >= 0 && fromMillis <= toMillis,
+  "the period ends before it begins"
+);
+function checkStatement(genesis, proof, trail) {
+  const { fromMillis, toMillis, chain: chain2 } = proof;
+  const account = checkAccount(genesis, subjectOf(proof.account), proof.account, trail);
+  wellFormed(account !== void 0, "there is no such account");
+  const scale2 = provenScale(genesis, account.asset, proof.asset);
+  trail?.(`account ${account.number} is in that state`);
+  const later = checkEnd(genesis, account, proof);
+  trail?.(later ? "the account's next entry lies after the period" : "the account has had no entry since the period");
+  checkChain(proof, later?.previous ?? account.entries);
+  trail?.("the entries form an unbroken chain from there back to before the period");
+  const entries = chain2.filter((entry) => entry.timeMillis >= fromMillis);
+  const { balance, held } = chain2.at(-1) ?? (later ? before(later) : account);
+  const closing = { balance, held };
+  return { account, scale: scale2, fromMillis, toMillis, opening: entries[0] ? before(entries[0]) : closing, entries, closing };
+}
+function provenScale(genesis, id, proof) {
+  if (id === UNIT && proof === void 0) return 0;
+  const asset = proof && checkRecord(genesis, { type: "asset", id }, proof);
+  wellFormed(asset !== void 0, "the asset is not the account's");
+  return asset.goods.scale;
+}
+function checkEnd(genesis, account, { later, toMillis, account: proof }) {
+  if (later === void 0) {
+    holds(proof.seal.attestation.timeMillis >= toMillis - 1, "withheld-entries");
+    return void 0;
+  }
+  const { entry } = later.proven;
+  holds(entry.account === account.number && entry.timeMillis >= toMillis, "bad-proof");
+  checkSeal(genesis, later.seal);
+  checkEntries(later.seal, later.block, [later.proven]);
+  return entry;
+}
+function checkChain({ chain: chain2, fromMillis, toMillis }, head) {
+  const start = chain2.reduceRight((expected, entry, at) => {
+    const belongs = entry.timeMillis < toMillis && (at === 0 || entry.timeMillis >= fromMillis);
+    holds(belongs && entryHash(entry) === expected, "false-entries");
+    return entry.previous;
+  }, head);
+  holds(start === ZERO_HASH || chain2[0] !== void 0 && chain2[0].timeMillis < fromMillis, "withheld-entries");
+}
+function before(entry) {
+  return { balance: entry.balance - entry.amount, held: entry.held - entry.heldAmount };
+}
+
+// src/files/payment-file.ts
+var FORMAT2 = "granary-payment-1";
+var PaymentProof = struct({ entries: list(u16, EntryProof), account: AccountProof, asset: optional(RecordProof) });
+function verifyPaymentFile(genesis, text2) {
+  return find((trail) => {
+    const shown = openFile(genesis, FORMAT2, text2);
+    const bytes2 = fromHex(textIn(objectIn(shown, "proof"), "payment"));
+    const proof = decode(PaymentProof, bytes2);
+    const entries = proof.entries.flatMap(({ proven, block, seal }, at) => {
+      checkSeal(genesis, seal, at === 0 ? trail : void 0);
+      return checkEntries(seal, block, [proven]);
+    });
+    const id = entries[0]?.transaction.id;
+    wellFormed(id !== void 0, "it shows no entry");
+    trail("each entry is in a block of the sealed history");
+    const account = checkAccount(genesis, subjectOf(proof.account), proof.account);
+    wellFormed(account !== void 0, "the account is not shown to exist");
+    const payment = { id, account, scale: provenScale(genesis, account.asset, proof.asset), entries };
+    trail(`account ${account.number} holds ${account.asset}`);
+    entries.forEach((entry, at) => {
+      const belongs = entry.account === account.number && entry.transaction.id === id;
+      wellFormed(belongs, "an entry is of another account or transaction");
+      wellFormed(entry.sequence > (entries[at - 1]?.sequence ?? -1), "an entry is repeated, or out of order");
+    });
+    trail("the entries are of that account and this id, and none is repeated");
+    checkShown(shown, fields(genesis, payment, bytes2));
+    trail("every field of the file says what the proof shows");
+    return payment;
+  });
+}
+function fields(genesis, { id, account, scale: scale2, entries }, proof) {
+  return {
+    format: FORMAT2,
+    network: genesis.network,
+    id,
+    outcome: "settled",
+    account: account.number,
+    asset: account.asset,
+    entries: entries.map((entry) => ({
+      kind: entry.kind,
+      counterparty: entry.counterparty,
+      amount: formatAmount(entry.amount, scale2),
+      held_amount: formatAmount(entry.heldAmount, scale2),
+      origin: String(entry.transaction.origin),
+      height: BigInt(entry.height),
+      position: BigInt(entry.position),
+      time: instant(entry.timeMillis)
+    })),
+    proof: { payment: toHex(proof) }
+  };
+}
+
 // src/proof/receipt.ts
 var Outcome = oneOf("outcome", 0, [
   "settled",
@@ -3772,10 +3950,10 @@ function goodsFields(goods) {
 }
 
 // src/files/receipt-file.ts
-var FORMAT2 = "granary-receipt-1";
+var FORMAT3 = "granary-receipt-1";
 function verifyReceiptFile(genesis, text2) {
   return find((trail) => {
-    const shown = openFile(genesis, FORMAT2, text2);
+    const shown = openFile(genesis, FORMAT3, text2);
     const proof = (name) => fromHex(textIn(objectIn(shown, "proof"), name));
     const transaction = Transaction.parse(proof("transaction"));
     const receipt = {
@@ -3786,22 +3964,22 @@ function verifyReceiptFile(genesis, text2) {
     const outcome = checkReceipt(genesis, transaction.key, receipt, trail);
     transaction.verify(genesis);
     trail("every signer of the transaction signed it");
-    checkShown(shown, fields(genesis, transaction, receipt));
+    checkShown(shown, fields2(genesis, transaction, receipt));
     trail("every field of the file says what the proof shows");
     const { height, timeMillis } = receipt.block.record;
     return { transaction, outcome, height, position: receipt.proven.position, timeMillis, receipt };
   });
 }
 function writeReceiptFile(genesis, transaction, receipt) {
-  return `${printJson(fields(genesis, transaction, receipt))}
+  return `${printJson(fields2(genesis, transaction, receipt))}
 `;
 }
-function fields(genesis, transaction, { proven, block, seal }) {
+function fields2(genesis, transaction, { proven, block, seal }) {
   const { key } = transaction;
   const isOwn = proven.result.key.bodyHash === key.bodyHash;
   const outcome = isOwn ? proven.result.outcome : "conflict";
   return {
-    format: FORMAT2,
+    format: FORMAT3,
     network: genesis.network,
     id: key.id,
     origin: key.origin,
@@ -3823,139 +4001,14 @@ function fields(genesis, transaction, { proven, block, seal }) {
   };
 }
 
-// src/ledger/entry.ts
-var Kind = oneOf("kind of entry", 0, [
-  "transfer",
-  "issue",
-  "redeem",
-  "hold",
-  "post",
-  "release",
-  "expiry",
-  "open",
-  "freeze",
-  "thaw",
-  "close",
-  "rekey"
-]);
-var Entry = struct({
-  previous: hash,
-  account: i64,
-  member: u16,
-  sequence: count,
-  height: count,
-  timeMillis: count,
-  position: i32,
-  transaction: TransactionKey,
-  step: u8,
-  kind: Kind,
-  counterparty: i64,
-  amount: i64,
-  heldAmount: i64,
-  balance: i64,
-  held: i64
-});
-function entryHash(entry) {
-  return hashOf("entry", Entry, entry);
-}
-
-// src/proof/feed.ts
-var PAGE_ENTRIES = 1024;
-var ProvenEntry = struct({ entry: Entry, index: i32, path: Path });
-var BlockEntries = struct({
-  block: ProvenBlock,
-  entries: checked(list(u16, ProvenEntry), (entries) => entries.length > 0, "a block is shown without entries")
-});
-var FeedProof = struct({
-  member: u16,
-  cursor: checked(count, (cursor) => cursor >= 0, "a cursor is not negative"),
-  blocks: list(u16, BlockEntries),
-  book: RecordProof
-});
-function checkFeed(genesis, member, cursor, proof) {
-  holds(proof.member === member && proof.cursor === cursor, "wrong-subject", "it is another page of a feed");
-  const length = checkRecord(genesis, { type: "book", member }, proof.book)?.entries ?? 0;
-  const entries = proof.blocks.flatMap((proven) => checkEntries(proof.book.seal, proven.block, proven.entries));
-  const areInSequence = entries.every((entry, at) => entry.member === member && entry.sequence === cursor + at);
-  holds(areInSequence, "false-entries");
-  holds(entries.length === Math.min(PAGE_ENTRIES, Math.max(0, length - cursor)), "withheld-entries");
-  const nextCursor = cursor + entries.length;
-  return { entries, nextCursor, hasMore: nextCursor < length };
-}
-function checkEntries(seal, block, proven) {
-  checkBlock(seal, block);
-  return proven.map(({ entry, index, path }) => {
-    holds(rootFrom(path, entryHash(entry), index, block.record.entries) === block.record.entriesRoot, "bad-proof");
-    return entry;
-  });
-}
-
-// src/proof/statement.ts
-var StatementProof = checked(
-  struct({
-    fromMillis: count,
-    toMillis: count,
-    account: AccountProof,
-    asset: optional(RecordProof),
-    // From the last entry before the period, or else the account's first, to the last in the period.
-    chain: list(i32, Entry),
-    later: optional(struct({ proven: ProvenEntry, block: ProvenBlock, seal: Seal }))
-  }),
-  ({ fromMillis, toMillis }) => fromMillis >= 0 && fromMillis <= toMillis,
-  "the period ends before it begins"
-);
-function checkStatement(genesis, proof, trail) {
-  const { fromMillis, toMillis, chain: chain2 } = proof;
-  const account = checkAccount(genesis, subjectOf(proof.account), proof.account, trail);
-  wellFormed(account !== void 0, "there is no such account");
-  const scale2 = provenScale(genesis, account.asset, proof.asset);
-  trail?.(`account ${account.number} is in that state`);
-  const later = checkEnd(genesis, account, proof);
-  trail?.(later ? "the account's next entry lies after the period" : "the account has had no entry since the period");
-  checkChain(proof, later?.previous ?? account.entries);
-  trail?.("the entries form an unbroken chain from there back to before the period");
-  const entries = chain2.filter((entry) => entry.timeMillis >= fromMillis);
-  const { balance, held } = chain2.at(-1) ?? (later ? before(later) : account);
-  const closing = { balance, held };
-  return { account, scale: scale2, fromMillis, toMillis, opening: entries[0] ? before(entries[0]) : closing, entries, closing };
-}
-function provenScale(genesis, id, proof) {
-  if (id === UNIT && proof === void 0) return 0;
-  const asset = proof && checkRecord(genesis, { type: "asset", id }, proof);
-  wellFormed(asset !== void 0, "the asset is not the account's");
-  return asset.goods.scale;
-}
-function checkEnd(genesis, account, { later, toMillis, account: proof }) {
-  if (later === void 0) {
-    holds(proof.seal.attestation.timeMillis >= toMillis - 1, "withheld-entries");
-    return void 0;
-  }
-  const { entry } = later.proven;
-  holds(entry.account === account.number && entry.timeMillis >= toMillis, "bad-proof");
-  checkSeal(genesis, later.seal);
-  checkEntries(later.seal, later.block, [later.proven]);
-  return entry;
-}
-function checkChain({ chain: chain2, fromMillis, toMillis }, head) {
-  const start = chain2.reduceRight((expected, entry, at) => {
-    const belongs = entry.timeMillis < toMillis && (at === 0 || entry.timeMillis >= fromMillis);
-    holds(belongs && entryHash(entry) === expected, "false-entries");
-    return entry.previous;
-  }, head);
-  holds(start === ZERO_HASH || chain2[0] !== void 0 && chain2[0].timeMillis < fromMillis, "withheld-entries");
-}
-function before(entry) {
-  return { balance: entry.balance - entry.amount, held: entry.held - entry.heldAmount };
-}
-
 // src/files/statement-file.ts
-var FORMAT3 = "granary-statement-1";
+var FORMAT4 = "granary-statement-1";
 var CSV_HEADER = "row,account,asset,time,sequence,kind,counterparty,amount,held_amount,balance,held,height,position,origin,id,body_hash,step,proof";
 var COLUMNS = CSV_HEADER.split(",");
 function verifyStatementFile(genesis, text2) {
   return find((trail) => {
     const lines = /^\uFEFF?row,/.test(text2) ? text2.trim().split(/\r\n|\r|\n/) : void 0;
-    const shown = lines ?? openFile(genesis, FORMAT3, text2);
+    const shown = lines ?? openFile(genesis, FORMAT4, text2);
     const proof = Array.isArray(shown) ? proofInCsv(shown) : proofInJson(shown);
     const statement = checkStatement(genesis, proof, trail);
     if (Array.isArray(shown)) checkCsv(shown, csvLines(statement, proof));
@@ -3977,7 +4030,7 @@ function proofInJson(file) {
 function jsonFields(genesis, statement, proof) {
   const { account, scale: scale2 } = statement;
   return {
-    format: FORMAT3,
+    format: FORMAT4,
     network: genesis.network,
     account: account.number,
     member: BigInt(account.member),
@@ -4003,8 +4056,8 @@ function proofInCsv(lines) {
 function csvLines(statement, proof) {
   const { account, scale: scale2, entries } = statement;
   const cell = (layout, value) => `0x${toHex(encode(layout, value))}`;
-  const line = (row, fields2) => {
-    const all = { row, account: account.number, asset: account.asset, ...fields2 };
+  const line = (row, fields3) => {
+    const all = { row, account: account.number, asset: account.asset, ...fields3 };
     return COLUMNS.map((column) => all[column] ?? "").join(",");
   };
   const boundary = (millis, position) => ({
@@ -4553,6 +4606,7 @@ export {
   toHex,
   verifyAccount,
   verifyFeedPage,
+  verifyPaymentFile,
   verifyReceiptFile,
   verifyRecord,
   verifySignature,

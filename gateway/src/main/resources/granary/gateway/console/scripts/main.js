@@ -2,10 +2,11 @@
 
 import { h } from './dom.js';
 import { heading, load, notice } from './parts.js';
-import { accountPage, accountsPage, holdPage } from './views/accounts.js';
+import { accountPage, holdPage } from './views/accounts.js';
 import { assetPage, assetsPage } from './views/assets.js';
 import { blockPage, blocksPage } from './views/blocks.js';
 import { journeyPage } from './views/journey.js';
+import { memberPage, membersPage } from './views/members.js';
 import { networkPage } from './views/network.js';
 import { offer, verifyPage } from './views/verify.js';
 
@@ -14,7 +15,8 @@ const PAGES = [
   [/^blocks(?:\/below\/(\d{1,15}))?$/, 'blocks', blocksPage, 'Fetching and checking blocks…'],
   [/^blocks\/(\d{1,15})$/, 'blocks', blockPage, 'Fetching and checking the block…'],
   [/^transactions\/(-?\d+\/[\da-f-]{36}\/[\da-f]{64})$/, 'blocks', journeyPage, 'Rebuilding its batch from storage…'],
-  [/^accounts$/, 'accounts', accountsPage, 'Reading the genesis file…'],
+  [/^accounts$/, 'accounts', membersPage, 'Reading the genesis file…'],
+  [/^members\/(\d{1,5})$/, 'accounts', memberPage, 'Proving its latest entries…'],
   [/^accounts\/(\d{1,16})$/, 'accounts', accountPage, 'Proving the account…'],
   [/^holds\/([\da-f.-]+)$/, 'accounts', holdPage, 'Proving the hold…'],
   [/^assets$/, 'assets', assetsPage, 'Proving the assets…'],

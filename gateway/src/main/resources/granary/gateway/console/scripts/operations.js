@@ -53,13 +53,7 @@ function inWords(operation, ownHold) {
     case 'redeem':
       return ['Redeem ', sum(operation), ' from ', account(from)];
     case 'open-account':
-      return [
-        'Open ',
-        account(operation.account),
-        ' for ',
-        assetLink(asset),
-        `, signed for by ${keys(operation.keys)}`,
-      ];
+      return ['Open ', account(operation.account), ' for ', assetLink(asset), `, with ${keys(operation.keys)}`];
     case 'set-status':
       return [`${STATUS_VERBS[operation.status]} `, account(operation.account)];
     case 'rekey':

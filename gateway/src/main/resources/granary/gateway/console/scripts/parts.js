@@ -3,6 +3,8 @@
 import { fill, h } from './dom.js';
 import { capital, number, spaced } from './format.js';
 
+const MOST_SIGNERS_IN_A_ROW = 31;
+
 export function heading(title, { badge, lead, aside } = {}) {
   document.title = `${title} · Granary Ledger`;
   return h('div.heading', h('div', h('div.title', h('h1', title), badge), lead && h('p.lead', lead)), aside);
@@ -72,11 +74,13 @@ export function provenHere(reading) {
 /** Which nodes of a committee signed. The sentence beside it gives the numbers. */
 export function signers(layer, size, signed, dissented = []) {
   const kindOf = (index) => (dissented.includes(index) ? '.dissented' : signed.includes(index) ? '.signed' : '');
-  return h(
+  const row = h(
     'div.signers',
     { role: 'img', 'aria-label': `Signed by ${layer} nodes ${signed.join(', ')}` },
     Array.from({ length: size }, (_, index) => h(`i${kindOf(index)}`, { title: `${layer}:${index}` }, String(index))),
   );
+  row.style.setProperty('--columns', Math.ceil(size / Math.ceil(size / MOST_SIGNERS_IN_A_ROW)));
+  return row;
 }
 
 /** What a verifier in this browser found, check by check. */

@@ -1,7 +1,7 @@
 /** Accounts and holds. All that is shown of them comes from proofs that this browser has checked. */
 
 import { h } from '../dom.js';
-import { amount, capital, dateTime, number } from '../format.js';
+import { amount, capital, dateTime } from '../format.js';
 import { ledger } from '../gateway.js';
 import { scaleOf } from '../operations.js';
 import {
@@ -15,65 +15,10 @@ import {
   notice,
   provenHere,
   stat,
-  table,
 } from '../parts.js';
 import { statementCard } from './statement.js';
 
 const STATUS_TONES = { open: 'good', frozen: 'warn', closed: 'plain' };
-
-export async function accountsPage() {
-  const { genesis } = await ledger();
-  const input = h('input', {
-    id: 'number',
-    inputmode: 'numeric',
-    pattern: '[0-9]{1,16}',
-    required: '',
-    autocomplete: 'off',
-  });
-  const onsubmit = (event) => {
-    event.preventDefault();
-    location.hash = `#/accounts/${input.value}`;
-  };
-  const founding = Array.from({ length: Math.min(3, genesis.foundingAccounts) }, (_, account) => account);
-  return [
-    heading('Accounts', { lead: 'A balance, its holds and its statement, each proven to this browser.' }),
-    h(
-      'div.columns.with-aside',
-      card(
-        'Look one up',
-        null,
-        h(
-          'div.body.stack',
-          h(
-            'form.row',
-            { onsubmit },
-            h('label.soft', { for: 'number' }, 'Account number'),
-            input,
-            h('button.button.primary', 'Show'),
-          ),
-          h(
-            'p.soft',
-            `The ledger was founded with ${number(genesis.foundingAccounts)} accounts, numbered from 0, such as `,
-            founding.map((account) => [account > 0 && ', ', accountLink(account)]),
-            '. Those that members open later have higher numbers.',
-          ),
-        ),
-      ),
-      card(
-        'Members',
-        h('span.soft.small', `${number(genesis.members.length)} in genesis`),
-        table(
-          'Members',
-          [
-            ['Name', ([, member]) => member.name],
-            ['Number', ([index]) => String(index), 'number'],
-          ],
-          [...genesis.members.entries()],
-        ),
-      ),
-    ),
-  ];
-}
 
 export async function accountPage(which, signal) {
   const { genesis, client } = await ledger();
@@ -85,7 +30,13 @@ export async function accountPage(which, signal) {
   return [
     heading(`Account ${which}`, {
       badge: [badge(STATUS_TONES[account.status], capital(account.status)), account.issuer && badge('plain', 'Issuer')],
-      lead: [`Managed by ${genesis.members[account.member].name}. It holds `, assetLink(account.asset), '.'],
+      lead: [
+        'Managed by ',
+        h('a', { href: `#/members/${account.member}` }, genesis.members[account.member].name),
+        '. It holds ',
+        assetLink(account.asset),
+        '.',
+      ],
       aside: provenHere(reading),
     }),
     h(

@@ -2,7 +2,7 @@
 
 import { fromBase64, Transaction } from '../../granary.js';
 import { fill, h, refresh } from '../dom.js';
-import { bytes, clock, count, dateTime, number } from '../format.js';
+import { bytes, clock, count, dateTime, NONE, number } from '../format.js';
 import { getJson, poll } from '../gateway.js';
 import { summary } from '../operations.js';
 import {
@@ -29,8 +29,8 @@ export function blockTable(blocks, { brief = false } = {}) {
     ['Time (UTC)', (block) => h('time', brief ? clock(block.time) : dateTime(block.time))],
     !brief && ['Hash', (block) => shortHash(block.hash)],
     !brief && ['Leader', (block) => block.leader],
-    ['Batches', (block) => number(block.batch_count), 'number'],
-    ['Size', (block) => bytes(block.bytes), 'number'],
+    !brief && ['Batches', (block) => number(block.batch_count), 'number'],
+    !brief && ['Size', (block) => (block.bytes > 0 ? bytes(block.bytes) : NONE), 'number'],
     ['Transactions', (block) => number(block.transactions), 'number'],
   ];
   return table('Blocks', columns.filter(Boolean), blocks);
@@ -86,7 +86,7 @@ export async function blockPage(height, signal) {
       aside: h('div.row', step('Previous', block.height - 1), step('Next', block.height + 1)),
     }),
     h(
-      'div.columns.with-aside',
+      'div.columns.with-aside.level',
       card('Header', null, h('div.body', header(block))),
       card('Votes', null, h('div.body.stack', h('p.soft', finality(block)), voters(block))),
     ),
@@ -99,7 +99,7 @@ export function finality({ height, finalization }) {
   const votes = `${finalization.orderers.length} of ${finalization.committee} orderers`;
   return finalization.height === height
     ? `${votes} voted to make it final.`
-    : `${votes} voted to make block ${number(finalization.height)} final, which descends from it.`;
+    : `${votes} made it final, with its descendant ${number(finalization.height)}.`;
 }
 
 export function voters({ finalization }) {

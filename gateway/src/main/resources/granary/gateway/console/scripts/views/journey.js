@@ -48,8 +48,13 @@ export async function journeyPage(path, signal) {
   ];
 }
 
+/** A memo is any bytes. Those that could reorder or hide the words around them are not shown. */
 export function memo({ body }) {
-  return body.memo.length > 0 && h('p.soft.memo', 'Memo: ', h('bdi', new TextDecoder().decode(body.memo)));
+  const words = new TextDecoder().decode(body.memo);
+  const shown = /[\p{C}\ufffd]/u.test(words)
+    ? `${count(body.memo.length, 'byte')} that are not plain text`
+    : h('q', h('bdi', words));
+  return body.memo.length > 0 && h('p.soft.memo', 'Memo: ', shown);
 }
 
 function step(title, when, words, ...details) {

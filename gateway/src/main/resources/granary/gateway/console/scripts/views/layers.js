@@ -12,6 +12,8 @@ const ROLES = {
   execution: 'Runs blocks and signs the state',
 };
 
+const ROWS = 4;
+const MOST_COLUMNS = 15;
 const KEY_STEPS = { ArrowLeft: -1, ArrowUp: -1, ArrowRight: 1, ArrowDown: 1, Home: -Infinity, End: Infinity };
 
 export const legend = () =>
@@ -47,8 +49,8 @@ export function layerCard(first) {
     layer.nodes.forEach((node, index) => {
       const tile = tiles[index];
       tile.className = `node ${node.condition}`;
-      tile.ariaLabel = `${node.node}, ${node.owner}: ${CONDITIONS[node.condition]}`;
-      refresh(tile, String(index), h('span', CONDITIONS[node.condition]));
+      tile.ariaLabel = `${node.node} ${CONDITIONS[node.condition]}, run by ${node.owner}`;
+      refresh(tile, `${index} `, h('span', CONDITIONS[node.condition]));
     });
     const node = layer.nodes[pointedAt];
     refresh(tally, `${healthy} of ${layer.nodes.length} healthy`);
@@ -56,12 +58,14 @@ export function layerCard(first) {
     refresh(caption, node ? `${node.owner} · ${grounds(node)[1]}` : quorumInWords(layer));
   }
 
+  const grid = h('div.nodes', { role: 'toolbar', 'aria-label': `The ${first.layer} nodes` }, tiles);
+  grid.style.setProperty('--columns', Math.min(MOST_COLUMNS, Math.ceil(tiles.length / ROWS)));
   const element = h(
     'section.card.layer',
     { 'data-layer': first.layer },
     h('header', h('h3', capital(first.layer)), tally),
     h('p.role', ROLES[first.layer]),
-    h('div.body', h('div.nodes', { role: 'toolbar', 'aria-label': `The ${first.layer} nodes` }, tiles), margin),
+    h('div.body', grid, margin),
     caption,
   );
   return { element, update };

@@ -63,7 +63,7 @@ export async function networkPage(_, signal) {
       cards.map(({ element }) => element),
     ),
     h(
-      'div.columns.below',
+      `div.columns.below.${size}`,
       card(listTitle, toggle, nodes),
       card('Latest blocks', h('a.small', { href: '#/blocks' }, 'All blocks'), blocks),
     ),

@@ -1,17 +1,19 @@
 /** An account's statement, which this browser proves complete before it shows a line. */
 
+import { writeStatementFile } from '../../granary.js';
 import { h } from '../dom.js';
 import { amount, count, dateTime } from '../format.js';
 import { ledger } from '../gateway.js';
-import { accountLink, badge, card, holdLink, journeyPath, load, notice, table } from '../parts.js';
+import { accountLink, badge, button, card, holdLink, journeyPath, load, notice, save, table } from '../parts.js';
 
 const DAY_MILLIS = 86_400_000;
+const USUAL_DAYS = 7;
 const MOST_LINES = 200;
 
 export function statementCard(account, signal) {
-  const today = new Date().toISOString().slice(0, 10);
-  const day = (name) => h('input', { type: 'date', value: today, max: today, required: '', 'aria-label': name });
-  const [first, last, lines] = [day('First day'), day('Last day'), h('div')];
+  const daysAgo = (days) => new Date(Date.now() - days * DAY_MILLIS).toISOString().slice(0, 10);
+  const day = (name, value) => h('input', { type: 'date', value, required: '', 'aria-label': name });
+  const [first, last, lines] = [day('First day', daysAgo(USUAL_DAYS - 1)), day('Last day', daysAgo(0)), h('div')];
   let period = new AbortController();
   const show = (event) => {
     event?.preventDefault();
@@ -51,8 +53,8 @@ export function statementTable({ entries, opening, closing, scale, fromMillis, t
     edge('Closing balance', toMillis, closing),
   ];
   const columns = [
-    ['Time (UTC)', (row) => h('time', dateTime(row.timeMillis))],
-    ['Entry', (row) => (row.words ? h('strong', row.words) : inWords(row))],
+    ['Time (UTC)', (row) => (row.timeMillis === 0 ? 'The beginning' : h('time', dateTime(row.timeMillis)))],
+    ['Entry', (row) => (row.words ? h('strong', row.words) : entryInWords(row))],
     ['Amount', (row) => change(row.amount), 'number'],
     ['Balance', (row) => (row.words ? h('strong', sum(row.balance)) : sum(row.balance)), 'number'],
     ['On hold', (row) => sum(row.held), 'number'],
@@ -63,15 +65,11 @@ export function statementTable({ entries, opening, closing, scale, fromMillis, t
 
 async function content(account, fromMillis, toMillis, signal) {
   if (toMillis <= fromMillis) return notice('No such period', 'The last day is before the first.');
-  const { client } = await ledger();
-  const { value: statement } = await client.statement(BigInt(account), { fromMillis, toMillis }, { signal });
-  const time = (millis) => new Date(millis).toISOString();
-  const path = `v1/accounts/${account}/statement?from=${time(fromMillis)}&to=${time(statement.toMillis)}`;
+  const { genesis, client } = await ledger();
+  const { value: statement, proof } = await client.statement(BigInt(account), { fromMillis, toMillis }, { signal });
   const download = (format) =>
-    h(
-      'a.button',
-      { href: `${path}&format=${format}`, download: `statement-${account}.${format}` },
-      `Download ${format.toUpperCase()}`,
+    button(`Download ${format.toUpperCase()}`, () =>
+      save(`statement-${account}.${format}`, writeStatementFile(genesis, proof, format)),
     );
   const tally = ` ${count(statement.entries.length, 'entry', 'entries')} in this period, and provably no other.`;
   return [
@@ -84,7 +82,7 @@ async function content(account, fromMillis, toMillis, signal) {
   ];
 }
 
-function inWords({ kind, counterparty, amount: change, transaction, step }) {
+export function entryInWords({ kind, counterparty, amount: change, transaction, step }) {
   const other = accountLink(counterparty, `account ${counterparty}`);
   const hold = (words) => holdLink(`${transaction.origin}.${transaction.id}.${step}`, words);
   switch (kind) {

@@ -1,13 +1,13 @@
 /** Checks a file in this browser. The file is sent nowhere. */
 
-import { Genesis, GranaryError, verifyReceiptFile, verifyStatementFile } from '../../granary.js';
+import { Genesis, GranaryError, verifyPaymentFile, verifyReceiptFile, verifyStatementFile } from '../../granary.js';
 import { h } from '../dom.js';
-import { count, dateTime, number, spaced } from '../format.js';
+import { amount, count, dateTime, number, spaced } from '../format.js';
 import { ledger } from '../gateway.js';
 import { operationList } from '../operations.js';
 import { accountLink, assetLink, blockLink, card, checks, heading, journeyPath, load } from '../parts.js';
 import { memo } from './journey.js';
-import { statementTable } from './statement.js';
+import { entryInWords, statementTable } from './statement.js';
 
 const MAX_FILE_BYTES = 64e6;
 
@@ -73,9 +73,12 @@ function trust({ name, members }) {
 }
 
 async function judge(genesis, file) {
-  if (file.size > MAX_FILE_BYTES) return refusal(file, { passed: [], reason: 'it is too large to check in a browser' });
+  if (file.size > MAX_FILE_BYTES) return unchecked(file, 'It is too large for a browser. Use the command line.');
   const text = await file.text();
-  if (text.includes('granary-statement-')) return show(file, verifyStatementFile(genesis, text), statement);
+  if (/^row,|"granary-statement-/.test(text)) return show(file, verifyStatementFile(genesis, text), statement);
+  if (text.includes('"granary-payment-')) return show(file, verifyPaymentFile(genesis, text), payment);
+  if (/"granary-(draft|evidence)-/.test(text))
+    return unchecked(file, 'This page checks receipts and statements. Use the command line for drafts and evidence.');
   if (text.includes('"protocol_version"')) return show(file, compare(genesis, text), () => ['The same network']);
   return show(file, verifyReceiptFile(genesis, text), receipt);
 }
@@ -109,6 +112,10 @@ function refusal(file, finding) {
   return verdict('bad', 'Not genuine. Do not rely on this file.', file, [h('h3.label', 'Checks'), checks(finding)]);
 }
 
+function unchecked(file, why) {
+  return verdict('plain', 'Not checked', file, h('p', why));
+}
+
 function verdict(tone, title, file, content, after) {
   return h(
     `section.card.finding.${tone}`,
@@ -130,13 +137,32 @@ function receipt({ transaction, outcome, height, position, timeMillis }) {
   return [
     settled ? 'A genuine receipt: settled' : `A genuine receipt, of a refusal: ${spaced(outcome)}`,
     [when, operationList(transaction), memo(transaction)],
-    h(
-      'div.pager',
-      h('code', transaction.key.id),
-      h('a.button', { href: journeyPath(transaction.key) }, 'Follow its journey'),
-    ),
+    onward(transaction.key),
     settled ? 'good' : 'warn',
   ];
+}
+
+function payment({ account, scale, entries }) {
+  const line = (entry) =>
+    h(
+      'li',
+      entryInWords(entry),
+      ': ',
+      h('strong', `${amount(entry.amount, scale)} ${account.asset}`),
+      `, at ${dateTime(entry.timeMillis)} UTC`,
+    );
+  return [
+    'A genuine receipt: settled',
+    [
+      h('p', 'This happened to ', accountLink(account.number, `account ${account.number}`), ':'),
+      h('ol.operations', entries.map(line)),
+    ],
+    onward(entries[0].transaction),
+  ];
+}
+
+function onward(key) {
+  return h('div.pager', h('code', key.id), h('a.button', { href: journeyPath(key) }, 'Follow its journey'));
 }
 
 function statement(proven) {

@@ -1,0 +1,80 @@
+import { fromHex, toHex } from '../codec/bytes.ts';
+import { instant } from '../codec/instant.ts';
+import { type JsonObject, objectIn, textIn } from '../codec/json.ts';
+import { decode, list, optional, struct, u16 } from '../codec/layout.ts';
+import { wellFormed } from '../errors.ts';
+import { formatAmount } from '../ledger/asset.ts';
+import type { Entry } from '../ledger/entry.ts';
+import type { Genesis } from '../ledger/genesis.ts';
+import type { Account } from '../ledger/records.ts';
+import { AccountProof, checkAccount, subjectOf } from '../proof/account.ts';
+import { checkEntries } from '../proof/feed.ts';
+import { RecordProof } from '../proof/register.ts';
+import { checkSeal } from '../proof/seal.ts';
+import { EntryProof, provenScale } from '../proof/statement.ts';
+import { checkShown, type Finding, find, openFile } from './proof-file.ts';
+
+const FORMAT = 'granary-payment-1';
+
+const PaymentProof = struct({ entries: list(u16, EntryProof), account: AccountProof, asset: optional(RecordProof) });
+
+/** What a payee's receipt proves: entries that one transaction made in its account. */
+export interface PaymentFile {
+  readonly id: string;
+  readonly account: Account;
+  readonly scale: number;
+  readonly entries: readonly Entry[];
+}
+
+/** Checks the text of a file from `granary receipt`, as `granary verify` does, with no network. */
+export function verifyPaymentFile(genesis: Genesis, text: string): Finding<PaymentFile> {
+  return find((trail) => {
+    const shown = openFile(genesis, FORMAT, text);
+    const bytes = fromHex(textIn(objectIn(shown, 'proof'), 'payment'));
+    const proof = decode(PaymentProof, bytes);
+    const entries = proof.entries.flatMap(({ proven, block, seal }, at) => {
+      checkSeal(genesis, seal, at === 0 ? trail : undefined);
+      return checkEntries(seal, block, [proven]);
+    });
+    const id = entries[0]?.transaction.id;
+    wellFormed(id !== undefined, 'it shows no entry');
+    trail('each entry is in a block of the sealed history');
+
+    const account = checkAccount(genesis, subjectOf(proof.account), proof.account);
+    wellFormed(account !== undefined, 'the account is not shown to exist');
+    const payment = { id, account, scale: provenScale(genesis, account.asset, proof.asset), entries };
+    trail(`account ${account.number} holds ${account.asset}`);
+    entries.forEach((entry, at) => {
+      const belongs = entry.account === account.number && entry.transaction.id === id;
+      wellFormed(belongs, 'an entry is of another account or transaction');
+      wellFormed(entry.sequence > (entries[at - 1]?.sequence ?? -1), 'an entry is repeated, or out of order');
+    });
+    trail('the entries are of that account and this id, and none is repeated');
+
+    checkShown(shown, fields(genesis, payment, bytes));
+    trail('every field of the file says what the proof shows');
+    return payment;
+  });
+}
+
+function fields(genesis: Genesis, { id, account, scale, entries }: PaymentFile, proof: Uint8Array): JsonObject {
+  return {
+    format: FORMAT,
+    network: genesis.network,
+    id,
+    outcome: 'settled',
+    account: account.number,
+    asset: account.asset,
+    entries: entries.map((entry) => ({
+      kind: entry.kind,
+      counterparty: entry.counterparty,
+      amount: formatAmount(entry.amount, scale),
+      held_amount: formatAmount(entry.heldAmount, scale),
+      origin: String(entry.transaction.origin),
+      height: BigInt(entry.height),
+      position: BigInt(entry.position),
+      time: instant(entry.timeMillis),
+    })),
+    proof: { payment: toHex(proof) },
+  };
+}
