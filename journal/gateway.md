@@ -55,7 +55,7 @@ freshly started gateway. Payers are drawn at random and have a key each, so few 
 
 | Network | Payers | Machine | Transfers | A second | Wrong balances |
 |---|---|---|---|---|---|
-| 4/4/4 | 10,000 | alone | 300,000 | 28,253 | 0 of 10,000 |
+| 4/4/4 | 10,000 | alone, but for idle networks | 300,000 | 28,253 | 0 of 10,000 |
 | 31/60/13 | 10,000 | busy | 200,000 | 17,711 | 0 of 10,000 |
 | 4/4/4, with `--kill 5` (5 kills) | 10,000 | busy | 200,000 | 4,013 | 0 of 10,000 |
 | 31/60/13 | 1,000,000 | overloaded (load average over 100) | 100,000 | 4,375 | not checked |
