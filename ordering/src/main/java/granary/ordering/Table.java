@@ -62,15 +62,13 @@ enum Table {
 
     <T> @Nullable T lastBelow(Disk disk, long number, Function<Reader, T> read) {
         Disk.Entry entry = disk.last(key(), key(number));
-        return entry == null
-                ? null
-                : DiskDamagedException.decodeStored(entry.value().array(), read);
+        return entry == null ? null : entry.decode(read);
     }
 
     /** Only for tables that are pruned as the chain grows. */
     <T> List<T> all(Disk disk, Function<Reader, T> read) {
         return disk.scan(key(), key(Long.MAX_VALUE), Integer.MAX_VALUE).stream()
-                .map(entry -> DiskDamagedException.decodeStored(entry.value().array(), read))
+                .map(entry -> entry.decode(read))
                 .toList();
     }
 }

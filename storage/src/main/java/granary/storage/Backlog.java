@@ -3,7 +3,6 @@ package granary.storage;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.codec.Reader;
 import granary.protocol.port.Disk;
-import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Writes;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -55,8 +54,7 @@ final class Backlog {
     Item take() {
         if (page.isEmpty() && nextToRead < nextToAdd) {
             for (Disk.Entry entry : disk.scan(key(nextToRead), key(nextToAdd), PAGE)) {
-                var certificate =
-                        DiskDamagedException.decodeStored(entry.value().array(), AvailabilityCertificate::read);
+                var certificate = entry.decode(AvailabilityCertificate::read);
                 page.add(new Item(numberOf(entry), certificate));
                 nextToRead = numberOf(entry) + 1;
                 open++;

@@ -6,7 +6,6 @@ import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
 import granary.protocol.port.Writes;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -66,7 +65,7 @@ final class Scrubber {
             for (Disk.Entry entry : page) {
                 check(entry);
                 bytes += Math.max(entry.value().length(), MIN_COST_BYTES);
-                next = Arrays.copyOf(entry.key().array(), entry.key().length() + 1);
+                next = entry.nextKey();
             }
         }
         return Optional.of(next);
@@ -74,7 +73,7 @@ final class Scrubber {
 
     private void check(Disk.Entry entry) {
         BatchKey key = Table.decodeKey(entry.key(), BatchKey::read);
-        Holding holding = DiskDamagedException.decodeStored(entry.value().array(), Holding::read);
+        Holding holding = entry.decode(Holding::read);
         BatchCode code = identity.verifier().batches().code();
         boolean sound = holding.key().equals(key)
                 && !holding.pieces().isEmpty()

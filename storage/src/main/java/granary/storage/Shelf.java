@@ -80,9 +80,7 @@ final class Shelf {
                 ? BlockHeader.first(genesis)
                 : DiskDamagedException.decodeStored(stored, BlockHeader::read);
         for (Disk.Entry entry : disk.scan(Table.CURRENT.first(), Table.CURRENT.end(), Integer.MAX_VALUE)) {
-            set(
-                    Table.decodeKey(entry.key(), BatchKey::read),
-                    DiskDamagedException.decodeStored(entry.value().array(), Current::read));
+            set(Table.decodeKey(entry.key(), BatchKey::read), entry.decode(Current::read));
         }
     }
 

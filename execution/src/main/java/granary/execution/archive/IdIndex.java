@@ -13,7 +13,6 @@ import granary.protocol.port.Writes;
 import granary.protocol.state.Result;
 import granary.protocol.transaction.TransactionKey;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -116,7 +115,7 @@ public final class IdIndex {
                         places.add(place);
                     }
                 }
-                from = Arrays.copyOf(run.key().array(), run.key().length() + 1);
+                from = run.nextKey();
             }
         } while (runs.size() == RUNS_PER_SCAN);
     }

@@ -8,7 +8,6 @@ import granary.execution.ledger.Ledger;
 import granary.execution.ledger.Register;
 import granary.execution.ledger.Scatter;
 import granary.protocol.codec.Bytes;
-import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.OpeningAccounts;
 import granary.protocol.port.Disk;
@@ -77,11 +76,7 @@ final class Restorer {
     }
 
     private static <T> T unlessDamaged(Supplier<T> step) {
-        try {
-            return step.get();
-        } catch (MalformedException e) {
-            throw new DiskDamagedException("the checkpoint does not hold together", e);
-        }
+        return DiskDamagedException.unlessMalformed("the checkpoint does not hold together", step);
     }
 
     private Accounts accounts(Deltas deltas) {

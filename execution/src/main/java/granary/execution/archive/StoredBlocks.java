@@ -55,9 +55,7 @@ public final class StoredBlocks {
         if (stored.size() != count) {
             throw new DiskDamagedException("a record is missing between heights " + first + " and " + last);
         }
-        return stored.stream()
-                .map(entry -> DiskDamagedException.decodeStored(entry.value().array(), BlockRecord::read))
-                .toList();
+        return stored.stream().map(entry -> entry.decode(BlockRecord::read)).toList();
     }
 
     public PackedResults results(BlockRecord record) {
@@ -83,7 +81,7 @@ public final class StoredBlocks {
         return disk
                 .scan(Table.ATTESTATION.key(Math.max(0, fromHeight)), Table.ATTESTATION.key(Long.MAX_VALUE), limit)
                 .stream()
-                .map(entry -> DiskDamagedException.decodeStored(entry.value().array(), Attestation::readSigned))
+                .map(entry -> entry.decode(Attestation::readSigned))
                 .toList();
     }
 

@@ -8,7 +8,6 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.Writes;
 import granary.protocol.register.Filed;
 import granary.protocol.register.Slot;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -49,7 +48,7 @@ record StoredRegister(long generation) {
             entries = disk.scan(from, Table.REGISTER.key(generation + 1), RECORDS_PER_SCAN);
             for (Disk.Entry entry : entries) {
                 register = register.with(Reader.decode(entry.value().array(), Filed::read));
-                from = Arrays.copyOf(entry.key().array(), entry.key().length() + 1);
+                from = entry.nextKey();
             }
         } while (entries.size() == RECORDS_PER_SCAN);
         return register;

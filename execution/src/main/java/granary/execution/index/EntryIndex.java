@@ -4,7 +4,6 @@ import granary.execution.archive.Archive;
 import granary.execution.ledger.EntryTree;
 import granary.execution.ledger.RanBlock;
 import granary.execution.ledger.SealedHead;
-import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Writer;
 import granary.protocol.message.Wanted;
 import granary.protocol.port.Disk;
@@ -159,10 +158,6 @@ public final class EntryIndex {
     }
 
     private static <T> T unlessDamaged(Supplier<T> read) {
-        try {
-            return read.get();
-        } catch (MalformedException e) {
-            throw new DiskDamagedException("the index of entries does not hold together", e);
-        }
+        return DiskDamagedException.unlessMalformed("the index of entries does not hold together", read);
     }
 }

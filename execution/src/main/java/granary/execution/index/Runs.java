@@ -2,7 +2,6 @@ package granary.execution.index;
 
 import granary.protocol.port.Disk;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ final class Runs {
         if (stored == null) {
             return null;
         }
-        from = Arrays.copyOf(stored.key().array(), stored.key().length() + 1);
+        from = stored.nextKey();
         return Run.of(stored);
     }
 }

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 final class OpenWatches {
     private static final int SLOTS = 1 << 15;
 
-    private final NavigableMap<TransactionKey, List<Watcher>> byKey = new TreeMap<>(Watcher.BY_CLOSING);
+    private final NavigableMap<TransactionKey, List<Watcher>> byKey = new TreeMap<>(TransactionKey.BY_CLOSING);
     private final int[] keysInSlot = new int[SLOTS];
 
     boolean isEmpty() {

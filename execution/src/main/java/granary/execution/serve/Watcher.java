@@ -6,7 +6,6 @@ import granary.protocol.genesis.ClientId;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -16,26 +15,20 @@ import java.util.TreeSet;
 
 /** One connection's watches. Each is in one of five sets, according to what it is waiting for. */
 final class Watcher {
-    /** The id comes first, so keys sort by the time at which they close. Unlike a hash, no choice of keys can slow it. */
-    static final Comparator<TransactionKey> BY_CLOSING = (left, right) -> {
-        int order = left.id().compareTo(right.id());
-        order = order != 0 ? order : Long.compare(left.origin(), right.origin());
-        return order != 0 ? order : left.bodyHash().compareTo(right.bodyHash());
-    };
 
     final ClientId client;
 
     /** Not run, and their windows are still open. */
-    final NavigableSet<TransactionKey> open = new TreeSet<>(BY_CLOSING);
+    final NavigableSet<TransactionKey> open = new TreeSet<>(TransactionKey.BY_CLOSING);
 
     /** So old that only the disk knows. */
-    final NavigableSet<TransactionKey> unsearched = new TreeSet<>(BY_CLOSING);
+    final NavigableSet<TransactionKey> unsearched = new TreeSet<>(TransactionKey.BY_CLOSING);
 
     /** Closed with nothing run, and waiting for our signature on that. */
-    final NavigableSet<TransactionKey> absent = new TreeSet<>(BY_CLOSING);
+    final NavigableSet<TransactionKey> absent = new TreeSet<>(TransactionKey.BY_CLOSING);
 
     /** Closed with another body run under their id. That body's result is due, and these wait for us to say why. */
-    final NavigableSet<TransactionKey> displaced = new TreeSet<>(BY_CLOSING);
+    final NavigableSet<TransactionKey> displaced = new TreeSet<>(TransactionKey.BY_CLOSING);
 
     /** The packed places of results that are waiting for a seal, or for room on the link. */
     final NavigableSet<Long> due = new TreeSet<>();

@@ -1,7 +1,10 @@
 package granary.protocol.port;
 
 import granary.protocol.codec.Bytes;
+import granary.protocol.codec.Reader;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +18,17 @@ import org.jspecify.annotations.Nullable;
  * <p>Reads block, and may be made from tasks. They see a write once its callback has come, and perhaps before.
  */
 public interface Disk {
-    record Entry(Bytes key, Bytes value) {}
+    record Entry(Bytes key, Bytes value) {
+        /** The lowest key above this one, from which a scan goes on. */
+        public byte[] nextKey() {
+            return Arrays.copyOf(key.array(), key.length() + 1);
+        }
+
+        /** A value that makes no sense is damage. */
+        public <T> T decode(Function<Reader, T> read) {
+            return DiskDamagedException.decodeStored(value.array(), read);
+        }
+    }
 
     byte @Nullable [] get(byte[] key);
 

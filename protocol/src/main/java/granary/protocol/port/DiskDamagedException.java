@@ -3,6 +3,7 @@ package granary.protocol.port;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Reader;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A read found bytes that were not the ones written. Machines let it pass, or throw it; see {@link Disk}. */
 public final class DiskDamagedException extends RuntimeException {
@@ -18,10 +19,15 @@ public final class DiskDamagedException extends RuntimeException {
 
     /** Decodes what the node wrote itself, so that bytes which make no sense count as damage. */
     public static <T> T decodeStored(byte[] stored, Function<Reader, T> read) {
+        return unlessMalformed("a stored record is unreadable", () -> Reader.decode(stored, read));
+    }
+
+    /** The same, for a step that puts many stored records together. */
+    public static <T> T unlessMalformed(String problem, Supplier<T> step) {
         try {
-            return Reader.decode(stored, read);
+            return step.get();
         } catch (MalformedException e) {
-            throw new DiskDamagedException("a stored record is unreadable", e);
+            throw new DiskDamagedException(problem, e);
         }
     }
 }

@@ -4,9 +4,17 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.Reader;
 import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Hash;
+import java.util.Comparator;
 
 /** All that is needed to ask what became of a transaction. */
 public record TransactionKey(long origin, TransactionId id, Hash bodyHash) implements Encodable {
+    /** The id comes first, so keys sort by the time at which they close. Unlike a hash, no choice of keys can slow it. */
+    public static final Comparator<TransactionKey> BY_CLOSING = (left, right) -> {
+        int order = left.id().compareTo(right.id());
+        order = order != 0 ? order : Long.compare(left.origin(), right.origin());
+        return order != 0 ? order : left.bodyHash().compareTo(right.bodyHash());
+    };
+
     public static TransactionKey read(Reader in) {
         return new TransactionKey(in.i64(), TransactionId.read(in), Hash.read(in));
     }
