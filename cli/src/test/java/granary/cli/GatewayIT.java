@@ -3,10 +3,10 @@ package granary.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.GatewayCaller.Reply;
-import granary.client.Finding;
 import granary.client.GranaryClient;
-import granary.client.ReceiptFile;
-import granary.client.StatementFile;
+import granary.client.file.Finding;
+import granary.client.file.ReceiptFile;
+import granary.client.file.StatementFile;
 import granary.client.journal.Journal;
 import granary.gateway.Credentials;
 import granary.gateway.Gateway;

@@ -3,6 +3,8 @@ package granary.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import granary.client.sign.Signing;
+import granary.client.sign.SigningQueue;
 import granary.protocol.crypto.Signer;
 import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Transaction;

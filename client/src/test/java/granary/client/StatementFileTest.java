@@ -2,6 +2,8 @@ package granary.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.client.file.Finding;
+import granary.client.file.StatementFile;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Reader;
 import granary.protocol.crypto.Ed25519;

@@ -1,6 +1,6 @@
 package granary.gateway;
 
-import granary.client.Wallet;
+import granary.client.sign.Wallet;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import java.nio.file.Path;

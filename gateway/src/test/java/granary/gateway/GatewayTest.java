@@ -3,7 +3,7 @@ package granary.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import granary.client.Wallet;
+import granary.client.sign.Wallet;
 import granary.gateway.http.ErrorCatalogue;
 import granary.gateway.http.Json;
 import granary.member.node.Address;

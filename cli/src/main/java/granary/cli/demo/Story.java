@@ -1,6 +1,6 @@
 package granary.cli.demo;
 
-import granary.client.KeyFolder;
+import granary.client.sign.KeyFolder;
 import granary.protocol.genesis.NodeId;
 import granary.testbed.local.LocalNetwork;
 import java.io.IOException;

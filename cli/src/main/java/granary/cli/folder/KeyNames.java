@@ -1,7 +1,7 @@
 package granary.cli.folder;
 
 import granary.cli.terminal.CommonOptions;
-import granary.client.KeyFolder;
+import granary.client.sign.KeyFolder;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import granary.runtime.NodeFiles;

@@ -1,6 +1,6 @@
 package granary.cli.folder;
 
-import granary.client.Wallet;
+import granary.client.sign.Wallet;
 import granary.member.ceremony.MemberFolder;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;

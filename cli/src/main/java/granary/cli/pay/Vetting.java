@@ -1,7 +1,7 @@
 package granary.cli.pay;
 
 import granary.client.GranaryClient;
-import granary.client.Wallet;
+import granary.client.sign.Wallet;
 import granary.client.trade.Amounts;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;

@@ -6,7 +6,7 @@ import granary.cli.folder.Visit;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TimeoutOption;
-import granary.client.EntryJson;
+import granary.client.file.EntryJson;
 import granary.client.trade.Amounts;
 import granary.client.trade.Dossier;
 import granary.client.trade.TradeException;

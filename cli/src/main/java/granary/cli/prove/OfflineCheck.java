@@ -3,7 +3,7 @@ package granary.cli.prove;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.WholeFile;
-import granary.client.Finding;
+import granary.client.file.Finding;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.Genesis;

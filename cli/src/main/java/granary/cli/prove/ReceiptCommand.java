@@ -7,7 +7,7 @@ import granary.cli.terminal.Deadline;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TimeoutOption;
 import granary.cli.terminal.WholeFile;
-import granary.client.PaymentFile;
+import granary.client.file.PaymentFile;
 import granary.client.trade.Amounts;
 import granary.protocol.genesis.Timing;
 import granary.protocol.state.Entry;

@@ -8,7 +8,7 @@ import granary.cli.terminal.Moment;
 import granary.cli.terminal.Table;
 import granary.cli.terminal.TimeoutOption;
 import granary.cli.terminal.WholeFile;
-import granary.client.StatementFile;
+import granary.client.file.StatementFile;
 import granary.client.trade.Amounts;
 import granary.client.trade.TradeException;
 import granary.protocol.genesis.Genesis;

@@ -1,10 +1,10 @@
 package granary.cli.prove;
 
 import granary.cli.terminal.CommonOptions;
-import granary.client.OperationFields;
-import granary.client.PaymentFile;
-import granary.client.ReceiptFile;
-import granary.client.StatementFile;
+import granary.client.file.OperationFields;
+import granary.client.file.PaymentFile;
+import granary.client.file.ReceiptFile;
+import granary.client.file.StatementFile;
 import granary.client.trade.Sentences;
 import granary.protocol.state.Receipt;
 import granary.protocol.transaction.Operation;

@@ -6,7 +6,7 @@ import granary.cli.folder.MemberOption;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.Table;
 import granary.cli.terminal.TimeoutOption;
-import granary.client.OperationFields;
+import granary.client.file.OperationFields;
 import granary.client.trade.Amounts;
 import granary.client.trade.Dossier;
 import granary.protocol.crypto.PublicKey;

@@ -9,7 +9,7 @@ import granary.cli.terminal.Deadline;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.Table;
 import granary.cli.terminal.TimeoutOption;
-import granary.client.OperationFields;
+import granary.client.file.OperationFields;
 import granary.client.trade.Amounts;
 import granary.client.trade.Dossier;
 import granary.client.trade.Sentences;

@@ -8,7 +8,7 @@ import granary.cli.terminal.Deadline;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.WholeFile;
 import granary.client.Answer;
-import granary.client.ReceiptFile;
+import granary.client.file.ReceiptFile;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;

@@ -2,7 +2,7 @@ package granary.cli.settle;
 
 import granary.cli.folder.KeyNames;
 import granary.cli.terminal.Moment;
-import granary.client.Wallet;
+import granary.client.sign.Wallet;
 import granary.client.trade.Dossier;
 import granary.client.trade.Draft;
 import granary.protocol.codec.Bytes;

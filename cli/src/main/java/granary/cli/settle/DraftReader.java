@@ -3,7 +3,7 @@ package granary.cli.settle;
 import granary.cli.folder.KeyNames;
 import granary.cli.folder.Ledger;
 import granary.cli.terminal.CommonOptions;
-import granary.client.KeyFolder;
+import granary.client.sign.KeyFolder;
 import granary.client.trade.Draft;
 import granary.client.trade.PlainWords;
 import granary.protocol.crypto.Signer;

@@ -5,7 +5,7 @@ import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.Moment;
 import granary.cli.terminal.Table;
 import granary.cli.terminal.TimeoutOption;
-import granary.client.OperationFields;
+import granary.client.file.OperationFields;
 import granary.client.trade.Amounts;
 import granary.client.trade.Dossier;
 import granary.protocol.register.Hold;

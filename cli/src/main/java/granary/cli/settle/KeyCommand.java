@@ -4,7 +4,7 @@ import granary.cli.folder.KeyNames;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.Table;
-import granary.client.KeyFolder;
+import granary.client.sign.KeyFolder;
 import granary.protocol.crypto.PublicKey;
 import java.util.ArrayList;
 import java.util.List;

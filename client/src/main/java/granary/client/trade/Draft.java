@@ -1,6 +1,6 @@
 package granary.client.trade;
 
-import granary.client.Wallet;
+import granary.client.sign.Wallet;
 import granary.client.trade.TradeException.Reason;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.MerklePath;

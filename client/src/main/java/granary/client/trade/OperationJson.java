@@ -1,6 +1,6 @@
 package granary.client.trade;
 
-import granary.client.OperationFields;
+import granary.client.file.OperationFields;
 import granary.client.trade.TradeException.Reason;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.transaction.AccountStatus;

@@ -1,6 +1,6 @@
 package granary.client.trade;
 
-import granary.client.Wallet;
+import granary.client.sign.Wallet;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import granary.protocol.transaction.Keyring;

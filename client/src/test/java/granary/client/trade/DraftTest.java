@@ -5,7 +5,7 @@ import static granary.client.trade.Market.signer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import granary.client.Wallet;
+import granary.client.sign.Wallet;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;

@@ -1,6 +1,6 @@
 package granary.gateway.api;
 
-import granary.client.Wallet;
+import granary.client.sign.Wallet;
 import granary.client.trade.Dossier;
 import granary.client.trade.Draft;
 import granary.client.trade.OperationJson;

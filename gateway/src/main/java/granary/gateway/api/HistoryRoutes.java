@@ -2,7 +2,7 @@ package granary.gateway.api;
 
 import granary.client.AccountReading;
 import granary.client.StatementAnswer;
-import granary.client.StatementFile;
+import granary.client.file.StatementFile;
 import granary.client.trade.Amounts;
 import granary.gateway.http.Call;
 import granary.gateway.http.Door;

@@ -1,7 +1,7 @@
 package granary.gateway.api;
 
 import granary.client.Answer;
-import granary.client.ReceiptFile;
+import granary.client.file.ReceiptFile;
 import granary.gateway.http.Call;
 import granary.gateway.http.ErrorCatalogue;
 import granary.gateway.http.Json;

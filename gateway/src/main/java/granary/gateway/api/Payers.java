@@ -3,7 +3,7 @@ package granary.gateway.api;
 import granary.client.AccountReading;
 import granary.client.Answer;
 import granary.client.GranaryClient;
-import granary.client.Wallet;
+import granary.client.sign.Wallet;
 import granary.gateway.http.Call;
 import granary.gateway.http.Problem;
 import granary.protocol.crypto.Signer;

@@ -1,7 +1,7 @@
 package granary.gateway.api;
 
 import granary.client.Answer;
-import granary.client.Wallet;
+import granary.client.sign.Wallet;
 import granary.client.trade.Dossier;
 import granary.client.trade.Draft;
 import granary.client.trade.OperationJson;

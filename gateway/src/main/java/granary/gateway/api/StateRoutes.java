@@ -1,8 +1,8 @@
 package granary.gateway.api;
 
 import granary.client.AccountReading;
-import granary.client.OperationFields;
 import granary.client.RecordReading;
+import granary.client.file.OperationFields;
 import granary.client.trade.Amounts;
 import granary.gateway.http.Call;
 import granary.gateway.http.Door;

@@ -1,6 +1,6 @@
 package granary.gateway.console;
 
-import granary.client.ReceiptFile;
+import granary.client.file.ReceiptFile;
 import granary.gateway.http.Json;
 import granary.gateway.watch.BlockOutline;
 import granary.gateway.watch.Inspector;

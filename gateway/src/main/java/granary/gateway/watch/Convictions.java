@@ -1,6 +1,6 @@
 package granary.gateway.watch;
 
-import granary.client.EvidenceFile;
+import granary.client.file.EvidenceFile;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.verify.Verifier;

@@ -1,7 +1,7 @@
 package granary.testbed.local;
 
-import granary.client.KeyFolder;
-import granary.client.Wallet;
+import granary.client.sign.KeyFolder;
+import granary.client.sign.Wallet;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package granary.testbed.local;
 
-import granary.client.KeyFolder;
-import granary.client.Wallet;
+import granary.client.sign.KeyFolder;
+import granary.client.sign.Wallet;
 import granary.execution.index.Indexing;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Genesis;

@@ -1,7 +1,7 @@
 package granary.testbed.fuzz;
 
 import granary.client.Answer;
-import granary.client.ReceiptFile;
+import granary.client.file.ReceiptFile;
 import granary.protocol.chain.Vote;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.NodeId;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import granary.client.EvidenceFile;
-import granary.client.Finding;
-import granary.client.ReceiptFile;
+import granary.client.file.EvidenceFile;
+import granary.client.file.Finding;
+import granary.client.file.ReceiptFile;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;

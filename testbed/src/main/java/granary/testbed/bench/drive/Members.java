@@ -1,8 +1,8 @@
 package granary.testbed.bench.drive;
 
 import granary.client.GranaryClient;
-import granary.client.Signing;
-import granary.client.SigningQueue;
+import granary.client.sign.Signing;
+import granary.client.sign.SigningQueue;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Signer;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.client.Answer;
-import granary.client.EvidenceFile;
-import granary.client.Finding;
-import granary.client.ReceiptFile;
+import granary.client.file.EvidenceFile;
+import granary.client.file.Finding;
+import granary.client.file.ReceiptFile;
 import granary.protocol.chain.Vote;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.evidence.Evidence;

@@ -1,4 +1,4 @@
-package granary.client;
+package granary.client.file;
 
 /** What checking a file against genesis found. */
 public sealed interface Finding<T> {

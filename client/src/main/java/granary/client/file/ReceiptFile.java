@@ -1,4 +1,4 @@
-package granary.client;
+package granary.client.file;
 
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
@@ -30,7 +30,7 @@ public record ReceiptFile(Transaction transaction, Receipt receipt) {
                 json, FORMAT, verifier.genesis(), proof -> fromProof(proof).verify(verifier), ReceiptFile::toJson);
     }
 
-    /** The transaction's outcome, which for a late conflict is not that of the receipt: see {@link Answer.Refused}. */
+    /** The transaction's outcome, which for a late conflict is not that of the receipt: see {@code Answer.Refused}. */
     public Outcome outcome() {
         return isOwn() ? receipt.outcome() : Outcome.CONFLICT;
     }

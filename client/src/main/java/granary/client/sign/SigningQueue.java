@@ -1,4 +1,4 @@
-package granary.client;
+package granary.client.sign;
 
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;

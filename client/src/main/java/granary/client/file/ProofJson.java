@@ -1,4 +1,4 @@
-package granary.client;
+package granary.client.file;
 
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Genesis;

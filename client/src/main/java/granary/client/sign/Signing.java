@@ -1,4 +1,4 @@
-package granary.client;
+package granary.client.sign;
 
 /** How a member's system signs. */
 public enum Signing {

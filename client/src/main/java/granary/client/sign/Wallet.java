@@ -1,4 +1,4 @@
-package granary.client;
+package granary.client.sign;
 
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;

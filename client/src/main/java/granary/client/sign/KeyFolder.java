@@ -1,4 +1,4 @@
-package granary.client;
+package granary.client.sign;
 
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;

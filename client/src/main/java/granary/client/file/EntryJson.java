@@ -1,4 +1,4 @@
-package granary.client;
+package granary.client.file;
 
 import granary.protocol.state.Entry;
 import java.math.BigDecimal;

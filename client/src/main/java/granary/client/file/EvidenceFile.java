@@ -1,4 +1,4 @@
-package granary.client;
+package granary.client.file;
 
 import granary.protocol.codec.Reader;
 import granary.protocol.evidence.Evidence;

@@ -1,4 +1,4 @@
-package granary.client;
+package granary.client.file;
 
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
