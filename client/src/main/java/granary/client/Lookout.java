@@ -7,7 +7,6 @@ import granary.protocol.port.Host;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
@@ -30,10 +29,6 @@ final class Lookout implements Docket<Lookout.Watched> {
 
     private static final long TICK_MILLIS = 50;
     private static final long FIRST_PATIENCE_MILLIS = 500;
-
-    private static final Comparator<TransactionKey> BY_CLOSING = Comparator.comparing(TransactionKey::id)
-            .thenComparingLong(TransactionKey::origin)
-            .thenComparing(TransactionKey::bodyHash);
 
     private record Caller(long deadlineMillis, Consumer<Answer> answer) {}
 
@@ -68,7 +63,7 @@ final class Lookout implements Docket<Lookout.Watched> {
     private final SequencedSet<Watched> open = new LinkedHashSet<>();
 
     /** An executor keeps a watch until it is answered or its window closes, even if nobody here waits any more. */
-    private final NavigableSet<TransactionKey> atExecutors = new TreeSet<>(BY_CLOSING);
+    private final NavigableSet<TransactionKey> atExecutors = new TreeSet<>(TransactionKey.BY_CLOSING);
 
     private boolean ticking;
 

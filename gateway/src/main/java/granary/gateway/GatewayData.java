@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
 
 /**
  * The journal and the token, which live and die together. A journal that began again empty would sign a retry as a new
@@ -51,8 +50,7 @@ record GatewayData(Journal journal, Token token) {
     }
 
     private static void createToken(Path file) {
-        byte[] secret = new byte[KeyFile.BYTES];
-        new SecureRandom().nextBytes(secret);
+        byte[] secret = KeyFile.newSecret();
         Path draft = file.resolveSibling("token.new");
         try {
             Files.deleteIfExists(draft);

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
 import java.util.HexFormat;
 
 /** A secret of 32 bytes, as hexadecimal text in a file that only its owner can read. */
@@ -14,6 +15,12 @@ public final class KeyFile {
     public static final int BYTES = 32;
 
     private KeyFile() {}
+
+    public static byte[] newSecret() {
+        byte[] secret = new byte[BYTES];
+        new SecureRandom().nextBytes(secret);
+        return secret;
+    }
 
     /** Never overwrites. */
     public static void create(Path file, byte[] secret) throws IOException {

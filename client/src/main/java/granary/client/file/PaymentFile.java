@@ -13,7 +13,6 @@ import granary.protocol.state.Entry;
 import granary.protocol.statement.EntryProof;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.verify.Verifier;
-import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -94,12 +93,8 @@ public record PaymentFile(List<EntryProof> entries, AccountProof account, Option
                 .forEach(entry -> list.addObject()
                         .put("kind", entry.kind().toString())
                         .put("counterparty", entry.counterparty())
-                        .put(
-                                "amount",
-                                BigDecimal.valueOf(entry.amount(), scale()).toPlainString())
-                        .put(
-                                "held_amount",
-                                BigDecimal.valueOf(entry.heldAmount(), scale()).toPlainString())
+                        .put("amount", EntryJson.amount(entry.amount(), scale()))
+                        .put("held_amount", EntryJson.amount(entry.heldAmount(), scale()))
                         .put("origin", Long.toString(entry.transaction().origin()))
                         .put("height", entry.height())
                         .put("position", entry.position())

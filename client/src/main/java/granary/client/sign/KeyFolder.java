@@ -12,7 +12,6 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -47,8 +46,7 @@ public final class KeyFolder {
     /** The key is on disk before anybody learns its public half, and appears whole or not at all. */
     public PublicKey create(String name) {
         Path file = fileOf(name);
-        byte[] seed = new byte[KeyFile.BYTES];
-        new SecureRandom().nextBytes(seed);
+        byte[] seed = KeyFile.newSecret();
         PublicKey key = Ed25519.SCHEME.signer(seed).publicKey();
         Path partial = folder.resolve(key + ".partial");
         try {

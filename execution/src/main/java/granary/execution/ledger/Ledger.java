@@ -62,7 +62,7 @@ public final class Ledger {
         return applyPacked(header, List.of(Instructions.of(transactions)));
     }
 
-    /** The same, for a caller that has had each batch packed on another thread. */
+    /** The same, for batches that are packed already. */
     public RanBlock applyPacked(BlockHeader header, List<Instructions> batches) {
         BlockRun run = begin(header, batches);
         run.advance(Integer.MAX_VALUE);

@@ -10,7 +10,7 @@ final class Words {
 
     private Words() {}
 
-    static void copyOne(byte[] source, int offset, byte[] target, int targetOffset) {
+    private static void copyOne(byte[] source, int offset, byte[] target, int targetOffset) {
         LONGS.set(target, targetOffset, (long) LONGS.get(source, offset));
     }
 

@@ -1,5 +1,5 @@
 /**
- * What an executor tells clients: outcomes, absences and balances. Every answer but a denial hangs from a seal. Each
+ * What an executor tells clients: outcomes, absences, rows and records. Every answer but a denial hangs from a seal. Each
  * member has its own bounds on memory and work, and nothing is prepared for a client that is not reading.
  */
 @NullMarked

@@ -56,13 +56,13 @@ public final class MemberFolder {
     /** Writes nothing until all of the input has been checked, and the description only once its keys are on disk. */
     public static MemberFolder create(
             Path dir, String network, String name, List<Site> sites, Optional<Path> accountList) {
-        byte[] memberSeed = Secrets.newSeed();
-        byte[] accountsSeed = Secrets.newSeed();
+        byte[] memberSeed = KeyFile.newSecret();
+        byte[] accountsSeed = KeyFile.newSecret();
         var signers = new ArrayList<>(List.of(Secrets.signer(memberSeed)));
         var nodeSeeds = new ArrayList<byte[]>();
         var nodes = new ArrayList<Description.Node>();
         for (Site site : sites) {
-            nodeSeeds.add(Secrets.newSeed());
+            nodeSeeds.add(KeyFile.newSecret());
             signers.add(Secrets.signer(nodeSeeds.getLast()));
             nodes.add(new Description.Node(
                     site.layer(), site.address(), signers.getLast().publicKey()));

@@ -46,13 +46,12 @@ public record Review(Proposal proposal, long nowMillis) {
                 .map(genesis::committee)
                 .map(Review::aboutLayer)
                 .forEach(lines::add);
-        lines.add(
-                "The %,d accounts open with %,d minor units in all. No member, node, key or account can be added later."
-                        .formatted(
-                                genesis.accounts().count(),
-                                holdings.stream()
-                                        .mapToLong(held -> held.balances().getSum())
-                                        .sum()));
+        lines.add("The %,d accounts open with %,d minor units in all. No member or node can be added later."
+                .formatted(
+                        genesis.accounts().count(),
+                        holdings.stream()
+                                .mapToLong(held -> held.balances().getSum())
+                                .sum()));
         lines.add("A transfer may run from %,d ms before its id's time until %,d ms after. A batch lives %,d ms."
                 .formatted(
                         genesis.timing().idSkewMillis(),

@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
 import java.util.Set;
 
 /** New keys, and the folders that keep them from other users. */
@@ -23,7 +22,7 @@ public final class Secrets {
 
     /** For the holder of an account, who gives the public half to its member. */
     public static PublicKey createKey(Path file) {
-        byte[] seed = newSeed();
+        byte[] seed = KeyFile.newSecret();
         try {
             KeyFile.create(file, seed);
             Folders.sync(file.toAbsolutePath().resolveSibling("."));
@@ -33,12 +32,6 @@ public final class Secrets {
             throw new SetupException("cannot write " + file + ": " + e, e);
         }
         return signer(seed).publicKey();
-    }
-
-    static byte[] newSeed() {
-        byte[] seed = new byte[KeyFile.BYTES];
-        new SecureRandom().nextBytes(seed);
-        return seed;
     }
 
     static Signer signer(byte[] seed) {

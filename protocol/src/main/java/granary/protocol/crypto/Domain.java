@@ -4,6 +4,7 @@ import granary.protocol.codec.Encodable;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.security.NoSuchProviderException;
 
 /** What a hash is of. The tag is hashed first, so that no value of one kind can pass for a value of another. */
 public enum Domain {
@@ -53,8 +54,8 @@ public enum Domain {
         return sha256;
     }
 
-    /** Allocates nothing, for trees kept in flat arrays. The target may overlap the source. */
-    public void hashInto(byte[] source, int offset, int length, byte[] target, int targetOffset) {
+    /** Allocates nothing. */
+    private void hashInto(byte[] source, int offset, int length, byte[] target, int targetOffset) {
         MessageDigest sha256 = SHA_256.get();
         sha256.update(tag);
         sha256.update(source, offset, length);
@@ -100,7 +101,7 @@ public enum Domain {
     private static MessageDigest newSha256() {
         try {
             return MessageDigest.getInstance("SHA-256", "SUN");
-        } catch (NoSuchAlgorithmException | java.security.NoSuchProviderException e) {
+        } catch (NoSuchAlgorithmException | NoSuchProviderException e) {
             throw new IllegalStateException("this Java has no SHA-256", e);
         }
     }

@@ -6,6 +6,7 @@ import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Domain;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signatures;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -15,7 +16,7 @@ public record Committee(Layer layer, List<Seat> seats) implements Encodable {
     public static final int MIN_SIZE = 4;
 
     /** A code over bytes has no more distinct pieces than this. */
-    public static final int MAX_SIZE = 255;
+    public static final int MAX_SIZE = Signatures.MAX_SIGNERS;
 
     public Committee {
         seats = List.copyOf(seats);

@@ -141,7 +141,7 @@ public final class Genesis implements Encodable {
         return List.copyOf(fallBacks);
     }
 
-    /** The leader of a view. Every orderer leads once in each lap, and the order changes from lap to lap. */
+    /** The leaders of a lap's views, in turn. Every orderer leads once in each lap, and the order changes from lap to lap. */
     public List<NodeId> leadersOfLap(long lap) {
         return ordering().shuffled(network, lap);
     }

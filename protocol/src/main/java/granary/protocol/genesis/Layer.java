@@ -2,6 +2,7 @@ package granary.protocol.genesis;
 
 import java.util.Locale;
 
+/** The three kinds of node. Each has a committee of its own. */
 public enum Layer {
     ORDERING,
     STORAGE,

@@ -4,6 +4,7 @@ import granary.protocol.codec.MalformedException;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
+/** A node, by its layer and its place in that layer's committee. */
 public record NodeId(Layer layer, int index) implements Peer, Comparable<NodeId> {
     private static final Comparator<NodeId> ORDER =
             Comparator.comparing(NodeId::layer).thenComparingInt(NodeId::index);

@@ -4,7 +4,10 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Hash;
 
-/** Something that can be signed. What is signed is {@link Genesis#bytesToSign}, never the bare encoding. */
+/**
+ * Something that can be signed, which has nothing to do with an account's statement. What is signed is {@link
+ * Genesis#bytesToSign}, never the bare encoding.
+ */
 public interface Statement extends Encodable {
     /** The first byte signed. None is 0x20 or 0x30, with which TLS handshakes and certificates begin. */
     enum Kind {

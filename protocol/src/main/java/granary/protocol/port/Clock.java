@@ -1,5 +1,6 @@
 package granary.protocol.port;
 
+/** Time and timers. A timer's event comes on the machine's thread. */
 public interface Clock {
     /** Unix time, which may be wrong and may jump. Only liveness may depend on it. */
     long wallMillis();

@@ -10,7 +10,7 @@ import granary.protocol.crypto.PublicKey;
 /**
  * One leaf of the accounts tree: a founding account, for as long as it has one key, is open and has no holds.
  *
- * @param entries the head of a hash chain over everything that changed the balance; zero before the first entry
+ * @param entries the hash of its latest {@link Entry}; zero before the first
  */
 public record AccountRow(long number, int member, PublicKey key, long balance, Hash entries) implements Encodable {
     public static final int BYTES = 8 + 2 + PublicKey.BYTES + 8 + Hash.BYTES;

@@ -19,7 +19,7 @@ public enum Outcome {
     MISSING_SIGNER(6, true),
     /** Another body has used this origin's id. */
     CONFLICT(7, false),
-    /** The origin's key is not among the signers. */
+    /** The origin's keys are not among the signers, or too few of them. */
     WRONG_KEY(8, false),
     UNKNOWN_ORIGIN(9, false),
     /** An account does not hold the asset that the operation moves. */

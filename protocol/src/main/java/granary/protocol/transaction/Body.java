@@ -17,7 +17,7 @@ import java.util.Set;
  *
  * @param networkTag the first four bytes of the network's hash. The signature binds the whole hash; the tag only lets a
  *     node tell a transaction for another network from a forged one
- * @param origin the account whose ids this transaction draws on, and whose key must be among the signers
+ * @param origin the account or member whose ids this transaction draws on, and which must sign: see {@link Origins}
  */
 public record Body(
         int networkTag, TransactionId id, long origin, List<PublicKey> signers, List<Operation> operations, Bytes memo)

@@ -88,6 +88,6 @@ public final class Transaction {
 
     @Override
     public String toString() {
-        return "transaction " + key.id() + " of account " + key.origin();
+        return "transaction " + key.id() + " of origin " + key.origin();
     }
 }

@@ -2,6 +2,7 @@ package granary.protocol.verify;
 
 import granary.protocol.codec.MalformedException;
 
+/** What a check made of a value. Bad input is a verdict, and never an exception. */
 public sealed interface Verdict<T> permits Verified, Rejected {
     default boolean holds() {
         return this instanceof Verified;

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 
 /** Holds a connection's place until its other end has proved who it is. */
 final class Handshake extends ChannelInboundHandlerAdapter {
@@ -71,7 +72,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     private void fail(ChannelHandlerContext context, Throwable cause) {
         if (cause instanceof NotSslRecordException) {
             failed.accept("it sent bytes that are not TLS");
-        } else if (cause instanceof javax.net.ssl.SSLException) {
+        } else if (cause instanceof SSLException) {
             Throwable reason = cause.getCause() instanceof CertificateException ours ? ours : cause;
             failed.accept(printable(String.valueOf(reason.getMessage())));
         }

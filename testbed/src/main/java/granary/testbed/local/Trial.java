@@ -21,7 +21,6 @@ import granary.runtime.SetupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -176,8 +175,7 @@ public final class Trial {
     }
 
     private static byte[] newSecret() {
-        byte[] secret = new byte[KeyFile.BYTES];
-        new SecureRandom().nextBytes(secret);
+        byte[] secret = KeyFile.newSecret();
         return secret;
     }
 }
