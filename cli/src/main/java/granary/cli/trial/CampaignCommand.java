@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import picocli.CommandLine.Command;
@@ -30,6 +31,12 @@ public final class CampaignCommand implements Callable<Integer> {
     @Option(names = "--only", paramLabel = "NAME", split = ",", description = "Just these parts or scenarios.")
     private List<String> only = new ArrayList<>();
 
+    @Option(
+            names = "--rate",
+            paramLabel = "N",
+            description = "Transfers a second (default: 5,000 at full size, else 500; 50 if short).")
+    private Optional<Integer> rate = Optional.empty();
+
     @Option(names = "--out", paramLabel = "DIR", required = true, description = "Where the report and records go.")
     private Path out;
 
@@ -41,7 +48,7 @@ public final class CampaignCommand implements Callable<Integer> {
         Path folder = out.toAbsolutePath().normalize();
         Path dir = common.givenDir().isPresent() ? common.dir() : folder.resolve("network");
         try {
-            CampaignReport report = new Campaign(size, isShort, only, dir, folder).run(common::progress);
+            CampaignReport report = new Campaign(size, isShort, only, rate, dir, folder).run(common::progress);
             common.print(report.json(), report.markdown());
             return report.passed() ? ExitCode.DONE : ExitCode.REFUSED;
         } catch (TimeoutException e) {

@@ -19,9 +19,11 @@ import java.util.stream.Stream;
  * A campaign from its options to its report.
  *
  * @param only names of parts or scenarios, or none for all
+ * @param rate transfers a second, in place of the size's own
  * @param dir where each part's network lives while it runs
  */
-public record Campaign(NetworkPlan.Size size, boolean isShort, List<String> only, Path dir, Path out) {
+public record Campaign(
+        NetworkPlan.Size size, boolean isShort, List<String> only, Optional<Integer> rate, Path dir, Path out) {
     /** Small, so that the tight accounts of the load run dry all the time. */
     private static final long OPENING_BALANCE = 1_000_000;
 
@@ -48,6 +50,9 @@ public record Campaign(NetworkPlan.Size size, boolean isShort, List<String> only
     public CampaignReport run(Consumer<String> progress) throws IOException, TimeoutException {
         if (LocalNetwork.exists(dir)) {
             throw new SetupException("a campaign needs networks of its own, but " + dir + " holds one");
+        }
+        if (transfersPerSecond() < 1) {
+            throw new SetupException("--rate must be above 0");
         }
         var verdicts = new ArrayList<Verdict>();
         for (Part part : chosenParts()) {
@@ -89,6 +94,10 @@ public record Campaign(NetworkPlan.Size size, boolean isShort, List<String> only
                 : new Scale(100_000, 500, 200, 20, 5, Duration.ofSeconds(8));
     }
 
+    private int transfersPerSecond() {
+        return rate.orElse(scale().rate());
+    }
+
     private BenchOptions benchOptions(Part part) {
         Scale scale = scale();
         var network = new BenchOptions.Wishes(
@@ -101,7 +110,7 @@ public record Campaign(NetworkPlan.Size size, boolean isShort, List<String> only
                 dir,
                 out.resolve(part.name()),
                 network,
-                new BenchOptions.Tangled(scale.rate(), MAX_LOAD_SECONDS, SEED),
+                new BenchOptions.Tangled(transfersPerSecond(), MAX_LOAD_SECONDS, SEED),
                 Optional.empty(),
                 Optional.of(scale.warmUpSeconds()),
                 scale.readsPerSecond(),
@@ -113,6 +122,10 @@ public record Campaign(NetworkPlan.Size size, boolean isShort, List<String> only
     private String setting() {
         return "The %s network, %,d accounts, %,d transfers, %,d trades and %,d reads a second"
                 .formatted(
-                        size, scale().accounts(), scale().rate(), scale().tradesPerSecond(), scale().readsPerSecond());
+                        size,
+                        scale().accounts(),
+                        transfersPerSecond(),
+                        scale().tradesPerSecond(),
+                        scale().readsPerSecond());
     }
 }
