@@ -116,12 +116,15 @@ final class TradeReplay {
     }
 
     private void checkEnd(Setting.Snapshot closing) {
+        order.answers.stream()
+                .filter(trade -> trade.hasOwnPlace() && trade.call().height() > closing.height())
+                .forEach(trade -> findings.add(Promise.NOTHING_LOST, () -> trade + " lies above the final register"));
         var keys = new LinkedHashSet<>(closing.register().records().keySet());
         records.all(Table.NONE).forEach(record -> keys.add(record.key()));
         for (RecordKey key : keys) {
             Optional<Filed> found =
                     Optional.ofNullable(closing.register().records().get(key)).flatMap(this::comparable);
-            Optional<Filed> right = records.latest(key).flatMap(this::comparable);
+            Optional<Filed> right = records.at(key, closing.height()).flatMap(this::comparable);
             if (!found.equals(right)) {
                 findings.add(
                         Promise.NOTHING_LOST,

@@ -7,6 +7,7 @@ import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.Operation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -71,8 +72,15 @@ final class Deals {
                         : new Operation.Redeem(holder.asset(), holder.number(), partOf(holder.balance()))));
     }
 
-    List<Operation> placeHold(long nowMillis) {
-        return one(payment()
+    /** Often two alike, so that an account has more held than one hold may pay. */
+    List<Operation> placeHolds(long nowMillis) {
+        return placeHold(nowMillis)
+                .map(hold -> Collections.<Operation>nCopies(random.nextInt(1, 3), hold))
+                .orElse(List.of());
+    }
+
+    private Optional<Operation.PlaceHold> placeHold(long nowMillis) {
+        return payment()
                 .map(pay -> new Operation.PlaceHold(
                         pay.from(),
                         pay.to(),
@@ -81,10 +89,10 @@ final class Deals {
                         agentOr(pay.from()),
                         random.nextInt(3) == 0
                                 ? Operation.PlaceHold.NEVER
-                                : nowMillis + random.nextLong(1L << random.nextInt(10, 15)))));
+                                : nowMillis + random.nextLong(1L << random.nextInt(10, 15))));
     }
 
-    /** One that posts part of a hold and one that ends it, to be sent apart or together. */
+    /** Posts some of a hold, all or too much, or releases it, or tries two of those. */
     List<Operation> useHold() {
         boolean evenIfEnded = random.nextInt(4) == 0;
         return market.anyHold(hold -> evenIfEnded || hold.remaining() > 0)
@@ -95,6 +103,7 @@ final class Deals {
                     return oneOf(List.<List<Operation>>of(
                             List.of(part),
                             List.of(whole),
+                            List.of(new Operation.PostHold(hold.id(), hold.remaining() + 1)),
                             List.of(release),
                             List.of(part, release),
                             List.of(release, whole)));

@@ -53,6 +53,10 @@ public final class Traders {
         TransactionId id = newId(nowMillis);
         long origin = anyOrigin();
         Transaction transaction = signed(id, origin, operations);
+        if (origin < genesis.members().size()) {
+            // An account and a member of one number each have their own ids.
+            return List.of(transaction, signed(id, Origins.ofMember((int) origin), operations));
+        }
         return random.nextInt(12) == 0
                 ? List.of(transaction, signed(id, origin, List.of(blunders.draw(nowMillis))))
                 : List.of(transaction);
@@ -76,7 +80,7 @@ public final class Traders {
             case 1 -> deals.newAccount();
             case 2, 3, 4, 5 -> deals.trade();
             case 6, 7 -> deals.issueOrRedeem();
-            case 8, 9, 10, 11 -> deals.placeHold(nowMillis);
+            case 8, 9, 10, 11 -> deals.placeHolds(nowMillis);
             case 12, 13, 14 -> deals.useHold();
             case 15, 16 -> deals.freezeOrThaw();
             case 17 -> deals.emptyAndClose();

@@ -187,6 +187,23 @@ class SideRecordTest {
     }
 
     @Test
+    void finalRegisterMayBeOlderThanAFeedButNotThanATrade() throws IOException {
+        edit("run.json", "\"balances_height\": 5", "\"balances_height\": 3");
+        edit("run.json", "5000", "3000");
+        edit("roots.csv", ",5,", ",3,");
+        Files.writeString(folder.resolve("register.csv"), register(records.register(3)));
+        assertThat(broken()).containsExactly(Promise.NOTHING_LOST);
+
+        Path trades = folder.resolve("trades.csv");
+        Files.write(
+                trades,
+                Files.readAllLines(trades).stream()
+                        .filter(line -> !line.contains("hold-expired"))
+                        .toList());
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
     void finalRegisterThatLostAPayment() throws IOException {
         setFinalBalance(SELLER, 100);
         setFinalBalance(BUYER, 0);
