@@ -34,3 +34,19 @@ All on a shared 32-core machine with a load average between 50 and 250, so the t
 
 Scenarios first followed each other without a pause. `no-quorum-ordering` then showed a 99th percentile of 33 s beside a gap of
 6 s, probably because its last transfers were caught by the next outage. There are now 2 s of calm between scenarios.
+
+## The side load
+
+| Question | Options | Chosen |
+|---|---|---|
+| Which accounts trade | The load's own, so that one replay judges everything, at 15,000 transfers a second through a slow model; or their own | Their own. Plain transfers keep their fast replay, and only the simulator moves rows that are busy |
+| Which feeds | All 45, which is two entries for every transfer, or 10 MB of record a second at 15,000 | Three, of the members that manage the traders' accounts. They have both kinds of entry, so they tie the two replays together |
+| When a hold expired | Ask for every block's time | Run only the blocks that some answer showed. The feed shows those with an expiry |
+
+It found nothing wrong with the ledger in: 50 s on the small network with kills, wipes and three lies; 40 s at full size and 3,000
+transfers a second, with four false keepers, a killed leader and six wipes; the small campaign's `execution-false-entries` and
+`wipe-all`; and runs after the demo with a frozen row, a rekeyed one and holds that expired meanwhile.
+
+**The checker itself was wrong once.** It compared the final register with the end of its replay, but feeds are followed past the
+height of that register, and a hold that expired in between was reported as lost, in three runs. It now compares at the register's
+height, and demands that no trade lies above it. The same three records then passed.

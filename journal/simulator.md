@@ -146,3 +146,27 @@ three minutes. The stacks that were read were mostly in `KeptPieces`, searching 
 
 So scenarios remain the only guard against the last two rows. `ready-without-history` failed none either, because the later sync
 before `ready` had made the planted line redundant. It now removes both guards, and its named test fails again.
+
+## Trading
+
+**The problem.** Nine new operations, a register and entries, all in one implementation that every executor shares. Agreement
+among executors says nothing about a mistake in it.
+
+| Question | Options | Chosen |
+|---|---|---|
+| What to compare | Outcomes and the balances that are read, as before; or the state root | The root. The model makes every entry and hashes the table, the register and history itself, so one comparison covers every field at every height, read or not |
+| Where the new traffic goes | Into the old workload, which would shift every scenario and kept seed that uses it | Beside it. The old workload draws what it drew, and kept seeds run without trading |
+| How to reach `register-full` | A smaller limit for tests | The real one: in one run of ten a member sends 33 transactions of 32 definitions |
+
+The model was written from the documents alone. It agreed with the executors' state root at the first attempt, and in 900 mixed
+storms from seed 1,000 and 600 from seed 5,000. **It found no bug in the ledger.**
+
+Fifteen planted bugs in the new code were then given 60 storms each, and the storms caught eight. Two of the misses showed gaps in
+the workload: no hold was overdrawn while its account had another, and no id was used by both an account and the member of the
+same number. With those added, seeds 2 and 1 catch them. Only their own tests catch the other five:
+`checkpoint-outruns-index`, `index-takes-unchecked-slices`, `lapsed-hold-pays-until-swept`, `checkpoint-keeps-removed-records` and
+`client-believes-false-absence`.
+
+**A limit that storms meet.** In 36 of those 1,500 a feed could not be finished, because every sound executor's index had a hole.
+Storms force snapshots and wipe all executors far more often than life does. No answer was wrong, but such a feed stays stuck
+until an operator has an executor [rebuild its index](../docs/statements.md).
