@@ -61,7 +61,7 @@ public final class LedgerCost {
             case "rows" -> measure(750, 4000, () -> transfer(zipfRow(), zipfRow()));
             case "hot" -> measure(750, 4000, afterOpening(() -> transfer(ROWS, ROWS + 1)));
             case "cold" -> measure(150, 4000, afterOpening(() -> transfer(anyOpened(), anyOpened())));
-            case "widest" -> measure(4, 16_000, afterOpening(this::widest));
+            case "widest" -> measure(8, 2047, afterOpening(this::widest));
             case "catalogues" -> measure(20, 1000, this::definitions);
             default -> throw new IllegalArgumentException("there is no load named " + load);
         }
@@ -115,7 +115,7 @@ public final class LedgerCost {
         return load;
     }
 
-    /** A full block of these has half a million transfers between records that are not at hand. */
+    /** A full block of these has 65,000 transfers between records that are not at hand. */
     private Transaction widest() {
         return sign(
                 List.of(0L),

@@ -3,6 +3,8 @@ package granary.testbed.scenario.attack;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.Answer;
+import granary.client.ClientMachine;
+import granary.client.RecordReading;
 import granary.execution.ledger.Ledger;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Hash;
@@ -13,10 +15,14 @@ import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ClientMessage.Absent;
 import granary.protocol.message.ClientMessage.BlockResults;
+import granary.protocol.message.ClientMessage.Found;
+import granary.protocol.message.ClientMessage.Lookup;
 import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.ClientMessage.Watch;
 import granary.protocol.message.ExecutionMessage.Attested;
 import granary.protocol.message.NodeStatus;
+import granary.protocol.register.Hold;
+import granary.protocol.register.ProvenRecords;
 import granary.protocol.state.Absence;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.BlockRecord;
@@ -26,14 +32,19 @@ import granary.protocol.state.ProvenResult;
 import granary.protocol.state.Result;
 import granary.protocol.state.Seal;
 import granary.protocol.state.StateSummary;
+import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.Operation.PlaceHold;
 import granary.protocol.transaction.TransactionKey;
 import granary.testbed.audit.Replay;
 import granary.testbed.audit.Replay.Replayed;
 import granary.testbed.sim.Puppet;
+import granary.testbed.sim.SimClient;
 import granary.testbed.sim.Size;
 import granary.testbed.sim.TestGenesis;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -46,11 +57,7 @@ class ExecutionTakenOverTest {
     @Test
     void theyCanMakeAClientBelieveThatAnOverdraftSettledButAReplayShowsTheLie() {
         Puppet liar = ledger.puppets.getFirst();
-        ledger.world.runFor(3000);
-        liar.send(NodeId.ordering(0), new BlocksRequest(1));
-        ledger.world.runUntil(() -> !liar.received(Blocks.class).isEmpty(), Takeover.PATIENCE_MILLIS);
-        VoteCertificate finalization =
-                liar.received(Blocks.class).getFirst().segment().finalization();
+        VoteCertificate finalization = trueFinalization(liar);
         liar.on(
                 Watch.class,
                 (client, watch) -> liar.send(client, settled(watch.keys().getFirst(), finalization)));
@@ -81,6 +88,27 @@ class ExecutionTakenOverTest {
     }
 
     @Test
+    void theyCanProveToAClientALienThatWasNeverPlaced() {
+        VoteCertificate finalization = trueFinalization(ledger.puppets.getFirst());
+        TransactionKey placing = ledger.transfer(0, 1, 1).key();
+        var terms = new PlaceHold(0, 1, 500, 1, 1, PlaceHold.NEVER);
+        var lien = new Hold(HoldId.of(placing, 0), placing.bodyHash(), terms, Hold.State.ACTIVE, 500, 0);
+        var state = new StateSummary(0, Hash.ZERO, Hash.ZERO, lien.leaf());
+        var lie = new Attestation(1, finalization.vote().block(), ledger.world.wallMillis(), state.root(), Hash.ZERO);
+        var seal = new Seal(lie, ledger.keys.signedBy(Layer.EXECUTION, LIARS, lie), finalization, state);
+        var proven = new ProvenRecords(List.of(lien), MerklePath.EMPTY);
+        eachLiar((liar, _) -> liar.on(
+                Lookup.class, (client, lookup) -> liar.send(client, new Found(lookup.request(), seal, proven))));
+
+        SimClient<ClientMachine> client = ledger.client(0);
+        var read = new CompletableFuture<Optional<RecordReading<Hold>>>();
+        client.run(() -> client.machine().lookup(lien.key(), Hold.class, Takeover.PATIENCE_MILLIS, read::complete));
+        ledger.world.runUntil(read::isDone, 2 * Takeover.PATIENCE_MILLIS);
+
+        assertThat(read.resultNow().flatMap(RecordReading::value)).contains(lien);
+    }
+
+    @Test
     void theyCanHaltTheHonestExecutorsButNotMakeThemSignTheirRoot() {
         var honestRoots = new ArrayList<Hash>();
         eachLiar((liar, node) -> liar.on(Attested.class, (honest, word) -> {
@@ -95,6 +123,13 @@ class ExecutionTakenOverTest {
         assertThat(ledger.honestNodes(Layer.EXECUTION))
                 .allMatch(executor -> executor.status().state() == NodeStatus.State.HALTED);
         assertThat(honestRoots).isNotEmpty().doesNotContain(Hash.ZERO);
+    }
+
+    private VoteCertificate trueFinalization(Puppet liar) {
+        ledger.world.runFor(3000);
+        liar.send(NodeId.ordering(0), new BlocksRequest(1));
+        ledger.world.runUntil(() -> !liar.received(Blocks.class).isEmpty(), Takeover.PATIENCE_MILLIS);
+        return liar.received(Blocks.class).getFirst().segment().finalization();
     }
 
     private void eachLiar(BiConsumer<Puppet, NodeId> action) {

@@ -112,7 +112,7 @@ class GreedyMemberTest {
         Puppet greedy = world.puppetClient(1);
         world.runFor(100);
         List<Transaction> wide = Stream.generate(() -> widened(ledger.transfer(0, 1, 1), world))
-                .limit(300)
+                .limit(1000)
                 .toList();
 
         greedy.send(
@@ -120,7 +120,7 @@ class GreedyMemberTest {
                 new Submit(0, wide.stream().map(Transaction::bytes).toList()));
         world.runFor(10_000);
 
-        assertThat(ledger.disperser(0).monitor().figure("batches_cut")).isGreaterThan(1);
+        assertThat(ledger.disperser(0).monitor().figure("batches_cut")).isGreaterThanOrEqualTo(4);
         assertThat(ledger.execution().getFirst().monitor().figure("results")).isEqualTo(wide.size());
         assertThat(ledger.save(widened(ledger.transfer(0, 1, 1), world))).isInstanceOf(Answer.Saved.class);
     }
