@@ -70,18 +70,17 @@ about 40,000 a second of them, which is the peak with nothing to spare. **A netw
 ## The worst block
 
 A slice used to count transactions, and now counts operations, holds swept and records filed. The executor goes on answering through
-the worst block, which is the third row: half a million transfers in 16 MiB.
+the worst block, which at first was the third row: half a million transfers in 16 MiB.
 
 Its million entries take 250 MB with their tree. As first written, the reads' last three blocks each kept theirs, and the buffer
 doubled as it grew. By counting that was 1.4 GB, which one member could have used to exhaust every executor's heap. Reads now keep
 only what they need, and a large buffer grows by quarters. Four such blocks in a row ran in a heap of 2,400 MiB, with full
 collections, but with an empty id window and no index.
 
-**What is not solved:** that block takes 11 to 14 s. Storage shares out bytes, and 25 bytes of such a transaction cost as much as
-nine plain transfers. A member that sends about 1 MB a second of them would fill the applying thread. Lag then slows admission, so
-the ledger stays correct and keeps moving, but slowly for everybody. Dispersers could take turns by operations, but a member can use
-them all, or run its own. The cure is for a batch's header to state its operations, for quotas and blocks to count them, and for
-a false count to make the batch void. That changes all three layers, and was not built.
+That block took 11 to 14 s, and beside a full id window it ran out of memory. Storage shares out bytes, and 25 bytes of such a
+transaction cost as much as nine plain transfers, so about 1 MB a second of them would have filled the applying thread. Such a
+transaction now takes 256 bytes of its batch for each operation. A block then has room for 2,047 of them, which took 2.6 s on a busy
+machine. [The third review](bugs/third-review.md) has the options, and what is left.
 
 ## Found on the way
 
