@@ -84,6 +84,13 @@ means that something the storm waited for never came. Seeds shift with any chang
 | keeper-serves-across-hole | seed 1, `FairBlame` | `KeeperRecoveryTest.afterASnapshotItServesWhatItHasAndFillsInTheRestPastALyingTeacher` |
 | statement-hashes-unchecked | none in 20 | `FalseKeepersTest.isCaughtInAFeedAndInAStatementAndTheTruthStillArrives` |
 
+## Against the room that operations take (1 storm each)
+
+| Bug | First storm that fails | Named tests that fail |
+|---|---|---|
+| operations-take-no-room | none in 1 | `BatchVerifierTest.aTransactionOfManyOperationsVoidsABatchInWhichItTakesTooLittleRoom` |
+| parcel-forgets-its-zeros | none in 1 | `GreedyMemberTest.transactionsOfManyOperationsPayForThemInBytesAndRun` |
+
 ## What it showed
 
 - `full-batch-waits` had survived storage's own tests, and survived the first test written for it. That test spent the

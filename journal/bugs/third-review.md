@@ -36,7 +36,7 @@ however short it is. `BatchVerifierTest` failed before the change.
 
 45 members with 100,000 plain accounts each take 1,076 MiB. Beside two million rows and 448 MiB for the working memory and the
 least id window, the fullest block ran in 2,400 MiB. With 317 MiB more for earlier registers it still ran, in 9 to 11 s, against 1 to 2. **With eight keys on every account they do not fit** in that heap. That takes most of the members, and one alone
-adds under 200 MB. See [sizing](../../docs/operations.md#sizing).
+adds under 200 MB (computed). See [sizing](../../docs/operations.md#sizing).
 
 ## Found and left
 
