@@ -2,8 +2,6 @@ package granary.cli.operate;
 
 import granary.client.Answer;
 import granary.client.GranaryClient;
-import granary.client.sign.Signing;
-import granary.client.sign.SigningQueue;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Signer;
@@ -40,9 +38,8 @@ final class FirstTransfer {
                 signers.stream().map(Signer::publicKey).toList(),
                 List.of(new Operation.Transfer(HERE, THERE, 1), new Operation.Transfer(THERE, HERE, 1)),
                 Bytes.EMPTY);
-        Transaction transaction = new SigningQueue(genesis, Signing.EACH, 0, Runnable::run)
-                .sign(body, signers)
-                .join();
+        Transaction transaction =
+                Transaction.signTogether(genesis, List.of(body), signers).getFirst();
         int member = DemoKeys.memberOf(HERE);
         var verifier = new Verifier(genesis, Ed25519.SCHEME);
         try (var runtime = new ClientRuntime(1);

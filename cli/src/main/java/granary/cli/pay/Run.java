@@ -3,7 +3,6 @@ package granary.cli.pay;
 import granary.client.Answer;
 import granary.client.GranaryClient;
 import granary.client.journal.Journal;
-import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.Authorisation;
@@ -132,14 +131,7 @@ final class Run {
 
     private Stream<Transaction> signTogether(List<Vetting.Vetted> payments) {
         List<Body> bodies = payments.stream().map(this::body).toList();
-        List<Hash> hashes = bodies.stream().map(Body::hash).toList();
-        List<List<Authorisation>> bySigner = payments.getFirst().signers().stream()
-                .map(signer -> Authorisation.sign(genesis, signer, hashes))
-                .toList();
-        return IntStream.range(0, bodies.size())
-                .mapToObj(index -> Transaction.of(
-                        bodies.get(index),
-                        bySigner.stream().map(all -> all.get(index)).toList()));
+        return Transaction.signTogether(genesis, bodies, payments.getFirst().signers()).stream();
     }
 
     private Body body(Vetting.Vetted vetted) {

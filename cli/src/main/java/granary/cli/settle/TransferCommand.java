@@ -13,7 +13,6 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.register.Account;
 import granary.protocol.transaction.AssetId;
-import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
@@ -119,11 +118,9 @@ public final class TransferCommand implements Callable<Integer> {
                 signers.stream().map(Signer::publicKey).toList(),
                 List.of(transfer),
                 sending.drafting().memo());
-        List<Authorisation> signatures = signers.stream()
-                .map(signer -> Authorisation.sign(genesis, signer, List.of(body.hash()))
-                        .getFirst())
-                .toList();
-        return new Order(Transaction.of(body, signatures), List.of(Sentences.BARE.of(transfer)));
+        Transaction signed =
+                Transaction.signTogether(genesis, List.of(body), signers).getFirst();
+        return new Order(signed, List.of(Sentences.BARE.of(transfer)));
     }
 
     private List<Signer> signers(Sending.Desk desk) {

@@ -154,17 +154,11 @@ public final class SigningQueue {
         List<Body> bodies = IntStream.range(0, requests.size())
                 .mapToObj(index -> padded(requests.get(index), index, requests.size()))
                 .toList();
-        List<Hash> hashes = bodies.stream().map(Body::hash).toList();
-        List<List<Authorisation>> bySigner = requests.getFirst().signers().stream()
-                .map(signer -> Authorisation.sign(genesis, signer, hashes))
-                .toList();
-        signaturesMade.add(bySigner.size());
+        List<Signer> signers = requests.getFirst().signers();
+        List<Transaction> signed = Transaction.signTogether(genesis, bodies, signers);
+        signaturesMade.add(signers.size());
         for (int index = 0; index < requests.size(); index++) {
-            var authorisations = new ArrayList<Authorisation>(bySigner.size());
-            for (List<Authorisation> ofSigner : bySigner) {
-                authorisations.add(ofSigner.get(index));
-            }
-            requests.get(index).signed().complete(Transaction.of(bodies.get(index), authorisations));
+            requests.get(index).signed().complete(signed.get(index));
         }
     }
 

@@ -77,10 +77,7 @@ final class Payers {
         Account account =
                 reading.account().orElseThrow(() -> Problem.UNKNOWN_ACCOUNT.because("there is no account " + number));
         Keyring keys = account.keys();
-        List<Signer> signers = keys.keys().stream()
-                .flatMap(key -> wallet.signer(number, key).stream())
-                .limit(keys.threshold())
-                .toList();
+        List<Signer> signers = wallet.signersFor(account);
         if (signers.size() < keys.threshold()) {
             throw Problem.MISSING_SIGNER.because("account %d needs %d of its keys, and the gateway has %d: use a draft"
                     .formatted(number, keys.threshold(), signers.size()));

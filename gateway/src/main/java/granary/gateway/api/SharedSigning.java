@@ -1,6 +1,5 @@
 package granary.gateway.api;
 
-import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
@@ -29,22 +28,11 @@ final class SharedSigning {
                 .flatMap(group -> group.stream().gather(Gatherers.windowFixed(Authorisation.MAX_BODIES)))
                 .forEach(places -> {
                     List<Body> some = places.stream().map(bodies::get).toList();
-                    Iterator<Transaction> together = together(genesis, some, signersOf.apply(some.getFirst()))
+                    Iterator<Transaction> together = Transaction.signTogether(
+                                    genesis, some, signersOf.apply(some.getFirst()))
                             .iterator();
                     places.forEach(place -> signed[place] = together.next());
                 });
         return List.of(signed);
-    }
-
-    private static List<Transaction> together(Genesis genesis, List<Body> bodies, List<Signer> signers) {
-        List<Hash> hashes = bodies.stream().map(Body::hash).toList();
-        List<List<Authorisation>> bySigner = signers.stream()
-                .map(signer -> Authorisation.sign(genesis, signer, hashes))
-                .toList();
-        return IntStream.range(0, bodies.size())
-                .mapToObj(index -> Transaction.of(
-                        bodies.get(index),
-                        bySigner.stream().map(all -> all.get(index)).toList()))
-                .toList();
     }
 }

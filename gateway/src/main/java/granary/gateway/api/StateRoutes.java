@@ -137,7 +137,7 @@ public record StateRoutes(Services services, Scales scales) implements Routes {
                 .put("remaining", Amounts.format(hold.remaining(), scale))
                 .put("poster", terms.poster())
                 .put("releaser", terms.releaser());
-        if (terms.expiresMillis() != 0) {
+        if (terms.expiresMillis() != Operation.PlaceHold.NEVER) {
             json.put("expires", Json.time(terms.expiresMillis()));
         }
         if (hold.endedMillis() != 0) {

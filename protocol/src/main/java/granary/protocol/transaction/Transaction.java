@@ -8,6 +8,7 @@ import granary.protocol.crypto.Domain;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,23 @@ public final class Transaction {
     /** Signs a body that has this one signer, with a signature of its own. */
     public static Transaction signAlone(Genesis genesis, Body body, Signer signer) {
         return of(body, Authorisation.sign(genesis, signer, List.of(body.hash())));
+    }
+
+    /** Signs up to 128 bodies that all name these signers, in this order. Each signer signs once for them all. */
+    public static List<Transaction> signTogether(Genesis genesis, List<Body> bodies, List<Signer> signers) {
+        List<Hash> hashes = bodies.stream().map(Body::hash).toList();
+        List<List<Authorisation>> bySigner = signers.stream()
+                .map(signer -> Authorisation.sign(genesis, signer, hashes))
+                .toList();
+        var signed = new ArrayList<Transaction>(bodies.size());
+        for (int index = 0; index < bodies.size(); index++) {
+            var authorisations = new ArrayList<Authorisation>(bySigner.size());
+            for (List<Authorisation> ofSigner : bySigner) {
+                authorisations.add(ofSigner.get(index));
+            }
+            signed.add(of(bodies.get(index), authorisations));
+        }
+        return signed;
     }
 
     public static Transaction parse(Bytes bytes) {

@@ -6,7 +6,6 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.register.Account;
 import granary.protocol.register.Catalogue;
-import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.Operation;
@@ -125,11 +124,7 @@ public final class Traders {
         wanted.forEach(signer -> signers.put(signer.publicKey(), signer));
         var body =
                 new Body(Body.networkTag(genesis), id, origin, List.copyOf(signers.keySet()), operations, Bytes.EMPTY);
-        return Transaction.of(
-                body,
-                signers.values().stream()
-                        .map(signer -> Authorisation.sign(genesis, signer, List.of(body.hash()))
-                                .getFirst())
-                        .toList());
+        return Transaction.signTogether(genesis, List.of(body), List.copyOf(signers.values()))
+                .getFirst();
     }
 }

@@ -130,12 +130,7 @@ final class Transactions {
                 .distinct()
                 .toList();
         Body body = body(id, origin, operations, signers);
-        return Transaction.of(
-                body,
-                signers.stream()
-                        .map(signer -> Authorisation.sign(keys.genesis(), signer, List.of(body.hash()))
-                                .getFirst())
-                        .toList());
+        return Transaction.signTogether(keys.genesis(), List.of(body), signers).getFirst();
     }
 
     private Body body(TransactionId id, long origin, List<Operation> operations, List<Signer> signers) {
