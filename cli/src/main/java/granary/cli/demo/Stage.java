@@ -1,5 +1,6 @@
 package granary.cli.demo;
 
+import granary.cli.terminal.ExitCode;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -16,8 +17,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Runs the commands that the story shows, and tells what came of them. */
 public final class Stage {
-    private static final int DONE = 0;
-    private static final int UNKNOWN = 3;
     /** A busy machine may make the story slow, but should not make it fail. */
     private static final String TIMEOUT_SECONDS = "150";
 
@@ -63,13 +62,13 @@ public final class Stage {
 
     /** Shows the command, and runs it. It must succeed. */
     JsonNode run(String line) {
-        return run(DONE, line);
+        return run(ExitCode.DONE, line);
     }
 
     JsonNode run(int exitCode, String line) {
         audience.accept("  $ granary " + line);
         JsonNode answer = JsonMapper.shared().readTree(execute(line + " --json", exitCode));
-        if (exitCode != DONE) {
+        if (exitCode != ExitCode.DONE) {
             Stream.of("outcome", "error", "reason")
                     .filter(answer::has)
                     .limit(1)
@@ -81,12 +80,12 @@ public final class Stage {
     /** The same, and shows what it prints for people. */
     void show(String line) {
         audience.accept("  $ granary " + line);
-        quote(execute(line, DONE));
+        quote(execute(line, ExitCode.DONE));
     }
 
     /** Without showing it. */
     public JsonNode ask(String line) {
-        return JsonMapper.shared().readTree(execute(line + " --json", DONE));
+        return JsonMapper.shared().readTree(execute(line + " --json", ExitCode.DONE));
     }
 
     /** As a word of a command: short if it can be, and whole even if it has spaces. */
@@ -115,7 +114,7 @@ public final class Stage {
         if (exitCode != expectedExitCode) {
             throw new StoryFailedException(
                     "'granary %s' ended with %d, not %d:%n%s%s".formatted(line, exitCode, expectedExitCode, err, out),
-                    exitCode == UNKNOWN);
+                    exitCode == ExitCode.UNKNOWN);
         }
         return out.toString();
     }

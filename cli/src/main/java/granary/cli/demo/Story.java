@@ -1,5 +1,6 @@
 package granary.cli.demo;
 
+import granary.cli.terminal.ExitCode;
 import granary.client.sign.KeyFolder;
 import granary.protocol.genesis.NodeId;
 import granary.testbed.local.LocalNetwork;
@@ -12,9 +13,6 @@ import tools.jackson.databind.JsonNode;
 
 /** It opens new accounts each time, and reuses its keys and assets, so it can be told again on the same ledger. */
 public final class Story {
-    private static final int REFUSED = 1;
-    private static final int BAD_INPUT = 2;
-    private static final int UNKNOWN = 3;
 
     private static final int ELEVATOR = 6;
     private static final int MILL = 7;
@@ -111,7 +109,7 @@ public final class Story {
                 .at("/holds/0")
                 .asString();
         JsonNode sale = stage.run(
-                REFUSED,
+                ExitCode.REFUSED,
                 "transfer --from %d --to %d --amount 1 --asset %s"
                         .formatted(cast.farmer().wheat(), cast.mill().wheat(), WHEAT));
         stage.check(
@@ -132,7 +130,7 @@ public final class Story {
         stage.say("Dana and the mill sign. Without the bank it goes nowhere.");
         stage.run("trade sign %s --genesis %s --key dana --yes".formatted(draft, genesis));
         stage.run("trade sign %s --genesis %s --key mill --yes".formatted(draft, genesis));
-        JsonNode early = stage.run(BAD_INPUT, "trade submit " + draft);
+        JsonNode early = stage.run(ExitCode.BAD_INPUT, "trade submit " + draft);
         stage.check(early.path("reason").asString().equals("missing-signer"), "two signatures of three are not enough");
         stage.run("trade sign %s --genesis %s --key lender --yes".formatted(draft, genesis));
         JsonNode settled = stage.run("trade submit %s --receipt %s".formatted(draft, file("receipt.json")));
@@ -184,7 +182,8 @@ public final class Story {
         try (var turning = new Turning(network, liar)) {
             turning.begin();
             boolean caught = turning.awaitCaught();
-            JsonNode doubted = stage.run(UNKNOWN, "%s --executor %d --timeout 3".formatted(payment, liar.index()));
+            JsonNode doubted =
+                    stage.run(ExitCode.UNKNOWN, "%s --executor %d --timeout 3".formatted(payment, liar.index()));
             stage.check(outcome(doubted).equals("unknown"), "her client believes none of it");
             JsonNode paid = stage.run(payment + " --id " + doubted.path("id").asString());
             stage.check(
@@ -218,7 +217,8 @@ public final class Story {
         Files.write(
                 folder.resolve("doctored.csv"),
                 lines.stream().filter(line -> !line.contains("-62.50")).toList());
-        JsonNode doctored = stage.run(REFUSED, "verify %s --genesis %s".formatted(file("doctored.csv"), genesis));
+        JsonNode doctored =
+                stage.run(ExitCode.REFUSED, "verify %s --genesis %s".formatted(file("doctored.csv"), genesis));
         stage.check(!doctored.path("valid").asBoolean(), "with the fee's line taken out, it does not");
         stage.say("The bank need not take Dana's word that it was paid, either.");
         stage.show(

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class Visit implements AutoCloseable {
     private static final Duration FIRST_TRY = Duration.ofMillis(2500);
 
-    private final Ledger network;
+    private final Ledger ledger;
     private final Verifier verifier;
     private final int member;
     private final Predicate<NodeId> allowed;
@@ -45,24 +45,24 @@ public final class Visit implements AutoCloseable {
         CompletableFuture<T> put(GranaryClient client, Duration timeout);
     }
 
-    public Visit(Ledger network, int member) {
-        this(network, member, _ -> true);
+    public Visit(Ledger ledger, int member) {
+        this(ledger, member, _ -> true);
     }
 
     /** It never dials the other nodes. */
-    public Visit(Ledger network, int member, Predicate<NodeId> allowed) {
+    public Visit(Ledger ledger, int member, Predicate<NodeId> allowed) {
         this.allowed = allowed;
-        this.network = network;
+        this.ledger = ledger;
         this.member = member;
-        verifier = new Verifier(network.genesis(), Ed25519.SCHEME);
-        floor = new RememberedFloor(network.dir());
+        verifier = new Verifier(ledger.genesis(), Ed25519.SCHEME);
+        floor = new RememberedFloor(ledger.dir());
         floorHeight = floor.height();
         runtime = new ClientRuntime(2);
     }
 
     /** Why there may have been no answer. */
-    public static String advice(Ledger network) {
-        return network.genesis().nodes().stream().noneMatch(network::mayBeRunning)
+    public static String advice(Ledger ledger) {
+        return ledger.genesis().nodes().stream().noneMatch(ledger::mayBeRunning)
                 ? "The ledger is not running; ./granary up resumes it."
                 : "./granary status shows whether each layer has its quorum.";
     }
@@ -94,11 +94,11 @@ public final class Visit implements AutoCloseable {
         return read(deadline.remaining(), question)
                 .orElseThrow(() -> new TradeException(
                         TradeException.Reason.UNANSWERED,
-                        "no executor proved a fresh answer in time. " + advice(network)));
+                        "no executor proved a fresh answer in time. " + advice(ledger)));
     }
 
     public Dossier dossier(Deadline deadline) {
-        return new Dossier(network.genesis(), new Dossier.Source() {
+        return new Dossier(ledger.genesis(), new Dossier.Source() {
             @Override
             public AccountProof account(long number) {
                 return proven(deadline, (client, left) -> client.account(number, left))
@@ -164,7 +164,7 @@ public final class Visit implements AutoCloseable {
             return everywhere;
         }
         if (nearby == null) {
-            nearby = connect(GranaryClient.firstChoices(network.genesis(), member)::contains);
+            nearby = connect(GranaryClient.firstChoices(ledger.genesis(), member)::contains);
         }
         return nearby;
     }
@@ -178,7 +178,7 @@ public final class Visit implements AutoCloseable {
     }
 
     private GranaryClient connect(Predicate<NodeId> dialed) {
-        var client = GranaryClient.connect(runtime, verifier, member, network.clientKey(member), dialed.and(allowed));
+        var client = GranaryClient.connect(runtime, verifier, member, ledger.clientKey(member), dialed.and(allowed));
         client.raiseFloor(floorHeight);
         return client;
     }

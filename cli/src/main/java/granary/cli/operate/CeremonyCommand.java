@@ -146,15 +146,19 @@ public final class CeremonyCommand {
         }
     }
 
-    @Command(
-            name = "inspect",
-            description = "Each member: read a genesis in plain words. With --dir, check its own part.")
-    static final class Inspect implements Callable<Integer> {
+    /** A step that a member takes on a genesis that somebody else has assembled. */
+    abstract static class OnGenesis implements Callable<Integer> {
         @Mixin
         CommonOptions common;
 
         @Parameters(paramLabel = "GENESIS", description = "The genesis file, with accounts.bin beside it.")
         Path file;
+    }
+
+    @Command(
+            name = "inspect",
+            description = "Each member: read a genesis in plain words. With --dir, check its own part.")
+    static final class Inspect extends OnGenesis {
 
         @Override
         public Integer call() {
@@ -169,12 +173,7 @@ public final class CeremonyCommand {
     }
 
     @Command(name = "sign", description = "Each member: agree to a genesis, if its own part is as it described it.")
-    static final class Sign implements Callable<Integer> {
-        @Mixin
-        CommonOptions common;
-
-        @Parameters(paramLabel = "GENESIS", description = "The genesis file, with accounts.bin beside it.")
-        Path file;
+    static final class Sign extends OnGenesis {
 
         @Option(
                 names = "--hash",
@@ -232,12 +231,7 @@ public final class CeremonyCommand {
     }
 
     @Command(name = "join", description = "Each member: keep the genesis that all have signed, in its folder --dir.")
-    static final class Join implements Callable<Integer> {
-        @Mixin
-        CommonOptions common;
-
-        @Parameters(paramLabel = "GENESIS", description = "The genesis file, with accounts.bin beside it.")
-        Path file;
+    static final class Join extends OnGenesis {
 
         @Override
         public Integer call() {

@@ -51,32 +51,32 @@ public final class AuditCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         Duration patience = TimeoutOption.of(timeoutSeconds);
-        try (Ledger network = Ledger.open(common.dir())) {
+        try (Ledger ledger = Ledger.open(common.dir())) {
             Optional<Seal> seal;
-            try (var visit = new Visit(network, network.auditor())) {
+            try (var visit = new Visit(ledger, ledger.auditor())) {
                 seal = visit.read(patience, (client, left) -> client.read(0, left))
                         .map(Reading::seal);
             }
             common.progress(seal.map(known -> "Replaying %,d blocks".formatted(known.height()))
                     .orElse("No executor shows a fresh seal. Replaying up to the tip of the chain all the same"));
             try {
-                return report(replay(network, seal, patience), seal);
+                return report(replay(ledger, seal, patience), seal);
             } catch (TimeoutException e) {
                 String problem = "the audit " + e.getMessage();
-                common.print(Map.of("error", problem), "unknown: " + problem + ".\n" + Visit.advice(network));
+                common.print(Map.of("error", problem), "unknown: " + problem + ".\n" + Visit.advice(ledger));
                 return ExitCode.UNKNOWN;
             }
         }
     }
 
-    private Audit.Report replay(Ledger network, Optional<Seal> seal, Duration patience)
+    private Audit.Report replay(Ledger ledger, Optional<Seal> seal, Duration patience)
             throws InterruptedException, TimeoutException {
         HashWarmUp.start();
-        Genesis genesis = network.genesis();
-        OpeningAccounts opening = GenesisFile.readAccounts(genesis, network.genesisFile());
-        var nodes = new NodeQueries(network.operator(), new Verifier(genesis, Ed25519.SCHEME));
+        Genesis genesis = ledger.genesis();
+        OpeningAccounts opening = GenesisFile.readAccounts(genesis, ledger.genesisFile());
+        var nodes = new NodeQueries(ledger.operator(), new Verifier(genesis, Ed25519.SCHEME));
         try (var runtime = new ClientRuntime(Runtime.getRuntime().availableProcessors());
-                var audit = new Audit(runtime, network.clientKey(network.auditor()), nodes, opening, patience)) {
+                var audit = new Audit(runtime, ledger.clientKey(ledger.auditor()), nodes, opening, patience)) {
             return audit.run(seal.stream().mapToLong(Seal::height).findFirst(), this::progress);
         }
     }

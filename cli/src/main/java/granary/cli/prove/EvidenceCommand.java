@@ -94,12 +94,12 @@ public final class EvidenceCommand implements Callable<Integer> {
     }
 
     private static int gather(CommonOptions common, @Nullable Path folder) {
-        try (Ledger network = Ledger.open(common.dir())) {
-            Genesis genesis = network.genesis();
+        try (Ledger ledger = Ledger.open(common.dir())) {
+            Genesis genesis = ledger.genesis();
             var silent = new ArrayList<>(genesis.nodes());
             var items = new ArrayList<Map<String, Object>>();
             var lines = new ArrayList<String>();
-            for (EvidenceFile file : ask(network, silent::remove)) {
+            for (EvidenceFile file : ask(ledger, silent::remove)) {
                 Map<String, Object> item = fields(file, genesis);
                 lines.add(sentence(file, genesis));
                 if (folder != null) {
@@ -120,11 +120,11 @@ public final class EvidenceCommand implements Callable<Integer> {
     }
 
     /** One item for each offence, however many nodes witnessed it. */
-    private static Collection<EvidenceFile> ask(Ledger network, Consumer<NodeId> answered) {
-        var queries = new NodeQueries(network.operator(), new Verifier(network.genesis(), Ed25519.SCHEME));
+    private static Collection<EvidenceFile> ask(Ledger ledger, Consumer<NodeId> answered) {
+        var queries = new NodeQueries(ledger.operator(), new Verifier(ledger.genesis(), Ed25519.SCHEME));
         var asked = new TreeMap<NodeId, CompletableFuture<Optional<List<Verified<Evidence>>>>>();
-        for (NodeId node : network.genesis().nodes()) {
-            Duration patience = network.mayBeRunning(node) ? PATIENCE : PATIENCE_IF_STOPPED;
+        for (NodeId node : ledger.genesis().nodes()) {
+            Duration patience = ledger.mayBeRunning(node) ? PATIENCE : PATIENCE_IF_STOPPED;
             asked.put(node, queries.evidence(node, patience).handle((items, _) -> Optional.ofNullable(items)));
         }
         var offences = new TreeMap<String, EvidenceFile>();

@@ -17,7 +17,6 @@ import granary.protocol.statement.EntryProof;
 import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.SetupException;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -74,7 +73,9 @@ public final class ReceiptCommand implements Callable<Integer> {
                 return reportNone(id, window.toMillis() > id.closesMillis(timing));
             }
             var file = new PaymentFile(entries, window.accountProof(), window.assetProof());
-            write(file.toJson(ledger.genesis()));
+            if (out != null) {
+                WholeFile.writeOrFail(out, file.toJson(ledger.genesis()));
+            }
             OfflineCheck.Proven proven = describe(file);
             common.print(proven.fields(), proven.forPeople());
             return ExitCode.DONE;
@@ -138,15 +139,5 @@ public final class ReceiptCommand implements Callable<Integer> {
                                 .formatted(account)
                         : "unknown: no transaction with that id has touched account %d so far.".formatted(account));
         return windowClosed ? ExitCode.REFUSED : ExitCode.UNKNOWN;
-    }
-
-    private void write(String json) {
-        try {
-            if (out != null) {
-                WholeFile.write(out, json);
-            }
-        } catch (IOException e) {
-            throw new SetupException("cannot write " + out + ": " + e, e);
-        }
     }
 }

@@ -15,7 +15,6 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.state.Entry;
 import granary.protocol.statement.AccountStatement;
 import granary.runtime.SetupException;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -113,11 +112,7 @@ public final class StatementCommand implements Callable<Integer> {
     }
 
     private void write(Path path, StatementFile file, Genesis genesis) {
-        try {
-            WholeFile.write(path, hasSuffix(path, ".csv") ? file.toCsv() : file.toJson(genesis));
-        } catch (IOException e) {
-            throw new SetupException("cannot write " + path + ": " + e, e);
-        }
+        WholeFile.writeOrFail(path, hasSuffix(path, ".csv") ? file.toCsv() : file.toJson(genesis));
         common.print(
                 file.putSummary(JsonNodeFactory.instance.objectNode())
                         .put("entries", file.statement().entries().size())

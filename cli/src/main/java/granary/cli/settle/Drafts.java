@@ -9,7 +9,6 @@ import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.verify.Verifier;
 import granary.runtime.SetupException;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -38,11 +37,7 @@ final class Drafts {
     }
 
     static void write(Draft draft, Path file) {
-        try {
-            WholeFile.write(file, draft.toJson().toPrettyString() + "\n");
-        } catch (IOException e) {
-            throw new SetupException("cannot write " + file + ": " + e, e);
-        }
+        WholeFile.writeOrFail(file, draft.toJson().toPrettyString() + "\n");
     }
 
     static String nextStep(Draft draft, Path file) {

@@ -15,7 +15,10 @@ public final class CommonOptions {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
-    @Option(names = "--dir", paramLabel = "DIR", description = "Where the local network lives (default: .granary).")
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "A local network's folder, or a member's (default: .granary).")
     private @Nullable Path dir;
 
     @Option(names = "--json", description = "Print one JSON object. Progress goes to standard error.")

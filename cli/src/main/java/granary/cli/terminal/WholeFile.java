@@ -1,8 +1,8 @@
 package granary.cli.terminal;
 
 import granary.runtime.SetupException;
+import granary.runtime.disk.Folders;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -18,7 +18,7 @@ public final class WholeFile {
     private WholeFile() {}
 
     public static void write(Path file, String text) throws IOException {
-        Path folder = file.toAbsolutePath().getParent();
+        Path folder = file.toAbsolutePath().resolveSibling(".");
         Path partial = Files.createTempFile(folder, ".writing", null);
         try {
             Files.writeString(partial, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
@@ -26,8 +26,15 @@ public final class WholeFile {
         } finally {
             Files.deleteIfExists(partial);
         }
-        try (var entries = FileChannel.open(folder)) {
-            entries.force(true);
+        Folders.sync(folder);
+    }
+
+    /** The same, where a failure ends the command. */
+    public static void writeOrFail(Path file, String text) {
+        try {
+            write(file, text);
+        } catch (IOException e) {
+            throw new SetupException("cannot write " + file + ": " + e, e);
         }
     }
 
