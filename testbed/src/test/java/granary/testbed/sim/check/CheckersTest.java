@@ -19,7 +19,6 @@ import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.OrderingMessage;
-import granary.protocol.port.Disk;
 import granary.protocol.port.Machine;
 import granary.protocol.port.Writes;
 import granary.protocol.state.Absence;
@@ -183,7 +182,7 @@ class CheckersTest {
     }
 
     private static Program neverSyncing(Program honest) {
-        return (identity, host, disk) -> honest.create(identity, host, new NeverSyncing(disk));
+        return (identity, host, disk) -> honest.create(identity, host, new DiskWithOddSync(disk, disk::write));
     }
 
     private record Mute() implements Machine {
@@ -192,32 +191,5 @@ class CheckersTest {
 
         @Override
         public void receive(Peer sender, Message message) {}
-    }
-
-    private record NeverSyncing(Disk disk) implements Disk {
-        @Override
-        public byte[] get(byte[] key) {
-            return disk.get(key);
-        }
-
-        @Override
-        public List<Entry> scan(byte[] from, byte[] until, int limit) {
-            return disk.scan(from, until, limit);
-        }
-
-        @Override
-        public Entry last(byte[] from, byte[] until) {
-            return disk.last(from, until);
-        }
-
-        @Override
-        public void write(Writes writes, Runnable written) {
-            disk.write(writes, written);
-        }
-
-        @Override
-        public void sync(Writes writes, Runnable durable) {
-            disk.write(writes, durable);
-        }
     }
 }

@@ -21,7 +21,6 @@ import granary.testbed.sim.World;
 import granary.testbed.sim.ledger.Simulation;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -93,7 +92,7 @@ class CollectorsOwnVoteTest {
 
     private void proposeWith(Mishap mishap) {
         for (SimNode node : ledger.ordering()) {
-            node.wrap(honest -> (identity, host, disk) -> honest.create(identity, host, new Unlucky(disk, mishap)));
+            node.wrap(honest -> (identity, host, disk) -> honest.create(identity, host, unlucky(disk, mishap)));
         }
         ledger.start().awaitReady().save(ledger.transfer(0, 1, 1));
         world.observe(new NextView());
@@ -113,50 +112,22 @@ class CollectorsOwnVoteTest {
         }
     }
 
-    private final class Unlucky implements Disk {
-        private final Disk disk;
-        private final Mishap mishap;
+    private Disk unlucky(Disk disk, Mishap mishap) {
+        return new DiskWithOddSync(
+                disk,
+                (writes, durable) -> keyOfVoteIn(writes)
+                        .ifPresentOrElse(
+                                key -> mishap.sync(disk, key, writes, durable), () -> disk.sync(writes, durable)));
+    }
 
-        Unlucky(Disk disk, Mishap mishap) {
-            this.disk = disk;
-            this.mishap = mishap;
-        }
-
-        @Override
-        public byte[] get(byte[] key) {
-            return disk.get(key);
-        }
-
-        @Override
-        public List<Entry> scan(byte[] from, byte[] until, int limit) {
-            return disk.scan(from, until, limit);
-        }
-
-        @Override
-        public Entry last(byte[] from, byte[] until) {
-            return disk.last(from, until);
-        }
-
-        @Override
-        public void write(Writes writes, Runnable written) {
-            disk.write(writes, written);
-        }
-
-        @Override
-        public void sync(Writes writes, Runnable durable) {
-            keyOfVoteIn(writes)
-                    .ifPresentOrElse(key -> mishap.sync(disk, key, writes, durable), () -> disk.sync(writes, durable));
-        }
-
-        private Optional<byte[]> keyOfVoteIn(Writes writes) {
-            for (Writes.Change change : writes.changes()) {
-                if (vote != null
-                        && change instanceof Writes.Put(var key, var value)
-                        && Arrays.equals(value.array(), vote.encode())) {
-                    return Optional.of(key.array());
-                }
+    private Optional<byte[]> keyOfVoteIn(Writes writes) {
+        for (Writes.Change change : writes.changes()) {
+            if (vote != null
+                    && change instanceof Writes.Put(var key, var value)
+                    && Arrays.equals(value.array(), vote.encode())) {
+                return Optional.of(key.array());
             }
-            return Optional.empty();
         }
+        return Optional.empty();
     }
 }
