@@ -1,0 +1,226 @@
+"""The promises of docs/ledger.md. What settled must have been allowed, and must add up to the final register.
+
+Whether each refusal gave the right reason is left to `granary check`. Here a refusal must only have changed nothing.
+"""
+
+from collections import Counter, defaultdict
+from types import SimpleNamespace as Fields
+
+import numpy as np
+
+from . import layouts
+from .layouts import CLOSE, EXPIRY, FREEZE, HOLD, ISSUE, OPEN, POST, REDEEM, REKEY, RELEASE, THAW, TRANSFER
+from .record import column
+
+FRESH_MILLIS = 30_000
+AHEAD_MILLIS = 1_000
+
+
+def judge(record, findings):
+    judge_outcomes(record, findings)
+    judge_clock(record, findings)
+    made = entries_by_body(record)
+    replay = Replay(record, findings)
+    for trade in record.settled_trades():
+        due = replay.run(trade)
+        findings.demand("all-or-nothing", sorted(due) == sorted(made.pop(trade.body.hash, [])), trade.body.hash.hex())
+    for trade in record.trades:
+        if trade.outcome != "settled":
+            findings.demand("refusal-changes-nothing", trade.body.hash not in made, trade.body.hash.hex())
+    findings.demand("all-or-nothing", not made, "entries of a transaction that nobody saw settle")
+    judge_expiries(record, replay.holds, findings)
+    judge_register(record, replay, findings)
+
+
+def side_entries(record):
+    return np.concatenate([feed[feed["account"] >= record.run.accounts] for feed in record.feeds.values()])
+
+
+def entries_by_body(record):
+    made, entries = defaultdict(list), side_entries(record)
+    fields = ["body", "height", "position", "step", "kind", "account", "change", "held_change"]
+    for body, *entry in entries[entries["kind"] != EXPIRY][fields].tolist():
+        made[body].append(tuple(entry))
+    return made
+
+
+def judge_outcomes(record, findings):
+    outcomes, users = {}, {}
+    for trade in record.sent_trades:
+        if trade.outcome != "unknown":
+            answer, body = (trade.outcome, trade.height, trade.position), trade.body
+            findings.demand("trade-one-outcome", outcomes.setdefault(body.hash, answer) == answer, body.hash.hex())
+            if trade.outcome not in ("expired", "invalid", "refused:conflict", "refused:wrong-key", "refused:unknown-origin"):
+                findings.demand("id-runs-once", users.setdefault((body.origin, body.id), body.hash) == body.hash, body.id.hex())
+    for body in {trade.body.hash for trade in record.sent_trades}:
+        findings.demand("has-receipt", body in outcomes, body.hex())
+    findings.figures["trades, and settled"] = len(outcomes), len(record.settled_trades())
+
+
+def block_times(record):
+    """Every height whose time some answer gave, in order, with that time."""
+    answers = record.trades + record.side_reads()
+    pairs = [np.c_[column(answers, "height"), column(answers, "time_ms")]]
+    for feed in record.feeds.values():
+        changes = np.r_[True, (np.diff(feed["height"]) != 0) | (np.diff(feed["time"]) != 0)]
+        pairs.append(np.c_[feed["height"][changes], feed["time"][changes]])
+    return np.unique(np.concatenate(pairs), axis=0).T
+
+
+def judge_clock(record, findings):
+    heights, times = block_times(record)
+    findings.demand_all("time-goes-forward", (np.diff(heights) > 0) & (np.diff(times) >= 0), "height", heights)
+    for answer in record.trades + record.side_reads():
+        now = record.side.start_time_ms + answer.done_us // 1000
+        findings.demand("time-not-ahead", answer.time_ms <= now + AHEAD_MILLIS, answer.height)
+    for read in record.side_reads():
+        asked = record.side.start_time_ms + read.sent_us // 1000
+        findings.demand("read-is-fresh", read.time_ms >= asked - FRESH_MILLIS, f"seal {read.height}")
+    for feed in record.feeds.values():
+        age = feed["time"] - (feed["id_high"] >> 16).astype(np.int64)
+        inside = (age >= -record.side.id_skew_ms) & (age <= record.run.id_window_ms)
+        findings.demand_all("runs-in-its-window", inside | (feed["kind"] == EXPIRY), "entry", feed["sequence"])
+
+
+class Replay:
+    """Follows the settled trades, and gives the entries that each must have made."""
+
+    def __init__(self, record, findings):
+        self.findings, self.members = findings, record.run.members
+        self.member_keys = [bytes.fromhex(key) for key in record.side.member_keys]
+        self.keyrings, self.statuses, self.assets, self.issuers, self.holds = {}, {}, {}, {}, {}
+        self.issued = Counter()
+
+    def run(self, trade):
+        self.trade, self.new_keyrings = trade, {}
+        due = [
+            (trade.height, trade.position, step, *entry)
+            for step, operation in enumerate(trade.body.operations)
+            for entry in getattr(self, operation.kind)(operation, step)
+        ]
+        self.keyrings.update(self.new_keyrings)
+        return due
+
+    def demand(self, check, holds):
+        self.findings.demand(check, holds, self.trade.body.hash.hex())
+
+    def signed_by(self, *accounts):
+        for account in accounts:
+            threshold, keys = self.keyrings.get(account, (1, frozenset()))
+            self.demand("owner-signed", len(keys & self.trade.body.signers) >= threshold)
+
+    def signed_by_member(self, member):
+        self.demand("owner-signed", self.member_keys[member % self.members] in self.trade.body.signers)
+
+    def usable(self, *accounts):
+        self.demand("frozen-stays-still", all(self.statuses.get(account) == 0 for account in accounts))
+
+    def payable(self, terms):
+        self.signed_by(terms.payer)
+        self.usable(terms.payer, terms.payee)
+        self.demand("conserved-by-asset", self.assets.get(terms.payer) == self.assets.get(terms.payee))
+
+    def transfer(self, terms, _):
+        self.payable(terms)
+        return [(TRANSFER, terms.payer, -terms.amount, 0), (TRANSFER, terms.payee, terms.amount, 0)]
+
+    def define(self, terms, _):
+        self.signed_by_member(terms.asset[0])
+        self.signed_by(terms.issuer)
+        self.issuers[terms.asset] = terms.issuer
+        return []
+
+    def supply(self, terms, kind, change):
+        self.signed_by(self.issuers.get(terms.asset))
+        self.usable(self.issuers.get(terms.asset), terms.account)
+        self.issued[terms.asset] += change
+        return [(kind, terms.account, change, 0)]
+
+    def issue(self, terms, _):
+        return self.supply(terms, ISSUE, terms.amount)
+
+    def redeem(self, terms, _):
+        self.signed_by(terms.account)
+        return self.supply(terms, REDEEM, -terms.amount)
+
+    def open(self, terms, _):
+        self.signed_by_member(terms.account)
+        self.demand("frozen-stays-still", terms.account not in self.statuses)
+        self.keyrings[terms.account], self.statuses[terms.account], self.assets[terms.account] = terms.keyring, 0, terms.asset
+        return [(OPEN, terms.account, 0, 0)]
+
+    def status(self, terms, _):
+        self.signed_by_member(terms.account)
+        self.demand("frozen-stays-still", self.statuses.get(terms.account) != 2 or terms.status == 2)
+        self.statuses[terms.account] = terms.status
+        return [((THAW, FREEZE, CLOSE)[terms.status], terms.account, 0, 0)]
+
+    def rekey(self, terms, _):
+        self.signed_by(terms.account)
+        if self.statuses.get(terms.account) == 1:
+            self.signed_by_member(terms.account)
+        self.new_keyrings[terms.account] = terms.keyring
+        return [(REKEY, terms.account, 0, 0)]
+
+    def place(self, terms, step):
+        self.payable(terms)
+        self.holds[self.trade.body.origin, self.trade.body.id, step] = Fields(**vars(terms), remaining=terms.amount)
+        return [(HOLD, terms.payer, -terms.amount, terms.amount)]
+
+    def take(self, name, amount=None):
+        """Takes that much from a hold, or else all that remains."""
+        hold = self.holds[name]
+        amount = hold.remaining if amount is None else amount
+        self.demand("hold-used-once", 0 < amount <= hold.remaining and not 0 < hold.expiry < self.trade.time_ms)
+        hold.remaining -= amount
+        return hold, amount
+
+    def post(self, terms, _):
+        hold, amount = self.take(terms.hold, terms.amount)
+        self.signed_by(hold.poster)
+        self.usable(hold.poster, hold.payee)
+        return [(POST, hold.payer, 0, -amount), (POST, hold.payee, amount, 0)]
+
+    def release(self, terms, _):
+        hold, amount = self.take(terms.hold)
+        self.signed_by(hold.releaser)
+        self.usable(hold.releaser)
+        return [(RELEASE, hold.payer, amount, -amount)]
+
+
+def judge_expiries(record, holds, findings):
+    """What remains goes back to the payer, in the first block that is past the expiry."""
+    heights, times = block_times(record)
+    entries, expiries = side_entries(record), defaultdict(list)
+    for entry in entries[entries["kind"] == EXPIRY]:
+        uuid = int(entry["id_high"]).to_bytes(8, "big") + int(entry["id_low"]).to_bytes(8, "big")
+        expiries[int(entry["origin"]), uuid, int(entry["step"])].append(entry[["height", "account", "change", "held_change"]].item())
+    for name, hold in holds.items():
+        first_past = np.searchsorted(times, hold.expiry, "right")
+        if hold.remaining and hold.expiry and first_past < len(times):
+            due = [(heights[first_past], hold.payer, hold.remaining, -hold.remaining)]
+            findings.demand("hold-expires-on-time", expiries.pop(name, []) == due, name)
+            hold.remaining = 0
+    findings.demand("hold-expires-on-time", not expiries, "an expiry that was not due")
+
+
+def judge_register(record, replay, findings):
+    filed = defaultdict(dict)
+    for found in record.register:
+        filed[found.kind][found.name] = found
+    owned, set_aside = Counter(), Counter()
+    for name, hold in replay.holds.items():
+        kept = filed["hold"].get(name)
+        findings.demand("hold-on-file", kept and (kept.remaining if kept.status == 0 else 0) == hold.remaining, name)
+        set_aside[hold.payer] += hold.remaining
+    for number, account in filed["account"].items():
+        owned[account.asset] += account.balance + account.held
+        findings.demand("hold-on-file", account.held == set_aside[number], number)
+    for number, keyring in replay.keyrings.items():
+        kept = filed["account"].get(number)
+        findings.demand("never-lost", kept and (kept.keyring, kept.status) == (keyring, replay.statuses[number]), number)
+    for name in replay.issuers:
+        asset = filed["asset"].get(name)
+        findings.demand("conserved-by-asset", asset and owned[name] == asset.issued == replay.issued[name], name)
+    findings.demand("conserved-by-asset", owned[layouts.UNIT] + record.closing.sum() == record.opening.sum(), "UNIT")
+    findings.figures["assets, opened accounts, holds"] = len(replay.issuers), len(replay.keyrings), len(replay.holds)
