@@ -8,10 +8,18 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 | Arithmetic | [the signature rule](signature-rule.md), [batch verification](batch-verification.md), [lists or BLS](certificate-signatures.md), [the erasure code](erasure-code.md) |
 | Storage | [the batch budget](batch-budget.md), [batch size](batch-size.md), [healing](healing.md) |
 | Ordering | [Simplex](simplex.md), [collecting votes](vote-collection.md), [leader timers](leader-timers.md), [the fence](fence.md) |
-| Execution | [the id window](id-window.md), [assets, holds and entries](ledger-state.md), [what a transfer costs](executor-cost.md), [checkpoints and snapshots](checkpoints-and-snapshots.md), [statements and the index](statements.md) |
+| Execution | [the id window](id-window.md), [assets, holds and entries](ledger-state.md), [the register](register.md), [what a transfer costs](executor-cost.md), [checkpoints and snapshots](checkpoints-and-snapshots.md), [statements and the index](statements.md) |
 | Clients | [fail-over](client-failover.md), [the wait while machines fail](failover.md), [overload](overload.md), [drafts](drafts.md), [paying a file](paying-a-file.md), [the gateway](gateway.md), [TypeScript](typescript-client.md) |
-| The register | [its trie, checkpoints and snapshots](register.md) |
 | Operating | [the console](console.md), [deployment](deployment.md), [separate machines](separate-machines.md), [a day of history](day-of-history.md) |
 | Testing | [the simulator](simulator.md), [liars](liars.md), [the history checker](history-checker.md), [planted bugs](planted-bugs.md), [replaced tests](replaced-tests.md) |
 | Speed | [the benchmark](bench.md), [the baseline](baseline.md), [104 nodes on one machine](one-machine.md), [the cost of a message](link-cost.md) |
-| Bugs | [each one, and what found it](bugs) |
+
+## Bugs
+
+Each with its symptom, its cause, its fix, and what found it.
+
+| | |
+|---|---|
+| By place | [storage](bugs/storage.md), [ordering](bugs/ordering.md), [execution](bugs/execution.md), [the runtime](bugs/runtime.md), [the client](bugs/client.md), [the gateway](bugs/gateway.md), [the console](bugs/console.md) |
+| Found by running | [fuzzing](bugs/decoders.md), [the liars](bugs/liars.md), [the fault campaign](bugs/campaign.md), [separate machines](bugs/separate-machines.md) |
+| Found by reading | [an attacker's review](bugs/attack-review.md), [a second](bugs/second-review.md), [a third](bugs/third-review.md) |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The brief's hardest recovery is a node that must catch up on 120 million transfers without stalling the others. Until now the
+The hardest recovery that we promise is a node that must catch up on 120 million transfers without stalling the others. Until now the
 half hour rested on a pace, and the audit had never been profiled. [Performance](../docs/performance.md#a-day-of-history) has
 the results. This is how we got them.
 
