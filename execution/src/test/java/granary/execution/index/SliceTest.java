@@ -1,0 +1,33 @@
+package granary.execution.index;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.execution.ledger.EntryTree;
+import granary.execution.ledger.PackedEntries;
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Hash;
+import granary.protocol.state.BlockRecord;
+import granary.protocol.state.Entry;
+import org.junit.jupiter.api.Test;
+
+class SliceTest {
+    private static final int ENTRIES = 3;
+
+    @Test
+    void aSliceWithAnyByteAlteredIsNotTheBlocks() {
+        var tree = new EntryTree(new PackedEntries(Bytes.wrap(new byte[ENTRIES * Entry.BYTES])));
+        var block = new BlockRecord(1, Hash.ZERO, 1, 0, Hash.ZERO, ENTRIES, tree.root());
+        Slice genuine = Slice.of(1, 0, tree);
+
+        assertThatCode(() -> genuine.writesIfPartOf(block)).doesNotThrowAnyException();
+        for (int at = 0; at < ENTRIES * Entry.BYTES; at++) {
+            var bytes = new byte[ENTRIES * Entry.BYTES];
+            bytes[at] = 1;
+            var altered = new Slice(1, 0, genuine.path(), new PackedEntries(Bytes.wrap(bytes)));
+
+            assertThatThrownBy(() -> altered.writesIfPartOf(block)).isInstanceOf(MalformedException.class);
+        }
+    }
+}
