@@ -1,0 +1,375 @@
+# Run with: promtool test rules alerts-test.yml
+# Each alert is shown to stay quiet just short of its threshold or its time, to fire past it, and to clear.
+
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: one node sees each layer fall to its quorum, then below it, and recover
+    interval: 1m
+    input_series:
+      - {series: 'granary_layer_nodes{job="granary", instance="a", layer="ordering"}', values: 31x50}
+      - {series: 'granary_layer_quorum_nodes{job="granary", instance="a", layer="ordering"}', values: 21x50}
+      - {series: 'granary_layer_tolerated_faults{job="granary", instance="a", layer="ordering"}', values: 10x50}
+      - {series: 'granary_layer_working_nodes{job="granary", instance="a", layer="ordering"}', values: 22x9 21x9 20x9 31x9}
+      - {series: 'granary_layer_ready_nodes{job="granary", instance="a", layer="ordering"}', values: 22x9 21x9 20x9 31x9}
+      - {series: 'granary_layer_nodes{job="granary", instance="a", layer="storage"}', values: 60x50}
+      - {series: 'granary_layer_quorum_nodes{job="granary", instance="a", layer="storage"}', values: 40x50}
+      - {series: 'granary_layer_tolerated_faults{job="granary", instance="a", layer="storage"}', values: 20x50}
+      - {series: 'granary_layer_working_nodes{job="granary", instance="a", layer="storage"}', values: 41x9 40x9 39x9 60x9}
+      - {series: 'granary_layer_ready_nodes{job="granary", instance="a", layer="storage"}', values: 41x9 40x9 39x9 60x9}
+      - {series: 'granary_layer_nodes{job="granary", instance="a", layer="execution"}', values: 13x50}
+      - {series: 'granary_layer_quorum_nodes{job="granary", instance="a", layer="execution"}', values: 5x50}
+      - {series: 'granary_layer_tolerated_faults{job="granary", instance="a", layer="execution"}', values: 4x50}
+      - {series: 'granary_layer_working_nodes{job="granary", instance="a", layer="execution"}', values: 6x9 5x9 4x9 13x9}
+      - {series: 'granary_layer_ready_nodes{job="granary", instance="a", layer="execution"}', values: 6x9 5x9 4x9 13x9}
+    alert_rule_test:
+      - {alertname: GranaryOneMoreFaultStopsLayer, eval_time: 9m}
+      - {alertname: GranaryLayerStopped, eval_time: 9m}
+      - alertname: GranaryLayerMarginSpent
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, layer: execution}
+            exp_annotations:
+              summary: "The execution layer works, but has all the faults that it is built for."
+              runbook: docs/operations.md#layer-margin-spent
+      - alertname: GranaryOneMoreFaultStopsLayer
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: page, job: granary, layer: ordering}
+            exp_annotations:
+              summary: "One more fault stops the ordering layer."
+              runbook: docs/operations.md#one-more-fault-stops-this-layer
+          - exp_labels: {severity: page, job: granary, layer: storage}
+            exp_annotations:
+              summary: "One more fault stops the storage layer."
+              runbook: docs/operations.md#one-more-fault-stops-this-layer
+          - exp_labels: {severity: page, job: granary, layer: execution}
+            exp_annotations:
+              summary: "One more fault stops the execution layer."
+              runbook: docs/operations.md#one-more-fault-stops-this-layer
+      - {alertname: GranaryLayerStopped, eval_time: 19m}
+      - {alertname: GranaryLayerMarginSpent, eval_time: 19m}
+      - {alertname: GranaryOneMoreFaultStopsLayer, eval_time: 22m}
+      - alertname: GranaryLayerStopped
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {severity: page, job: granary, layer: ordering}
+            exp_annotations:
+              summary: "The ordering layer has stopped: too few of its nodes work."
+              runbook: docs/operations.md#layer-stopped
+          - exp_labels: {severity: page, job: granary, layer: storage}
+            exp_annotations:
+              summary: "The storage layer has stopped: too few of its nodes work."
+              runbook: docs/operations.md#layer-stopped
+          - exp_labels: {severity: page, job: granary, layer: execution}
+            exp_annotations:
+              summary: "The execution layer has stopped: too few of its nodes work."
+              runbook: docs/operations.md#layer-stopped
+      - {alertname: GranaryOneMoreFaultStopsLayer, eval_time: 31m}
+      - {alertname: GranaryLayerStopped, eval_time: 31m}
+
+  - name: a node that is cut off does not speak for the layer while another sees it whole
+    interval: 1m
+    input_series:
+      - {series: 'granary_layer_nodes{job="granary", instance="a", layer="storage"}', values: 60x50}
+      - {series: 'granary_layer_quorum_nodes{job="granary", instance="a", layer="storage"}', values: 40x50}
+      - {series: 'granary_layer_tolerated_faults{job="granary", instance="a", layer="storage"}', values: 20x50}
+      - {series: 'granary_layer_working_nodes{job="granary", instance="a", layer="storage"}', values: 1x9}
+      - {series: 'granary_layer_ready_nodes{job="granary", instance="a", layer="storage"}', values: 1x9}
+      - {series: 'granary_layer_nodes{job="granary", instance="b", layer="storage"}', values: 60x50}
+      - {series: 'granary_layer_quorum_nodes{job="granary", instance="b", layer="storage"}', values: 40x50}
+      - {series: 'granary_layer_tolerated_faults{job="granary", instance="b", layer="storage"}', values: 20x50}
+      - {series: 'granary_layer_working_nodes{job="granary", instance="b", layer="storage"}', values: 60x9}
+      - {series: 'granary_layer_ready_nodes{job="granary", instance="b", layer="storage"}', values: 60x9}
+    alert_rule_test:
+      - {alertname: GranaryLayerStopped, eval_time: 9m}
+      - {alertname: GranaryOneMoreFaultStopsLayer, eval_time: 9m}
+
+  - name: refilling nodes spend the margin although they work
+    interval: 1m
+    input_series:
+      - {series: 'granary_layer_nodes{job="granary", instance="a", layer="storage"}', values: 60x50}
+      - {series: 'granary_layer_quorum_nodes{job="granary", instance="a", layer="storage"}', values: 40x50}
+      - {series: 'granary_layer_tolerated_faults{job="granary", instance="a", layer="storage"}', values: 20x50}
+      - {series: 'granary_layer_working_nodes{job="granary", instance="a", layer="storage"}', values: 60x29}
+      - {series: 'granary_layer_ready_nodes{job="granary", instance="a", layer="storage"}', values: 41x9 40x9 60x9}
+    alert_rule_test:
+      - {alertname: GranaryLayerMarginSpent, eval_time: 9m}
+      - alertname: GranaryLayerMarginSpent
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, layer: storage}
+            exp_annotations:
+              summary: "The storage layer works, but has all the faults that it is built for."
+              runbook: docs/operations.md#layer-margin-spent
+      - {alertname: GranaryOneMoreFaultStopsLayer, eval_time: 16m}
+      - {alertname: GranaryLayerMarginSpent, eval_time: 21m}
+
+  - name: the chain stops for all
+    interval: 1m
+    input_series:
+      - {series: 'granary_head_timestamp_seconds{job="granary", instance="a"}', values: 0+60x9 540x9 1200+60x9}
+      - {series: 'granary_head_timestamp_seconds{job="granary", instance="b"}', values: 0x29}
+    alert_rule_test:
+      - {alertname: GranaryChainStalled, eval_time: 9m}
+      - alertname: GranaryChainStalled
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: page, job: granary}
+            exp_annotations:
+              summary: "No node here has seen a new block for over a minute."
+              runbook: docs/operations.md#chain-stalled
+      - {alertname: GranaryChainStalled, eval_time: 29m}
+
+  - name: a node goes down, and so does a stranger
+    interval: 1m
+    input_series:
+      - {series: 'up{job="granary", instance="a"}', values: 1x8 0x10 1x9}
+      - {series: 'up{job="other", instance="a"}', values: 0x29}
+    alert_rule_test:
+      - {alertname: GranaryNodeDown, eval_time: 9m}
+      - alertname: GranaryNodeDown
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: page, job: granary, instance: a}
+            exp_annotations:
+              summary: "a does not answer."
+              runbook: docs/operations.md#node-down
+      - {alertname: GranaryNodeDown, eval_time: 29m}
+
+  - name: the main loop sticks
+    interval: 1m
+    input_series:
+      - {series: 'granary_loop_responsive{job="granary", instance="a"}', values: 1x8 0x10 1x9}
+    alert_rule_test:
+      - {alertname: GranaryNodeStuck, eval_time: 9m}
+      - alertname: GranaryNodeStuck
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: page, job: granary, instance: a}
+            exp_annotations:
+              summary: "The main loop or the disk of a is stuck."
+              runbook: docs/operations.md#node-stuck
+      - {alertname: GranaryNodeStuck, eval_time: 29m}
+
+  - name: the disk sticks
+    interval: 1m
+    input_series:
+      - {series: 'granary_loop_responsive{job="granary", instance="a"}', values: 1x29}
+      - {series: 'granary_disk_wait_seconds{job="granary", instance="a"}', values: 10x9 11x9 0x9}
+    alert_rule_test:
+      - {alertname: GranaryNodeStuck, eval_time: 9m}
+      - alertname: GranaryNodeStuck
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: page, job: granary, instance: a}
+            exp_annotations:
+              summary: "The main loop or the disk of a is stuck."
+              runbook: docs/operations.md#node-stuck
+      - {alertname: GranaryNodeStuck, eval_time: 29m}
+
+  - name: a node halts
+    interval: 1m
+    input_series:
+      - {series: 'granary_state{job="granary", instance="a", state="halted"}', values: 0x9 1x9 0x9}
+      - {series: 'granary_state{job="granary", instance="a", state="ready"}', values: 1x9 0x9 1x9}
+    alert_rule_test:
+      - {alertname: GranaryNodeHalted, eval_time: 9m}
+      - alertname: GranaryNodeHalted
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: page, job: granary, instance: a, state: halted}
+            exp_annotations:
+              summary: "a has halted, and signs nothing."
+              runbook: docs/operations.md#node-halted
+      - {alertname: GranaryNodeHalted, eval_time: 29m}
+
+  - name: catching up and then refilling count as one wait
+    interval: 1m
+    input_series:
+      - {series: 'granary_state{job="granary", instance="a", state="catching-up"}', values: 1x9 0x19}
+      - {series: 'granary_state{job="granary", instance="a", state="refilling"}', values: 0x9 1x9 0x9}
+    alert_rule_test:
+      - {alertname: GranaryNodeNotReady, eval_time: 14m}
+      - alertname: GranaryNodeNotReady
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, instance: a}
+            exp_annotations:
+              summary: "a has been catching up or refilling for 15 minutes."
+              runbook: docs/operations.md#node-not-ready
+      - {alertname: GranaryNodeNotReady, eval_time: 29m}
+
+  - name: a node lags
+    interval: 1m
+    input_series:
+      - {series: 'granary_lag_blocks{job="granary", instance="a"}', values: 100x9 101x9 0x9}
+    alert_rule_test:
+      - {alertname: GranaryNodeBehind, eval_time: 9m}
+      - alertname: GranaryNodeBehind
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, instance: a}
+            exp_annotations:
+              summary: "a stays more than 100 blocks behind."
+              runbook: docs/operations.md#node-behind
+      - {alertname: GranaryNodeBehind, eval_time: 29m}
+
+  - name: a node loses its links
+    interval: 1m
+    input_series:
+      - {series: 'granary_links{job="granary", instance="a", layer="storage"}', values: 30x9 29x9 59x9}
+      - {series: 'granary_layer_nodes{job="granary", instance="a", layer="storage"}', values: 60x29}
+    alert_rule_test:
+      - {alertname: GranaryNodeCutOff, eval_time: 9m}
+      - alertname: GranaryNodeCutOff
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: page, job: granary, instance: a}
+            exp_annotations:
+              summary: "a has links to fewer than half of the nodes."
+              runbook: docs/operations.md#node-cut-off
+      - {alertname: GranaryNodeCutOff, eval_time: 29m}
+
+  - name: pieces stay owed
+    interval: 1m
+    input_series:
+      - {series: 'granary_pieces_owed{job="granary", instance="a"}', values: 5x19 0x9}
+    alert_rule_test:
+      - {alertname: GranaryPiecesOwed, eval_time: 9m}
+      - alertname: GranaryPiecesOwed
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, instance: a}
+            exp_annotations:
+              summary: "a has lost pieces that it signed for, and not yet rebuilt them."
+              runbook: docs/operations.md#pieces-owed
+      - {alertname: GranaryPiecesOwed, eval_time: 29m}
+
+  - name: a large disk fills
+    interval: 1m
+    input_series:
+      - {series: 'granary_disk_free_bytes{job="granary", instance="a"}', values: 1e11x9 9e10x9 5e11x9}
+      - {series: 'granary_disk_size_bytes{job="granary", instance="a"}', values: 1e12x29}
+    alert_rule_test:
+      - {alertname: GranaryDiskFilling, eval_time: 9m}
+      - alertname: GranaryDiskFilling
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, instance: a}
+            exp_annotations:
+              summary: "The disk of a is nearly full."
+              runbook: docs/operations.md#disk-filling
+      - {alertname: GranaryDiskFilling, eval_time: 29m}
+
+  - name: a small disk fills
+    interval: 1m
+    input_series:
+      - {series: 'granary_disk_free_bytes{job="granary", instance="a"}', values: 5e9x9 4e9x9 9e9x9}
+      - {series: 'granary_disk_size_bytes{job="granary", instance="a"}', values: 1e10x29}
+    alert_rule_test:
+      - {alertname: GranaryDiskFilling, eval_time: 9m}
+      - alertname: GranaryDiskFilling
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, instance: a}
+            exp_annotations:
+              summary: "The disk of a is nearly full."
+              runbook: docs/operations.md#disk-filling
+      - {alertname: GranaryDiskFilling, eval_time: 29m}
+
+  - name: syncs turn slow
+    interval: 1m
+    input_series:
+      - {series: 'granary_stage_duration_seconds_bucket{job="granary", instance="a", stage="disk_sync", le="0.1"}', values: 0+95x14 1330x14 1425+100x14}
+      - {series: 'granary_stage_duration_seconds_bucket{job="granary", instance="a", stage="disk_sync", le="0.25"}', values: 0+100x44}
+      - {series: 'granary_stage_duration_seconds_bucket{job="granary", instance="a", stage="disk_sync", le="+Inf"}', values: 0+100x44}
+    alert_rule_test:
+      - {alertname: GranaryDiskSlow, eval_time: 14m}
+      - alertname: GranaryDiskSlow
+        eval_time: 29m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, instance: a, stage: disk_sync}
+            exp_annotations:
+              summary: "More than a tenth of the syncs of a take over 100 ms."
+              runbook: docs/operations.md#disk-slow
+      - {alertname: GranaryDiskSlow, eval_time: 40m}
+
+  - name: an orderer loses its disk
+    interval: 1m
+    input_series:
+      - {series: 'granary_disk_damages_total{job="granary", instance="a"}', values: 0x89}
+      - {series: 'granary_disk_losses_total{job="granary", instance="a"}', values: 0x9 1x79}
+    alert_rule_test:
+      - {alertname: GranaryDataLost, eval_time: 9m}
+      - alertname: GranaryDataLost
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, instance: a}
+            exp_annotations:
+              summary: "a has found its data damaged, lost or old."
+              runbook: docs/operations.md#data-lost
+      - {alertname: GranaryDataLost, eval_time: 80m}
+
+  - name: an executor has met damage by its first scrape
+    interval: 1m
+    input_series:
+      - {series: 'granary_disk_damages_total{job="granary", instance="a"}', values: _x10 1x79}
+    alert_rule_test:
+      - {alertname: GranaryDataLost, eval_time: 9m}
+      - alertname: GranaryDataLost
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, instance: a}
+            exp_annotations:
+              summary: "a has found its data damaged, lost or old."
+              runbook: docs/operations.md#data-lost
+      - {alertname: GranaryDataLost, eval_time: 80m}
+
+  - name: a node lies once, and a client all the time
+    interval: 1m
+    input_series:
+      - {series: 'granary_blames_total{job="granary", instance="a", peer="storage:3", fault="bad-piece"}', values: _x10 1x19}
+      - {series: 'granary_blames_total{job="granary", instance="a", peer="member:2", fault="over-quota"}', values: 1+1x29}
+    alert_rule_test:
+      - {alertname: GranaryPeerMisbehaves, eval_time: 9m}
+      - alertname: GranaryPeerMisbehaves
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, peer: "storage:3", fault: bad-piece}
+            exp_annotations:
+              summary: "storage:3 sent what an honest node would not: bad-piece."
+              runbook: docs/operations.md#peer-misbehaves
+      - {alertname: GranaryPeerMisbehaves, eval_time: 29m}
+
+  - name: an alarm stays until the node restarts
+    interval: 1m
+    input_series:
+      - {series: 'granary_alarms_total{job="granary", instance="a", alarm="outvoted"}', values: 0x9 1x9 0x9}
+    alert_rule_test:
+      - {alertname: GranarySafetyAlarm, eval_time: 9m}
+      - alertname: GranarySafetyAlarm
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: page, job: granary, instance: a, alarm: outvoted}
+            exp_annotations:
+              summary: "a raised the alarm outvoted."
+              runbook: docs/operations.md#safety-alarm
+      - {alertname: GranarySafetyAlarm, eval_time: 29m}
+
+  - name: the register grows
+    interval: 1m
+    input_series:
+      - {series: 'granary_register_bytes{job="granary", instance="a"}', values: 400x9 401x19}
+      - {series: 'granary_heap_limit_bytes{job="granary", instance="a"}', values: 1000x19 2000x9}
+    alert_rule_test:
+      - {alertname: GranaryRegisterOutgrowsHeap, eval_time: 9m}
+      - alertname: GranaryRegisterOutgrowsHeap
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, instance: a}
+            exp_annotations:
+              summary: "The register takes over 40% of the heap of a."
+              runbook: docs/operations.md#register-outgrows-heap
+      - {alertname: GranaryRegisterOutgrowsHeap, eval_time: 29m}

@@ -1,0 +1,155 @@
+# Alerts for Granary Ledger, each with a runbook. alerts-test.yml tests them.
+#
+# Every node asks the others how they are, and knows each layer's thresholds from genesis. So these rules hold for any size
+# of network, and whether you scrape one node or all. The best view counts: one node that is cut off sees a ruin.
+
+groups:
+  - name: granary
+    rules:
+      # How many more nodes a layer can lose and still work. At 31/60/13 it needs 21, 40 and 5.
+      - record: granary:nodes_to_spare
+        expr: max by (job, layer) (granary_layer_working_nodes - granary_layer_quorum_nodes)
+
+      # How many more faults, lies included, it is built to survive. At 31/60/13 that starts at 10, 20 and 4.
+      - record: granary:faults_to_spare
+        expr: max by (job, layer) (granary_layer_tolerated_faults - (granary_layer_nodes - granary_layer_ready_nodes))
+
+      # These two may be above zero when first scraped, which increase() would miss. So their alerts compare by hand.
+      - record: granary:data_losses
+        expr: granary_disk_damages_total + (granary_disk_losses_total or 0 * granary_disk_damages_total)
+
+      - record: granary:node_blames
+        expr: sum by (job, peer, fault) (granary_blames_total{peer!~"member:.*"})
+
+      - alert: GranaryLayerStopped
+        expr: granary:nodes_to_spare < 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "The {{ $labels.layer }} layer has stopped: too few of its nodes work."
+          runbook: docs/operations.md#layer-stopped
+
+      - alert: GranaryOneMoreFaultStopsLayer
+        expr: granary:nodes_to_spare == 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "One more fault stops the {{ $labels.layer }} layer."
+          runbook: docs/operations.md#one-more-fault-stops-this-layer
+
+      - alert: GranaryLayerMarginSpent
+        expr: granary:faults_to_spare <= 0 and granary:nodes_to_spare > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.layer }} layer works, but has all the faults that it is built for."
+          runbook: docs/operations.md#layer-margin-spent
+
+      - alert: GranaryChainStalled
+        expr: time() - max by (job) (granary_head_timestamp_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No node here has seen a new block for over a minute."
+          runbook: docs/operations.md#chain-stalled
+
+      - alert: GranaryNodeDown
+        expr: up{job=~"granary.*"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: docs/operations.md#node-down
+
+      - alert: GranaryNodeStuck
+        expr: granary_loop_responsive == 0 or granary_disk_wait_seconds > 10
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The main loop or the disk of {{ $labels.instance }} is stuck."
+          runbook: docs/operations.md#node-stuck
+
+      - alert: GranaryNodeHalted
+        expr: granary_state{state="halted"} == 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has halted, and signs nothing."
+          runbook: docs/operations.md#node-halted
+
+      - alert: GranaryNodeNotReady
+        expr: max by (job, instance) (granary_state{state=~"catching-up|refilling"}) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has been catching up or refilling for 15 minutes."
+          runbook: docs/operations.md#node-not-ready
+
+      - alert: GranaryNodeBehind
+        expr: granary_lag_blocks > 100
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} stays more than 100 blocks behind."
+          runbook: docs/operations.md#node-behind
+
+      - alert: GranaryNodeCutOff
+        expr: sum by (job, instance) (granary_links) < sum by (job, instance) (granary_layer_nodes) / 2
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has links to fewer than half of the nodes."
+          runbook: docs/operations.md#node-cut-off
+
+      - alert: GranaryPiecesOwed
+        expr: granary_pieces_owed > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has lost pieces that it signed for, and not yet rebuilt them."
+          runbook: docs/operations.md#pieces-owed
+
+      - alert: GranaryDiskFilling
+        expr: granary_disk_free_bytes < 0.1 * granary_disk_size_bytes or granary_disk_free_bytes < 5e9
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full."
+          runbook: docs/operations.md#disk-filling
+
+      - alert: GranaryDiskSlow
+        expr: histogram_quantile(0.9, rate(granary_stage_duration_seconds_bucket{stage="disk_sync"}[5m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "More than a tenth of the syncs of {{ $labels.instance }} take over 100 ms."
+          runbook: docs/operations.md#disk-slow
+
+      - alert: GranaryDataLost
+        expr: (granary:data_losses > 0) unless (granary:data_losses == granary:data_losses offset 1h)
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has found its data damaged, lost or old."
+          runbook: docs/operations.md#data-lost
+
+      - alert: GranaryPeerMisbehaves
+        expr: (granary:node_blames > 0) unless (granary:node_blames == granary:node_blames offset 15m)
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.peer }} sent what an honest node would not: {{ $labels.fault }}."
+          runbook: docs/operations.md#peer-misbehaves
+
+      - alert: GranarySafetyAlarm
+        expr: granary_alarms_total > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} raised the alarm {{ $labels.alarm }}."
+          runbook: docs/operations.md#safety-alarm
+
+      - alert: GranaryRegisterOutgrowsHeap
+        expr: granary_register_bytes > 0.4 * granary_heap_limit_bytes
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The register takes over 40% of the heap of {{ $labels.instance }}."
+          runbook: docs/operations.md#register-outgrows-heap

@@ -1,0 +1,15 @@
+# Prometheus for a member's own nodes, or for a whole local network. See "Watch your nodes" in docs/operations.md.
+
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  # One job for each network, with a name that begins with "granary".
+  - job_name: granary
+    file_sd_configs:
+      # Made by: granary status --targets >targets.json
+      - files: [targets.json]
