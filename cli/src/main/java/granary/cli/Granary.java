@@ -3,6 +3,7 @@ package granary.cli;
 import granary.cli.operate.CeremonyCommand;
 import granary.cli.operate.DownCommand;
 import granary.cli.operate.GatewayCommand;
+import granary.cli.operate.InspectCommand;
 import granary.cli.operate.NodeCommand;
 import granary.cli.operate.StatusCommand;
 import granary.cli.operate.UpCommand;
@@ -54,6 +55,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             UpCommand.class,
             DownCommand.class,
             StatusCommand.class,
+            InspectCommand.class,
             NodeCommand.class,
             GatewayCommand.class,
             CeremonyCommand.class,

@@ -37,12 +37,12 @@ public final class HashWarmUp {
             long lanesNanos = nanosFor(rehearsal::hashTogether);
             if (round > LEAST_ROUNDS && 5 * lanesNanos < 4 * jdkNanos) {
                 rehearsal.approve();
-                LOG.info("Trees are hashed in vectors, after {} rehearsals", round);
+                LOG.debug("Trees are hashed in vectors, after {} rehearsals", round);
                 return;
             }
             LockSupport.parkNanos(Math.min(REST_PER_WORK * lanesNanos, MAX_REST.toNanos()));
         }
-        LOG.info("Trees will be hashed node by node: vectors are not faster here");
+        LOG.debug("Trees will be hashed node by node: vectors are not faster here");
     }
 
     private static long nanosFor(Runnable work) {

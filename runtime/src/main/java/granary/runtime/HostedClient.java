@@ -79,7 +79,9 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
             if (failure == null) {
                 ended.complete(null);
             } else {
-                LOG.error("a client stops, because it can no longer trust its own state", failure);
+                LOG.error(
+                        "a client stops, because it can no longer trust its own state. Keep this log for a report, and restart the program",
+                        failure);
                 ended.completeExceptionally(failure);
             }
         });

@@ -172,7 +172,9 @@ public final class NodeHost implements AutoCloseable {
         life = next;
         try {
             if (damaged) {
-                LOG.error("the damaged data is now in {}; starting with an empty disk", folder.setAside());
+                LOG.error(
+                        "the damaged data is now in {}; starting with an empty disk. Delete it once this node is ready",
+                        folder.setAside());
                 damaged = false;
             }
             var opened = new GroupCommitDisk(opener.apply(folder), next, next::fail, figures);
@@ -187,7 +189,10 @@ public final class NodeHost implements AutoCloseable {
     private void checkOwner(Disk opened) {
         try {
             if (!FirstRecord.isOn(opened, identity.genesis(), identity.self())) {
-                LOG.warn("{} holds no data, so {} has lost its disk and will recover it", folder, identity.self());
+                LOG.warn(
+                        "{} holds no data, so {} has lost its disk and will recover it. If the disk is merely not mounted, stop the node",
+                        folder,
+                        identity.self());
             }
         } catch (IllegalStateException e) {
             throw new SetupException(folder + ": " + e.getMessage(), e);
@@ -199,13 +204,19 @@ public final class NodeHost implements AutoCloseable {
             case DiskDamagedException _ -> {
                 damaged = true;
                 figures.count("disk.damaged", 1);
-                LOG.error("the data in {} is damaged: {}", folder, cause.getMessage());
+                LOG.error(
+                        "the data in {} is damaged: {}. The node will recover from its peers; check the disk",
+                        folder,
+                        cause.getMessage());
                 haltAndRetry("its data is damaged, and is being set aside: " + cause.getMessage());
             }
             case DiskFailedException _ -> {
                 String reason = "it signs nothing until its disk works again: " + cause.getMessage();
                 figures.count("disk.failures", 1);
-                log.warn("disk", () -> identity.self() + " is halted; " + reason);
+                log.warn(
+                        "disk",
+                        () -> identity.self() + " is halted; " + reason
+                                + ". Free space or mend the disk, and it resumes by itself");
                 haltAndRetry(reason);
             }
             default -> {

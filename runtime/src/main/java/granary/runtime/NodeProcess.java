@@ -75,7 +75,10 @@ public final class NodeProcess {
     /** A node that cannot trust its own state must sign nothing more, and a crash is what the others are built for. */
     private static void stopAtOnce(NodeId self, Throwable cause) {
         try {
-            LOG.error("{} stops, because it can no longer trust its own state", self, cause);
+            LOG.error(
+                    "{} stops, because it can no longer trust its own state. Keep this log for a report, and start it again",
+                    self,
+                    cause);
         } finally {
             Runtime.getRuntime().halt(BROKEN);
         }

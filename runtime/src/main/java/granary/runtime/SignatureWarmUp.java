@@ -44,7 +44,7 @@ final class SignatureWarmUp {
             if (round > 3 && 3 * batchNanos < 2 * libraryNanos) {
                 rehearsal.approve();
                 long millis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
-                LOG.info("Signatures are checked in batches, after {} rehearsals in {} ms", round, millis);
+                LOG.debug("Signatures are checked in batches, after {} rehearsals in {} ms", round, millis);
                 return;
             }
             LockSupport.parkNanos(Math.min(REST_PER_WORK * batchNanos, MAX_REST.toNanos()));

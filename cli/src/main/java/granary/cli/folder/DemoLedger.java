@@ -65,6 +65,11 @@ public record DemoLedger(LocalNetwork network) implements Ledger {
     }
 
     @Override
+    public boolean isOwn(NodeId node) {
+        return !network.isElsewhere(node);
+    }
+
+    @Override
     public List<NodeReport> status() {
         return network.status();
     }

@@ -43,6 +43,9 @@ public sealed interface Ledger extends AutoCloseable permits DemoLedger, MemberL
 
     boolean mayBeRunning(NodeId node);
 
+    /** Whether it is for whoever has this folder to run and to watch. */
+    boolean isOwn(NodeId node);
+
     List<NodeReport> status();
 
     @Override

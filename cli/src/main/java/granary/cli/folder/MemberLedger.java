@@ -92,6 +92,11 @@ final class MemberLedger implements Ledger {
     }
 
     @Override
+    public boolean isOwn(NodeId node) {
+        return genesis.seat(node).member() == self;
+    }
+
+    @Override
     public List<NodeReport> status() {
         List<CompletableFuture<NodeReport>> reports = genesis.nodes().stream()
                 .map(node -> operator().status(node, STATUS_PATIENCE).handle((answer, _) -> report(node, answer)))

@@ -1,5 +1,6 @@
 package granary.cli.operate;
 
+import granary.protocol.genesis.Margin;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Seat;
 import granary.runtime.SetupException;
@@ -41,7 +42,7 @@ final class Startup {
             if (reports.stream().allMatch(NodeReport::isReady)) {
                 return;
             }
-            List<Margin> margins = Margin.ofEachLayer(network.genesis(), reports);
+            List<Margin> margins = new Overview(network.genesis(), reports).margins();
             Instant now = Instant.now();
             if (margins.stream().allMatch(Margin::hasQuorum)) {
                 deadline = Collections.min(List.of(deadline, now.plus(WAIT_FOR_STRAGGLERS)));

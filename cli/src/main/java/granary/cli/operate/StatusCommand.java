@@ -4,7 +4,9 @@ import granary.cli.folder.Ledger;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Margin;
 import granary.testbed.local.NodeReport;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -12,11 +14,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
 
 @Command(name = "status", description = "Ask every node of the network how it is.")
 public final class StatusCommand implements Callable<Integer> {
@@ -32,12 +36,21 @@ public final class StatusCommand implements Callable<Integer> {
     @Option(names = "--figures", description = "With --json, add each node's counters, gauges and times.")
     boolean figures;
 
+    @Option(
+            names = "--targets",
+            description = "Print where your own nodes serve their metrics, as a file for Prometheus.")
+    boolean targets;
+
     @Option(names = "--every", paramLabel = "SECONDS", description = "Ask again this often, until interrupted.")
     int everySeconds;
 
     @Override
     public Integer call() throws InterruptedException {
         try (Ledger network = Ledger.open(common.dir())) {
+            if (targets) {
+                common.printVerbatim(asTargets(network));
+                return ExitCode.DONE;
+            }
             while (true) {
                 Instant asked = Instant.now();
                 List<NodeReport> reports = network.status();
@@ -58,6 +71,15 @@ public final class StatusCommand implements Callable<Integer> {
                 "nodes",
                 reports.stream()
                         .map(report -> asJson(network.genesis(), report, withFigures))
+                        .toList());
+        var overview = new Overview(network.genesis(), reports);
+        status.put(
+                "layers", overview.margins().stream().map(StatusCommand::asJson).toList());
+        status.put(
+                "behind",
+                reports.stream()
+                        .filter(overview::isBehind)
+                        .map(report -> report.node().toString())
                         .toList());
         status.put("genesis", network.genesisFile().toString());
         status.putAll(GatewayCommand.asJson(network.dir()));
@@ -81,39 +103,41 @@ public final class StatusCommand implements Callable<Integer> {
         return node;
     }
 
+    private static Map<String, Object> asJson(Margin margin) {
+        var layer = new LinkedHashMap<String, Object>();
+        layer.put("layer", margin.committee().layer().toString());
+        layer.put("size", margin.committee().size());
+        layer.put("quorum", margin.committee().quorum());
+        layer.put("ready", margin.ready());
+        layer.put("working", margin.working());
+        layer.put("faults_to_spare", margin.faultsToSpare());
+        layer.put("nodes_to_spare", margin.nodesToSpare());
+        return layer;
+    }
+
+    /** In the form that Prometheus's file_sd_configs reads. */
+    private static String asTargets(Ledger network) {
+        var groups = new ArrayList<Object>();
+        network.status().stream()
+                .filter(report -> network.isOwn(report.node()))
+                .forEach(report -> report.metricsUrl(network.genesis().seat(report.node()))
+                        .ifPresent(url -> groups.add(new TreeMap<>(Map.of(
+                                "targets", List.of(URI.create(url).getAuthority()),
+                                "labels", Map.of("instance", report.node().toString()))))));
+        return JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(groups) + "\n";
+    }
+
     private String forPeople(Ledger network, List<NodeReport> reports) {
-        long height = reports.stream().mapToLong(NodeReport::height).max().orElse(0);
-        var lines = new ArrayList<String>();
         if (reports.stream().allMatch(NodeReport::isStopped)) {
             return "The ledger in " + network.dir() + " is not running. ./granary up resumes it.";
         }
-        lines.add("The ledger in %s is at height %,d.%n".formatted(network.dir(), height));
-        Margin.ofEachLayer(network.genesis(), reports).forEach(margin -> lines.add("  " + margin));
-        List<NodeReport> listed = reports.stream()
-                .filter(report -> all || reports.size() <= MOST_NODES_LISTED || !report.isReady())
-                .toList();
-        if (!listed.isEmpty()) {
-            lines.add("");
-            lines.add(row("NODE", "STATE", "HEIGHT", "PID", "ADDRESS", ""));
-            listed.forEach(report -> lines.add(row(report)));
-        }
+        var overview = new Overview(network.genesis(), reports);
+        var nodes = new NodeList(overview, reports);
+        var lines = new ArrayList<String>();
+        lines.add("The ledger in %s is at height %,d.%n".formatted(network.dir(), overview.height()));
+        overview.margins().forEach(margin -> lines.add("  " + Overview.inWords(margin)));
+        lines.add("\n" + (all || reports.size() <= MOST_NODES_LISTED ? nodes.whole() : nodes.brief()));
         GatewayCommand.forPeople(network.dir()).ifPresent(gateway -> lines.add("\n" + gateway));
         return String.join("\n", lines);
-    }
-
-    private static String row(NodeReport report) {
-        return row(
-                report.node().toString(),
-                report.state(),
-                report.figures().isEmpty() ? "-" : Long.toString(report.height()),
-                report.pid().isPresent() ? Long.toString(report.pid().getAsLong()) : "-",
-                report.address(),
-                report.detail());
-    }
-
-    private static String row(String node, String state, String height, String pid, String address, String detail) {
-        return "  %-12s  %-11s  %8s  %7s  %-15s  %s"
-                .formatted(node, state, height, pid, address, detail)
-                .stripTrailing();
     }
 }

@@ -137,9 +137,10 @@ public final class UpCommand implements Callable<Integer> {
 
     private int report(LocalNetwork network, Answer first) {
         List<NodeReport> reports = network.status();
-        String margins = Margin.ofEachLayer(network.genesis(), reports).stream()
-                .map(margin -> "  " + margin)
-                .collect(Collectors.joining("\n", "\n\n", "\n\n"));
+        String margins = new Overview(network.genesis(), reports)
+                .margins().stream()
+                        .map(margin -> "  " + Overview.inWords(margin))
+                        .collect(Collectors.joining("\n", "\n\n", "\n\n"));
         Map<String, Object> json = StatusCommand.asJson(new DemoLedger(network), reports, false);
         if (first instanceof Answer.Saved saved) {
             String news = "The ledger is up. A first transfer was saved at height %,d, and its receipt verified."

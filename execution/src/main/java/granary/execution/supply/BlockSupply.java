@@ -164,7 +164,7 @@ public final class BlockSupply {
     private void alarm(Block block, String problem) {
         host.monitor().count("alarm.uncertified_batch", 1);
         LOG.error(
-                "Block {} is final but names a batch that is not certified ({}). The batch is skipped. Too many orderers are faulty.",
+                "Block {} is final but names a batch that is not certified ({}). The batch is skipped. Too many orderers are faulty: tell all members.",
                 block.height(),
                 problem);
     }

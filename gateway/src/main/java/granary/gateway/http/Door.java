@@ -60,6 +60,12 @@ public final class Door {
         };
     }
 
+    public Map<Lane, Integer> freePlaces() {
+        var free = new EnumMap<Lane, Integer>(Lane.class);
+        places.forEach((lane, semaphore) -> free.put(lane, semaphore.availablePermits()));
+        return free;
+    }
+
     /** Comes before every request, also one for a file. */
     public void inspect(Context context) {
         context.header("X-Content-Type-Options", "nosniff").header("Cache-Control", "no-store");

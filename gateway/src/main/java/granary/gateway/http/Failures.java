@@ -81,7 +81,9 @@ public final class Failures {
     private ProblemException logged(Problem problem, Throwable failure) {
         long last = loggedNanos.get();
         if (System.nanoTime() - last >= QUIET_NANOS && loggedNanos.compareAndSet(last, System.nanoTime())) {
-            LOG.error("a request failed, and its caller was told to try again", failure);
+            LOG.error(
+                    "a request failed, and its caller was told to try again. Unless the cause is the disk, report it",
+                    failure);
         }
         return problem.because("the gateway's log says more");
     }

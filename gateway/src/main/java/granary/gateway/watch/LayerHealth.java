@@ -1,6 +1,7 @@
 package granary.gateway.watch;
 
 import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Margin;
 import granary.protocol.genesis.NodeId;
 import java.util.List;
 import java.util.Map;
@@ -17,13 +18,19 @@ public record LayerHealth(Committee committee, List<NodeHealth> nodes) {
 
     /** Below zero when the layer has more faults than it is built for. */
     public long faultsToSpare() {
-        return committee.faults()
-                - nodes.stream()
-                        .filter(node -> node.condition() != NodeHealth.Condition.HEALTHY)
-                        .count();
+        return margin().faultsToSpare();
     }
 
     public boolean hasQuorum() {
-        return nodes.stream().filter(NodeHealth::isWorking).count() >= committee.quorum();
+        return margin().hasQuorum();
+    }
+
+    private Margin margin() {
+        return new Margin(
+                committee,
+                nodes.stream()
+                        .filter(node -> node.condition() == NodeHealth.Condition.HEALTHY)
+                        .count(),
+                nodes.stream().filter(NodeHealth::isWorking).count());
     }
 }

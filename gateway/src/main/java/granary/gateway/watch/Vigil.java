@@ -94,7 +94,9 @@ public final class Vigil {
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
             } catch (RuntimeException e) {
-                LOG.error("the console has stopped a part of its watching", e);
+                LOG.error(
+                        "the console has stopped a part of its watching. Keep this log for a report, and restart the gateway",
+                        e);
             }
         });
     }

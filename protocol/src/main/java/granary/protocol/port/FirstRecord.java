@@ -1,9 +1,12 @@
 package granary.protocol.port;
 
 import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,8 @@ public final class FirstRecord {
     public interface Lookup {
         byte @Nullable [] get(byte[] key);
     }
+
+    public record Owner(Hash network, NodeId node) {}
 
     private FirstRecord() {}
 
@@ -35,6 +40,13 @@ public final class FirstRecord {
             throw new IllegalStateException("this data folder belongs to another node or network, not to " + node);
         }
         return stored != null;
+    }
+
+    public static Optional<Owner> ownerOf(Disk disk) {
+        return Optional.ofNullable(disk.get(KEY))
+                .map(stored -> DiskDamagedException.decodeStored(
+                        stored,
+                        in -> new Owner(Hash.read(in), NodeId.parse(new String(in.sized(), StandardCharsets.UTF_8)))));
     }
 
     private static byte[] owner(Genesis genesis, NodeId node) {

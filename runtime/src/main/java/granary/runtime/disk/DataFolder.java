@@ -19,7 +19,8 @@ public final class DataFolder implements AutoCloseable {
     /** Closing any descriptor of a file drops the process's lock on it, so a held one must not be opened again. */
     private static final Set<Path> HELD = ConcurrentHashMap.newKeySet();
 
-    private static final String DATABASE = "db";
+    static final String DATABASE = "db";
+    private static final String LOCK = "lock";
 
     private final Path path;
     private final Layer layer;
@@ -52,6 +53,22 @@ public final class DataFolder implements AutoCloseable {
     /** For a client's own data, which gets the small buffers of a storage node. */
     public static DataFolder holdForClient(Path folder) {
         return hold(folder, Layer.STORAGE, "another process");
+    }
+
+    /** Keeps a node out until the channel is closed, without writing. Null if no node has ever locked the folder. */
+    static @Nullable FileChannel share(Path realPath) throws IOException {
+        if (Files.notExists(realPath.resolve(LOCK))) {
+            return null;
+        }
+        if (!HELD.contains(realPath)) {
+            FileChannel file = FileChannel.open(realPath.resolve(LOCK), StandardOpenOption.READ);
+            if (file.tryLock(0, Long.MAX_VALUE, true) != null) {
+                return file;
+            }
+            file.close();
+        }
+        throw new DiskFailedException(
+                "a node is running on " + realPath + ". Stop it first, or ask it with: granary status");
     }
 
     public static boolean holdsData(Path folder) {
@@ -129,7 +146,7 @@ public final class DataFolder implements AutoCloseable {
         FileChannel file = null;
         boolean locked = false;
         try {
-            file = FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            file = FileChannel.open(path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             locked = file.tryLock() != null;
             return locked ? file : null;
         } finally {

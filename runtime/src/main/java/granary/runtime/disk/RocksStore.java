@@ -36,7 +36,10 @@ final class RocksStore implements Store {
 
     private final RocksSettings settings;
     private final RocksDB db;
-    private final SyncMark mark;
+
+    /** Null in a store that is only read. */
+    private final @Nullable SyncMark mark;
+
     private final BlobSweeper sweeper;
     private final WriteOptions writeOptions = new WriteOptions();
     /** A task of an ended machine may still be reading, and RocksDB would crash the process if closed under it. */
@@ -48,7 +51,7 @@ final class RocksStore implements Store {
         T make() throws RocksDBException, IOException;
     }
 
-    private RocksStore(RocksSettings settings, RocksDB db, SyncMark mark) {
+    private RocksStore(RocksSettings settings, RocksDB db, @Nullable SyncMark mark) {
         this.settings = settings;
         this.db = db;
         this.mark = mark;
@@ -56,10 +59,16 @@ final class RocksStore implements Store {
     }
 
     static RocksStore open(Path folder, Layer layer) throws IOException {
-        long synced;
-        try (var mark = new SyncMark(folder)) {
-            synced = mark.sequence();
-        }
+        return open(folder, layer, true);
+    }
+
+    /** The layer only sizes the caches, and is not known before the data is read. */
+    static RocksStore openToRead(Path folder) throws IOException {
+        return open(folder, Layer.STORAGE, false);
+    }
+
+    private static RocksStore open(Path folder, Layer layer, boolean writable) throws IOException {
+        long synced = SyncMark.sequenceIn(folder);
         if (synced > 0 && Files.notExists(folder.resolve("CURRENT"))) {
             throw new DiskDamagedException("the list of the database's files is missing");
         }
@@ -67,11 +76,13 @@ final class RocksStore implements Store {
         RocksDB db = null;
         RocksStore store = null;
         try {
-            db = RocksDB.open(settings.options(), folder.toString());
+            db = writable
+                    ? RocksDB.open(settings.options(), folder.toString())
+                    : RocksDB.openReadOnly(settings.options().setCreateIfMissing(false), folder.toString());
             if (db.getLatestSequenceNumber() < synced) {
                 throw new DiskDamagedException("writes that were synced are missing from the log");
             }
-            store = new RocksStore(settings, db, new SyncMark(folder));
+            store = new RocksStore(settings, db, writable ? new SyncMark(folder) : null);
             return store;
         } catch (RocksDBException e) {
             throw diagnose(e);
@@ -111,7 +122,7 @@ final class RocksStore implements Store {
                     }
                 }
                 db.write(writeOptions.setSync(sync), batch);
-                if (sync) {
+                if (sync && mark != null) {
                     mark.advanceTo(db.getLatestSequenceNumber());
                 }
                 sweeper.wrote(batch.getDataSize());
@@ -138,10 +149,12 @@ final class RocksStore implements Store {
                 db.close();
                 writeOptions.close();
                 settings.close();
-                mark.close();
+                if (mark != null) {
+                    mark.close();
+                }
             }
         } catch (IOException e) {
-            LOG.warn("the disk did not close cleanly: {}", e.toString());
+            LOG.warn("the disk did not close cleanly: {}. What was synced is safe; check the device", e.toString());
         } finally {
             closing.writeLock().unlock();
         }

@@ -3,6 +3,7 @@ package granary.runtime.disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
@@ -12,19 +13,22 @@ import java.nio.file.StandardOpenOption;
  * not synced itself, so it may be behind the truth but is never ahead of it.
  */
 final class SyncMark implements AutoCloseable {
+    static final String FILE = "SYNCED";
+
     private static final int BYTES = 2 * Long.BYTES;
 
     private final FileChannel file;
 
     SyncMark(Path folder) throws IOException {
         file = FileChannel.open(
-                folder.resolve("SYNCED"), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+                folder.resolve(FILE), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     }
 
     /** Zero if the mark is missing or torn. */
-    long sequence() throws IOException {
-        ByteBuffer mark = ByteBuffer.allocate(BYTES);
-        boolean whole = file.read(mark, 0) == BYTES && mark.getLong(0) == ~mark.getLong(Long.BYTES);
+    static long sequenceIn(Path folder) throws IOException {
+        Path path = folder.resolve(FILE);
+        ByteBuffer mark = ByteBuffer.wrap(Files.notExists(path) ? new byte[0] : Files.readAllBytes(path));
+        boolean whole = mark.capacity() >= BYTES && mark.getLong(0) == ~mark.getLong(Long.BYTES);
         return whole ? mark.getLong(0) : 0;
     }
 

@@ -84,7 +84,8 @@ final class Dialer {
 
     private void complain(String reason) {
         links.warn(
-                "failed_dials", () -> "no link to " + node + " at " + seat.host() + ":" + seat.port() + ": " + reason);
+                Trouble.FAILED_DIALS,
+                () -> "no link to " + node + " at " + seat.host() + ":" + seat.port() + ": " + reason);
     }
 
     private void dialLater() {

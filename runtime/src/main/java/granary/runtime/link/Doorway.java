@@ -89,6 +89,8 @@ final class Doorway {
     }
 
     private void refused(InetAddress from, String reason) {
-        links.warn("refused_connections", () -> "refused a connection from " + from.getHostAddress() + ": " + reason);
+        links.warn(
+                Trouble.REFUSED_CONNECTIONS,
+                () -> "refused a connection from " + from.getHostAddress() + ": " + reason);
     }
 }

@@ -1,6 +1,7 @@
 package granary.runtime.link;
 
 import granary.protocol.genesis.Peer;
+import granary.runtime.monitor.Printable;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -81,6 +82,6 @@ final class Handshake extends ChannelInboundHandlerAdapter {
 
     /** A stranger chooses parts of these messages. */
     private static String printable(String text) {
-        return text.substring(0, Math.min(text.length(), 200)).replaceAll("[^ -~]", "?");
+        return Printable.of(text, 200);
     }
 }

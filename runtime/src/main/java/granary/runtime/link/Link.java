@@ -95,7 +95,7 @@ final class Link extends ChannelInboundHandlerAdapter {
         // A plain I/O error is how a peer that was killed says goodbye.
         if (!(cause instanceof IOException)) {
             links.warn(
-                    "dropped_links",
+                    Trouble.DROPPED_LINKS,
                     () -> "dropped the link to " + peer + ": "
                             + cause.getClass().getSimpleName());
         }
@@ -132,7 +132,7 @@ final class Link extends ChannelInboundHandlerAdapter {
         try {
             frame = reader.next(unread.element());
         } catch (MalformedException e) {
-            links.warn("dropped_links", () -> "dropped the link to " + peer + ": " + e.getMessage());
+            links.warn(Trouble.DROPPED_LINKS, () -> "dropped the link to " + peer + ": " + e.getMessage());
             close();
             return;
         }

@@ -165,9 +165,9 @@ public final class Links implements Network {
         return closed;
     }
 
-    void warn(String counter, Supplier<String> text) {
-        monitor.count(counter, 1);
-        log.warn(counter, text);
+    void warn(Trouble trouble, Supplier<String> text) {
+        monitor.count(trouble.counter, 1);
+        log.warn(trouble.counter, () -> text.get() + ". " + trouble.advice);
     }
 
     void admit(Peer proven, Channel channel) {
@@ -218,7 +218,7 @@ public final class Links implements Network {
         if (allowance.hasRoomForConnection()) {
             add(client, channel, allowance);
         } else {
-            warn("refused_clients", () -> client + " already has " + Allowance.MAX_CONNECTIONS + " connections");
+            warn(Trouble.REFUSED_CLIENTS, () -> client + " already has " + Allowance.MAX_CONNECTIONS + " connections");
             Link.abort(channel);
         }
     }
@@ -233,7 +233,7 @@ public final class Links implements Network {
 
     private boolean enqueue(Outbox outbox, byte[] frame, Message message) {
         if (frame.length > MAX_MESSAGE_BYTES) {
-            warn("oversized_messages", () -> "a " + message.getClass().getSimpleName() + " is too large to send");
+            warn(Trouble.OVERSIZED_MESSAGES, () -> "a " + message.getClass().getSimpleName() + " is too large to send");
             return false;
         }
         if (!outbox.offer(frame)) {
@@ -251,7 +251,7 @@ public final class Links implements Network {
     private void makeRoom() {
         for (Link link : Crowding.excessAmong(links.values())) {
             warn(
-                    "evicted_links",
+                    Trouble.EVICTED_LINKS,
                     () -> "dropped the link to " + link.peer() + ", which held the most when memory ran short");
             link.close();
         }

@@ -3,13 +3,9 @@ package granary.runtime.monitor;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.Configurator;
-import ch.qos.logback.classic.spi.ILoggingEvent;
-import ch.qos.logback.classic.spi.ThrowableProxyUtil;
-import ch.qos.logback.core.ConsoleAppender;
-import ch.qos.logback.core.LayoutBase;
-import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
-import java.time.Instant;
+import java.nio.file.Path;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,7 +14,10 @@ import org.slf4j.LoggerFactory;
  * another level. This is code rather than XML because every node would otherwise load an XML parser as it starts.
  */
 public final class DefaultLogging extends ContextAwareBase implements Configurator {
-    private static final String OURS = "granary";
+    /** Names the file to which standard error is appended, if the process must bound that itself. */
+    public static final String FILE_VARIABLE = "GRANARY_LOG_FILE";
+
+    static final String OURS = "granary";
 
     /** A node's log also says when it started, stopped and changed state. */
     public static void includeNews() {
@@ -33,13 +32,13 @@ public final class DefaultLogging extends ContextAwareBase implements Configurat
                 || DefaultLogging.class.getResource("/logback.xml") != null) {
             return ExecutionStatus.INVOKE_NEXT_IF_ANY;
         }
-        var encoder = new LayoutWrappingEncoder<ILoggingEvent>();
-        encoder.setContext(context);
-        encoder.setLayout(new Line());
-        var appender = new ConsoleAppender<ILoggingEvent>();
+        Optional<LogFile> file =
+                Optional.ofNullable(System.getenv(FILE_VARIABLE)).map(Path::of).map(LogFile::new);
+        var appender = new LogLines(text -> {
+            file.ifPresent(LogFile::rollIfFull);
+            System.err.print(text);
+        });
         appender.setContext(context);
-        appender.setTarget("System.err");
-        appender.setEncoder(encoder);
         appender.start();
         var root = context.getLogger(Logger.ROOT_LOGGER_NAME);
         root.setLevel(Level.WARN);
@@ -50,14 +49,5 @@ public final class DefaultLogging extends ContextAwareBase implements Configurat
 
     private static Level chosenLevelOr(Level usual) {
         return Level.toLevel(System.getenv("GRANARY_LOG"), usual);
-    }
-
-    private static final class Line extends LayoutBase<ILoggingEvent> {
-        @Override
-        public String doLayout(ILoggingEvent event) {
-            var thrown = event.getThrowableProxy();
-            return Instant.ofEpochMilli(event.getTimeStamp()) + " " + event.getLevel() + " "
-                    + event.getFormattedMessage() + "\n" + (thrown == null ? "" : ThrowableProxyUtil.asString(thrown));
-        }
     }
 }

@@ -58,7 +58,10 @@ public final class Figures implements Monitor {
         boolean fits = blames.size() < MAX_BLAMES || blames.containsKey(blame);
         blames.computeIfAbsent(fits ? blame : new Blame("others", fault), _ -> new AtomicLong())
                 .incrementAndGet();
-        log.warn(name, () -> peer + " misbehaved: " + fault.explanation());
+        log.warn(
+                name,
+                () -> peer + " misbehaved: " + fault.explanation()
+                        + ". It was ignored; if this goes on, tell its owner");
     }
 
     public SortedMap<String, Long> snapshot() {

@@ -2,21 +2,16 @@ package granary.runtime.monitor;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 
-/** Warnings that somebody else can cause at will. Each kind is written at most once in a period, and the rest counted. */
+/** Warnings that somebody else can cause at will. Few of each kind are written, and the rest cost only a count. */
 public final class ThrottledLog {
-    private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** By this, the log knows that a line has been throttled already. */
+    static final String FORMAT = "{}{}";
 
     private final Logger log;
-    private final Map<String, Kind> kinds = new HashMap<>();
-
-    private static final class Kind {
-        long quietUntilNanos = System.nanoTime();
-        long unwritten;
-    }
+    private final Map<String, Throttle> kinds = new HashMap<>();
 
     public ThrottledLog(Logger log) {
         this.log = log;
@@ -24,14 +19,10 @@ public final class ThrottledLog {
 
     /** Kinds come from a fixed, small set. */
     public synchronized void warn(String kindName, Supplier<String> text) {
-        Kind kind = kinds.computeIfAbsent(kindName, _ -> new Kind());
         long nowNanos = System.nanoTime();
-        if (nowNanos - kind.quietUntilNanos < 0) {
-            kind.unwritten++;
-            return;
+        Throttle kind = kinds.computeIfAbsent(kindName, _ -> new Throttle(1, nowNanos));
+        if (kind.admits(nowNanos)) {
+            log.warn(FORMAT, text.get(), kind.takeNoteOfUnwritten());
         }
-        log.warn("{}{}", text.get(), kind.unwritten == 0 ? "" : " (and " + kind.unwritten + " more like it)");
-        kind.quietUntilNanos = nowNanos + PERIOD_NANOS;
-        kind.unwritten = 0;
     }
 }

@@ -4,6 +4,7 @@ import granary.member.node.JvmOptions;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.runtime.monitor.DefaultLogging;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,10 +51,13 @@ final class JavaCommand {
                 layout.isTrial()
                         ? launcher.program(layout.config(node))
                         : launcher.program(layout.files(node), layout.indexing(node)));
-        return java(detached ? List.of(SETSID.toString()) : List.of(), words)
-                .directory(layout.home(node).toFile())
-                .redirectOutput(
-                        ProcessBuilder.Redirect.appendTo(layout.log(node).toFile()));
+        return loggingTo(layout.log(node), java(detached ? List.of(SETSID.toString()) : List.of(), words))
+                .directory(layout.home(node).toFile());
+    }
+
+    static ProcessBuilder loggingTo(Path log, ProcessBuilder program) {
+        program.environment().put(DefaultLogging.FILE_VARIABLE, log.toString());
+        return program.redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
     }
 
     /** For a program that outlives the command that starts it. */

@@ -77,10 +77,8 @@ public final class LocalGateway {
             words.addAll(List.of("--listen", PortRange.HOST + ":" + port));
             Processes.launch(
                     pidFile,
-                    JavaCommand.detached(words)
-                            .directory(home.toFile())
-                            .redirectOutput(
-                                    ProcessBuilder.Redirect.appendTo(logFile().toFile())));
+                    JavaCommand.loggingTo(logFile(), JavaCommand.detached(words))
+                            .directory(home.toFile()));
             return true;
         });
     }

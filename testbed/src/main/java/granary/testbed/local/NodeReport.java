@@ -4,7 +4,9 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Seat;
 import granary.protocol.message.NodeStatus;
 import granary.runtime.metrics.OperatorPort;
+import granary.runtime.monitor.Printable;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -28,6 +30,16 @@ public record NodeReport(
     public static final String STOPPED = "stopped";
     public static final String PAUSED = "paused";
     public static final String UNREACHABLE = "unreachable";
+
+    private static final int MAX_DETAIL_CHARS = 300;
+
+    public NodeReport {
+        detail = Printable.of(detail, MAX_DETAIL_CHARS);
+    }
+
+    public boolean hasAnswered() {
+        return !List.of(STOPPED, PAUSED, UNREACHABLE).contains(state);
+    }
 
     /** On the node's own machine. One that is silent is taken to use the usual port. */
     public Optional<String> metricsUrl(Seat seat) {

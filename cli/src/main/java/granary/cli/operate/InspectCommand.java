@@ -1,0 +1,104 @@
+package granary.cli.operate;
+
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.Table;
+import granary.protocol.genesis.NodeId;
+import granary.runtime.SetupException;
+import granary.runtime.disk.DiskFailedException;
+import granary.runtime.disk.ReadOnlyDisk;
+import granary.testbed.local.LocalNetwork;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "inspect",
+        description = {
+            "Read a stopped node's folder, without changing it.",
+            "Tells whose it is, how far it came, what it holds and owes, and whether it is damaged (exit code 1)."
+        })
+public final class InspectCommand implements Callable<Integer> {
+    @Parameters(
+            paramLabel = "FOLDER|NODE",
+            description = "A node's folder or its data; or, in a local network, a node such as storage:2.")
+    String target;
+
+    @Option(names = "--quick", description = "Do not read every record to count it and look for damage.")
+    boolean quick;
+
+    @Mixin
+    CommonOptions common;
+
+    @Override
+    public Integer call() {
+        Path folder = folder();
+        Path database = ReadOnlyDisk.databaseIn(folder);
+        if (database == null) {
+            throw new SetupException(
+                    folder + " holds no node's data. A node that starts on it will know that it has lost its disk");
+        }
+        try {
+            var found = new Inspection(database, !quick);
+            common.print(asJson(found), forPeople(found));
+            return found.damage().isEmpty() ? ExitCode.DONE : ExitCode.REFUSED;
+        } catch (DiskFailedException e) {
+            throw new SetupException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    private Path folder() {
+        if (Files.exists(Path.of(target)) || !target.matches("[a-z]+:[0-9]+")) {
+            return Path.of(target).toAbsolutePath().normalize();
+        }
+        NodeId node = NodeId.parse(target);
+        try (LocalNetwork network = LocalNetwork.open(common.dir())) {
+            network.requireHosted(node);
+            return network.dataDir(node);
+        }
+    }
+
+    private static Map<String, @Nullable Object> asJson(Inspection found) {
+        var json = new LinkedHashMap<String, @Nullable Object>(found.facts());
+        json.put("tables", found.tables());
+        json.put("evidence", found.evidence());
+        json.put("set_aside", found.setAside());
+        json.put("damage", found.damage());
+        return json;
+    }
+
+    private String forPeople(Inspection found) {
+        var lines = new ArrayList<String>();
+        found.facts().forEach((name, value) -> lines.add("  %-24s%s".formatted(name.replace('_', ' '), shown(value))));
+        if (!found.tables().isEmpty()) {
+            Table sizes = new Table().row("HOLDS", "RECORDS", "BYTES").setRight(1, 2);
+            found.tables()
+                    .forEach((name, size) ->
+                            sizes.row(name.replace('_', ' '), shown(size.records()), shown(size.bytes())));
+            lines.add("\n" + sizes.toString().stripTrailing());
+        }
+        lines.add(found.evidence().isEmpty() ? "" : "\nIt holds evidence against:");
+        found.evidence().forEach(item -> lines.add("  " + item));
+        found.setAside()
+                .forEach((path, bytes) -> lines.add("Set aside as damaged: %s, %,d bytes".formatted(path, bytes)));
+        found.damage().forEach(problem -> lines.add("DAMAGED: " + problem));
+        if (!found.damage().isEmpty()) {
+            lines.add("Check the disk, empty the data folder, and start the node. It will recover from its peers.");
+        } else {
+            lines.add(quick ? "No damage was met, but few records were read." : "No damage was found.");
+        }
+        return String.join("\n", lines);
+    }
+
+    private static String shown(@Nullable Object value) {
+        return value instanceof Long number ? "%,d".formatted(number) : value == null ? "-" : value.toString();
+    }
+}

@@ -1,0 +1,138 @@
+package granary.cli.operate;
+
+import granary.execution.index.ExecutionInventory;
+import granary.ordering.OrderingInventory;
+import granary.protocol.genesis.Layer;
+import granary.protocol.locker.EvidenceLocker;
+import granary.protocol.message.OperatorMessage.EvidenceRequest;
+import granary.protocol.port.Disk;
+import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.FirstRecord;
+import granary.protocol.port.Inventory;
+import granary.runtime.disk.ReadOnlyDisk;
+import granary.storage.StorageInventory;
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a stopped node's database holds. Whatever was learned before damage was met is kept. */
+final class Inspection {
+    /** Few, since one record can be megabytes long. */
+    private static final int PAGE_RECORDS = 32;
+
+    private final Map<String, @Nullable Object> facts = new LinkedHashMap<>();
+    private final Map<String, Size> tables = new LinkedHashMap<>();
+    private final List<String> evidence = new ArrayList<>();
+    private final List<String> damage = new ArrayList<>();
+    private final Path database;
+
+    record Size(long records, long bytes) {}
+
+    /** A thorough one reads every record, and so checks every checksum. */
+    Inspection(Path database, boolean thorough) {
+        this.database = database;
+        try (var disk = ReadOnlyDisk.open(database)) {
+            FirstRecord.ownerOf(disk)
+                    .ifPresentOrElse(owner -> read(disk, owner, thorough), () -> facts.put("node", null));
+        } catch (DiskDamagedException e) {
+            damage.add(String.valueOf(e.getMessage()));
+        }
+        facts.put("database_bytes", bytesIn(database));
+        facts.put("free_bytes", database.toFile().getUsableSpace());
+    }
+
+    Map<String, @Nullable Object> facts() {
+        return facts;
+    }
+
+    Map<String, Size> tables() {
+        return tables;
+    }
+
+    List<String> evidence() {
+        return evidence;
+    }
+
+    List<String> damage() {
+        return damage;
+    }
+
+    /** The databases that the node has found damaged in the past, with their bytes. */
+    Map<String, Long> setAside() {
+        var sizes = new LinkedHashMap<String, Long>();
+        Stream.of("damaged-first", "damaged-latest")
+                .map(database::resolveSibling)
+                .filter(aside -> aside.toFile().isDirectory() && !aside.equals(database))
+                .forEach(aside -> sizes.put(aside.toString(), bytesIn(aside)));
+        return sizes;
+    }
+
+    private void read(Disk disk, FirstRecord.Owner owner, boolean thorough) {
+        Layer layer = owner.node().layer();
+        facts.put("node", owner.node().toString());
+        facts.put("layer", layer.toString());
+        facts.put("index", owner.node().index());
+        facts.put("network", owner.network().toString());
+        Inventory inventory = switch (layer) {
+            case ORDERING -> OrderingInventory.of(disk);
+            case STORAGE -> StorageInventory.of(disk);
+            case EXECUTION -> ExecutionInventory.of(disk);
+        };
+        facts.put("height", inventory.height());
+        facts.put(
+                "block_time",
+                inventory.timeMillis() == 0
+                        ? null
+                        : Instant.ofEpochMilli(inventory.timeMillis()).toString());
+        inventory.items().forEach(item -> facts.put(item.name(), item.value()));
+        readEvidence(new EvidenceLocker(disk));
+        if (thorough) {
+            IntStream.range(0, 0xff)
+                    .forEach(tag -> readTable(disk, tag, inventory.tables().getOrDefault(tag, "other")));
+        }
+    }
+
+    private void readEvidence(EvidenceLocker locker) {
+        Stream.iterate(0, index -> index + 1)
+                .map(index -> locker.answer(new EvidenceRequest(0, index)).evidence())
+                .takeWhile(Objects::nonNull)
+                .forEach(item ->
+                        evidence.add(item.accused() + ": " + item.getClass().getSimpleName()));
+    }
+
+    private void readTable(Disk disk, int tag, String name) {
+        byte[] until = {(byte) (tag + 1)};
+        try {
+            List<Disk.Entry> page = disk.scan(new byte[] {(byte) tag}, until, PAGE_RECORDS);
+            while (!page.isEmpty()) {
+                long bytes = page.stream()
+                        .mapToLong(entry -> entry.key().length() + entry.value().length())
+                        .sum();
+                tables.merge(
+                        name,
+                        new Size(page.size(), bytes),
+                        (a, b) -> new Size(a.records + b.records, a.bytes + b.bytes));
+                byte[] lastKey = page.getLast().key().array();
+                page = disk.scan(Arrays.copyOf(lastKey, lastKey.length + 1), until, PAGE_RECORDS);
+            }
+        } catch (DiskDamagedException e) {
+            damage.add("in " + name + ": " + e.getMessage());
+        }
+    }
+
+    private static long bytesIn(Path database) {
+        return Stream.ofNullable(database.toFile().listFiles())
+                .flatMap(Stream::of)
+                .mapToLong(File::length)
+                .sum();
+    }
+}

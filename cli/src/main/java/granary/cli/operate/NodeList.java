@@ -1,0 +1,78 @@
+package granary.cli.operate;
+
+import granary.cli.terminal.Table;
+import granary.protocol.genesis.Layer;
+import granary.testbed.local.NodeReport;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Nodes for a person to read: every one, or only those that need attention, in a screenful however many they are. */
+record NodeList(Overview overview, List<NodeReport> reports) {
+    private static final int MOST_ROWS = 10;
+
+    String whole() {
+        return table(reports);
+    }
+
+    String brief() {
+        var lines = new ArrayList<String>();
+        for (Layer layer : Layer.values()) {
+            overview.of(layer)
+                    .filter(report -> !overview.isWell(report))
+                    .collect(Collectors.groupingBy(
+                            this::state,
+                            TreeMap::new,
+                            Collectors.mapping(report -> report.node().index(), Collectors.toList())))
+                    .forEach((state, indices) -> lines.add(
+                            "  %-9s  %2d %-12s  %s".formatted(layer, indices.size(), state + ":", ranges(indices))));
+        }
+        List<NodeReport> ailing = reports.stream()
+                .filter(report -> report.hasAnswered() && !overview.isWell(report))
+                .sorted(Comparator.comparingLong(NodeReport::height))
+                .toList();
+        if (!ailing.isEmpty()) {
+            lines.add("\n" + table(ailing.stream().limit(MOST_ROWS).toList()));
+        }
+        if (ailing.size() > MOST_ROWS) {
+            lines.add("  and " + (ailing.size() - MOST_ROWS) + " more, which --all lists");
+        }
+        return lines.isEmpty() ? "No node is down or behind." : String.join("\n", lines);
+    }
+
+    private String table(List<NodeReport> listed) {
+        Table table = new Table().row("NODE", "STATE", "HEIGHT", "BEHIND", "PID", "ADDRESS", "").setRight(2, 3, 4);
+        for (NodeReport report : listed) {
+            table.row(
+                    report.node(),
+                    state(report),
+                    report.hasAnswered() ? report.height() : "-",
+                    overview.isWell(report) || !report.hasAnswered()
+                            ? "-"
+                            : overview.blocksBehind(report).orElseThrow(),
+                    report.pid().isPresent() ? report.pid().getAsLong() : "-",
+                    report.address(),
+                    report.detail());
+        }
+        return table.toString().stripTrailing();
+    }
+
+    private String state(NodeReport report) {
+        return report.isWorking() && overview.isBehind(report) ? "behind" : report.state();
+    }
+
+    /** Such as "0-4, 7". */
+    private static String ranges(List<Integer> rising) {
+        var parts = new ArrayList<String>();
+        int start = 0;
+        for (int i = 0; i < rising.size(); i++) {
+            if (!rising.contains(rising.get(i) + 1)) {
+                parts.add(i == start ? rising.get(i).toString() : rising.get(start) + "-" + rising.get(i));
+                start = i + 1;
+            }
+        }
+        return String.join(", ", parts);
+    }
+}

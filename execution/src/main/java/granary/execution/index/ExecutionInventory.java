@@ -1,0 +1,29 @@
+package granary.execution.index;
+
+import granary.execution.archive.ArchiveInventory;
+import granary.protocol.port.Disk;
+import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.Inventory;
+import granary.protocol.port.Inventory.Item;
+import java.util.ArrayList;
+import java.util.Locale;
+import java.util.TreeMap;
+
+/** Reads a stopped executor's disk: its archive, and the index beside it. */
+public final class ExecutionInventory {
+    private ExecutionInventory() {}
+
+    public static Inventory of(Disk disk) {
+        Inventory archive = ArchiveInventory.of(disk);
+        byte[] stored = disk.get(Table.HELD.key());
+        Spans held = stored == null ? Spans.NONE : DiskDamagedException.decodeStored(stored, Spans::read);
+        var items = new ArrayList<>(archive.items());
+        items.add(new Item("index_height", held.top()));
+        items.add(new Item("index_blocks_missing", held.missing()));
+        var tables = new TreeMap<>(archive.tables());
+        for (Table table : Table.values()) {
+            tables.put((int) table.key()[0], "entries_" + table.name().toLowerCase(Locale.ROOT));
+        }
+        return new Inventory(archive.height(), archive.timeMillis(), items, tables);
+    }
+}

@@ -1,0 +1,33 @@
+package granary.storage;
+
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.port.Disk;
+import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.Inventory;
+import granary.protocol.port.Inventory.Item;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Reads a stopped storage node's disk. */
+public final class StorageInventory {
+    private StorageInventory() {}
+
+    public static Inventory of(Disk disk) {
+        byte[] stored = disk.get(Table.FOLLOWED.first());
+        BlockHeader followed = stored == null ? null : DiskDamagedException.decodeStored(stored, BlockHeader::read);
+        var missing = new Missing(disk);
+        return new Inventory(
+                followed == null ? 0 : followed.height(),
+                followed == null ? 0 : followed.timeMillis(),
+                List.of(
+                        new Item("pieces_owed", missing.owed().size()),
+                        new Item("pieces_missing", missing.size()),
+                        new Item("recovering_from_a_loss", disk.get(Table.LOSS.first()) == null ? 0 : 1)),
+                Stream.of(Table.values())
+                        .collect(Collectors.toMap(
+                                table -> (int) table.first()[0],
+                                table -> table.name().toLowerCase(Locale.ROOT))));
+    }
+}
