@@ -43,7 +43,9 @@ record NodeList(Overview overview, List<NodeReport> reports) {
     }
 
     private String table(List<NodeReport> listed) {
-        Table table = new Table().row("NODE", "STATE", "HEIGHT", "BEHIND", "PID", "ADDRESS", "").setRight(2, 3, 4);
+        Table table = new Table()
+                .row("NODE", "STATE", "HEIGHT", "BEHIND", "PID", "ADDRESS", "")
+                .setRight(2, 3, 4);
         for (NodeReport report : listed) {
             table.row(
                     report.node(),
