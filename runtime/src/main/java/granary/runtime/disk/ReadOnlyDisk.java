@@ -39,7 +39,9 @@ public final class ReadOnlyDisk implements Disk, AutoCloseable {
         FileChannel lock = null;
         try {
             Path real = database.toRealPath();
-            lock = real.endsWith(DataFolder.DATABASE) ? DataFolder.share(real.getParent()) : null;
+            lock = real.endsWith(DataFolder.DATABASE)
+                    ? DataFolder.share(real.resolve("..").normalize())
+                    : null;
             var disk = new ReadOnlyDisk(RocksStore.openToRead(real), lock);
             lock = null;
             return disk;
