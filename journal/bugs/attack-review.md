@@ -12,11 +12,11 @@ stall honest nodes. Each test below was seen to fail before its fix.
 | **One frame from any member kills a storage node,** and one from an orderer kills an orderer. 4 MiB of unknown fields allocated 335 MB, and parsing it with a node's 256 MB ended in `OutOfMemoryError`. Two million empty messages allocated 110 MB | The limit was on a frame's bytes, and Protobuf builds objects for each field | Fields are counted before parsing: 8,192 at most, and no groups | `HostileFrameTest` |
 | **One member fills every executor's heap,** and a restart loads the same ids again. Storage's 80 MB/s is over 200,000 small transactions a second, or 3.8 GB of id window against 2.3 GB of heap (computed, at the measured 63 bytes an id) | Storage rations bytes, and execution pays by the result, even for a refused one | Beyond 8 million ids an executor paces results at 44,000 a second, through back-pressure (`Appetite`). Scaled down, 62,000 ids became under 10,500 | `GreedyMemberTest` |
 | **One storage node fills every executor's heap** with announced certificates of 60,000 signers. It may have 128 kept, of about 8 MB each (computed) | It was charged for the batch's length only. Ordering checked the number of signers, and execution did not | No list of signatures has more than 255 | `HostileFrameTest` |
-| **A third of each layer fills a storage node's heap** with unfinished frames and unread answers: 34 peers at 8 MiB or more (computed) | Each peer had a limit, and their sum had none | Beyond 96 MiB in all, those who hold the most lose their links (`Crowding`) | `LinksTest` |
+| **A third of each layer fills a storage node's heap** with unfinished frames and unread answers: 34 peers at 8 MiB or more (computed) | Each peer had a limit, and their sum had none | Beyond 96 MiB in all, those who hold the most lose their links (`Crowding`) | `LinkLimitsTest` |
 | **Orderers that drip true blocks stop storage signing.** With 3 of 10 doing so a holder fell 8.9 s behind. At 5 s it signs nothing, and with a third of storage silent every holder is needed | A source was left only when silent, or one time in eight | A source that gives little while the head is 2 s old is left at once. The worst lag became 2.6 s | `DrippingOrderersTest` |
 | **One member starves another** at a disperser: 738 of 1,000 small requests were turned away | A turn was one parcel, of 1 transaction or of 128 | A turn is a weight. None is turned away | `GreedyMemberTest` |
 | A batch of 8,000 forged signatures with one hash code took 399 ms to refuse, against 21. It grows with the square, and every executor does it twice | A hash set of values that the peer chose | A sorted set | `CollidingSignaturesTest` |
-| 17 requests for the proof of a wrongly coded batch had 34 MiB read, against a budget of 8 MB, and each of three kinds of reader can do so | Reads were 16 to a task and charged afterwards, but a proof is 20 pieces | A task stops at 2 MiB | `RecoveryTest` |
+| 17 requests for the proof of a wrongly coded batch had 34 MiB read, against a budget of 8 MB, and each of three kinds of reader can do so | Reads were 16 to a task and charged afterwards, but a proof is 20 pieces | A task stops at 2 MiB | `HealingTest` |
 
 Most have one cause: a limit counted something other than what it cost.
 

@@ -3,7 +3,6 @@ package granary.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.GatewayCaller.Reply;
-import granary.client.GranaryClient;
 import granary.client.file.Finding;
 import granary.client.file.ReceiptFile;
 import granary.client.file.StatementFile;
@@ -13,9 +12,6 @@ import granary.gateway.Gateway;
 import granary.gateway.GatewayConfig;
 import granary.member.node.Address;
 import granary.protocol.codec.Bytes;
-import granary.protocol.codec.Reader;
-import granary.protocol.crypto.Ed25519;
-import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.register.AccountProof;
@@ -26,73 +22,23 @@ import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
-import granary.protocol.verify.Verifier;
-import granary.runtime.ClientRuntime;
-import granary.testbed.local.LocalGateway;
-import granary.testbed.local.LocalNetwork;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
-import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** The gateway that {@code up} starts, on one small network. Each test has accounts of its own. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class GatewayIT {
-    private static final Duration PATIENCE = Duration.ofSeconds(120);
-    private static final long OPENING = 1_000_000;
-    private static final String TRANSFERS = "/v1/transfers";
-    private static final String BULK = "/v1/transfers/bulk";
-
-    private LocalNetwork network;
-    private Verifier verifier;
-    private LocalGateway process;
-    private GatewayCaller gateway;
-    private ClientRuntime runtime;
-    private GranaryClient client;
-
-    @BeforeAll
-    void up(@TempDir Path dir) {
-        JsonNode status = granary(dir, "up", "--accounts", "1000");
-        network = LocalNetwork.open(dir);
-        verifier = new Verifier(network.genesis(), Ed25519.SCHEME);
-        process = new LocalGateway(dir);
-        gateway = callerFor(status);
-        runtime = new ClientRuntime(1);
-        client = GranaryClient.connect(runtime, verifier, 0, network.keys().memberClient(0));
-    }
-
-    @AfterAll
-    void down() {
-        granary(network.dir(), "down");
-        gateway.close();
-        runtime.close();
-        network.close();
-        assertThat(process.process()).isEmpty();
-    }
-
+class GatewayIT extends GatewayFixture {
     @Test
     void itSaysWhichNetworkItServes() {
         assertThat(GenesisFile.parse(gateway.get("/v1/genesis").text().getBytes(StandardCharsets.UTF_8))
@@ -175,7 +121,7 @@ class GatewayIT {
         gateway.signed(TRANSFERS, transfer(30, 31, "1")).ok();
         try (Stream<JsonNode> pages =
                 gateway.follow("/v1/members/31/feed?cursor=0", "Last-Event-ID", "" + (sequences.getLast() + 1))) {
-            sequences.addAll(pages.flatMap(GatewayIT::sequencesIn)
+            sequences.addAll(pages.flatMap(GatewayFixture::sequencesIn)
                     .limit(1501 - sequences.size())
                     .toList());
         }
@@ -385,51 +331,6 @@ class GatewayIT {
         assertThat(gateway.balance(payee)).isEqualTo(Long.toString(OPENING + transfers));
     }
 
-    private void awaitAPaymentTo(long payee) {
-        while (client.account(payee, PATIENCE).join().account().orElseThrow().balance() == OPENING) {
-            LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
-        }
-    }
-
-    private long floorAfterAKill() {
-        process.kill();
-        try (Journal journal = Journal.open(network.dir().resolve("gateway/journal"), network.genesis())) {
-            return journal.floor();
-        } finally {
-            killAndStartAgain();
-        }
-    }
-
-    private void killAndStartAgain() {
-        process.kill();
-        gateway.close();
-        gateway = callerFor(granary(network.dir(), "gateway", "start"));
-    }
-
-    /** Returns a new account that holds all of it. */
-    private long issue(String asset, int scale, long issuer, String amount) {
-        gateway.operate("{'type': 'define-asset', 'asset': '%s', 'currency': 'money', 'scale': %d, 'issuer': %d}"
-                        .formatted(asset, scale, issuer))
-                .ok();
-        long holder = open(asset, 2);
-        gateway.operate("{'type': 'issue', 'asset': '%s', 'to': %d, 'amount': '%s'}".formatted(asset, holder, amount))
-                .ok();
-        return holder;
-    }
-
-    private long open(String asset, int member) {
-        long number =
-                gateway.get("/v1/members/" + member).ok().get("next_account").longValue();
-        gateway.operate("{'type': 'open-account', 'account': %d, 'asset': '%s', 'keys': ['%s']}"
-                        .formatted(number, asset, keyOf(number)))
-                .ok();
-        return number;
-    }
-
-    private PublicKey keyOf(long account) {
-        return network.keys().account(account).publicKey();
-    }
-
     private String forged() {
         var id = TransactionId.at(System.currentTimeMillis(), new SplittableRandom(2));
         var body = Body.transfer(network.genesis(), id, keyOf(60), new Operation.Transfer(60, 61, 5), Bytes.EMPTY);
@@ -438,51 +339,5 @@ class GatewayIT {
                                 network.genesis(), body, network.keys().account(61))
                         .bytes()
                         .array());
-    }
-
-    private static String transfer(long from, long to, String amount) {
-        return "{'from': %d, 'to': %d, 'amount': '%s'}".formatted(from, to, amount);
-    }
-
-    private static String bulk(int transfers, IntFunction<String> transfer) {
-        return IntStream.range(0, transfers)
-                .mapToObj(transfer)
-                .collect(Collectors.joining(", ", "{'transfers': [", "]}"));
-    }
-
-    private static String pathOf(JsonNode key) {
-        return Stream.of("origin", "id", "body_hash")
-                .map(name -> key.get(name).stringValue())
-                .collect(Collectors.joining("/", "/v1/transactions/", ""));
-    }
-
-    /** All that is the same in every proof of one result. */
-    private static String gist(JsonNode outcome) {
-        return pathOf(outcome) + outcome.get("outcome") + outcome.get("height") + ":" + outcome.get("position");
-    }
-
-    private static Stream<Long> sequencesIn(JsonNode page) {
-        return page.get("entries")
-                .valueStream()
-                .map(entry -> entry.get("sequence").longValue());
-    }
-
-    private static <T> T proofIn(JsonNode answer, Function<Reader, T> read) {
-        return Reader.decode(Base64.getDecoder().decode(answer.get("proof").stringValue()), read);
-    }
-
-    private static GatewayCaller callerFor(JsonNode status) {
-        return new GatewayCaller(
-                status.get("gateway").stringValue(),
-                Path.of(status.get("gateway_token_file").stringValue()));
-    }
-
-    private static JsonNode granary(Path dir, String... words) {
-        var out = new StringWriter();
-        String[] all = Stream.concat(Stream.of(words), Stream.of("--json", "--dir", dir.toString()))
-                .toArray(String[]::new);
-        assertThat(Granary.commandLine().setOut(new PrintWriter(out)).execute(all))
-                .isZero();
-        return JsonMapper.shared().readTree(out.toString());
     }
 }

@@ -1,0 +1,143 @@
+package granary.runtime.link;
+
+import static granary.runtime.Loopback.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.codec.Writer;
+import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.message.ExecutionMessage.Progress;
+import granary.protocol.port.Network;
+import granary.protocol.wire.Wire;
+import granary.runtime.Loopback;
+import granary.runtime.Probe;
+import granary.runtime.Probe.Received;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.Test;
+
+/** What a crowd, a flood or a peer that does not read can cost a node. */
+class LinkLimitsTest extends LinksFixture {
+    @Test
+    void aCrowdOfSilentStrangersDoesNotKeepAMemberOut() throws IOException {
+        net.start(STORE);
+        var crowd = new ArrayList<Socket>();
+        for (int i = 0; i < Doorway.MAX_HANDSHAKES + 20; i++) {
+            crowd.add(net.socketTo(STORE));
+        }
+        assertThat(net.figure(STORE, "refused_connections")).isGreaterThan(20);
+        for (Socket socket : crowd) {
+            socket.close();
+        }
+    }
+
+    @Test
+    void aMemberCannotHoldUnlimitedConnections() {
+        net.start(STORE);
+        for (int i = 0; i <= Allowance.MAX_CONNECTIONS; i++) {
+            net.client(net.genesis, Loopback.member(0), STORE);
+        }
+        await(() -> net.figure(STORE, "refused_clients") > 0);
+        assertThat(net.figure(STORE, "links"))
+                .as("with the other member's one")
+                .isEqualTo(Allowance.MAX_CONNECTIONS + 1);
+    }
+
+    @Test
+    void aMalformedFrameIsBlamedAndAnOversizedOneEndsTheLink() throws Exception {
+        Probe store = net.start(STORE).nextLife();
+        try (SSLSocket socket = bareLink()) {
+            var out = new DataOutputStream(socket.getOutputStream());
+            out.write(frame(new byte[] {(byte) 0xff, 1, 2}));
+            out.write(frame(Wire.encode(new Progress(1))));
+            assertThat(store.nextReceived().message()).isEqualTo(new Progress(1));
+            out.writeInt(Network.MAX_MESSAGE_BYTES + 1);
+            assertThat(Probe.next(store.disconnected)).isEqualTo(store.nextConnected());
+        }
+        assertThat(net.figure(STORE, "blamed.malformed")).isEqualTo(1);
+    }
+
+    @Test
+    void whatIsSentToAPeerThatDoesNotReadIsDropped() throws Exception {
+        Probe store = net.start(STORE).nextLife();
+        try (SSLSocket _ = bareLink()) {
+            Peer deaf = store.nextConnected();
+            Submit large = submit(1 << 20);
+            for (int i = 0; i < 40; i++) {
+                store.send(deaf, large);
+            }
+            assertThat(store.ask(() -> store.host.network().hasRoom(deaf))).isFalse();
+            assertThat(net.figure(STORE, "dropped_messages")).isPositive();
+        }
+    }
+
+    @Test
+    void manyPeersThatEachStayWithinTheirAllowanceCannotFillTheHeapTogether() throws Exception {
+        Probe store = net.start(STORE).nextLife();
+        Probe honest = net.client(1, STORE);
+        Peer honestId = store.nextConnected();
+        Submit large = submit(Network.MAX_MESSAGE_BYTES - 100);
+        var hoarders = new ArrayList<SSLSocket>();
+
+        for (NodeId node : net.genesis.nodes()) {
+            if (!node.equals(STORE)) {
+                hoarders.add(bareLink(Loopback.key(node)));
+                assertThat(store.nextConnected()).isEqualTo(node);
+                var out = new DataOutputStream(hoarders.getLast().getOutputStream());
+                out.writeInt(Network.MAX_MESSAGE_BYTES);
+                out.write(new byte[Network.MAX_MESSAGE_BYTES - 1]);
+            }
+        }
+        await(() -> {
+            net.genesis.nodes().stream().filter(node -> !node.equals(STORE)).forEach(deaf -> store.send(deaf, large));
+            return store.ask(() -> !store.disconnected.isEmpty());
+        });
+
+        honest.send(STORE, new Progress(1));
+        assertThat(store.nextReceived()).isEqualTo(new Received(honestId, new Progress(1)));
+        assertThat(net.figure(STORE, "evicted_links")).isPositive();
+        for (SSLSocket hoarder : hoarders) {
+            hoarder.close();
+        }
+    }
+
+    @Test
+    void aQuietPeerIsHeardInTheMidstOfAFlood() throws Exception {
+        int flood = 1000;
+        Probe store = net.start(STORE).nextLife();
+        Probe quiet = net.client(1, STORE);
+        var floodHeard = new AtomicInteger();
+        var heardBeforeQuiet = new CompletableFuture<Integer>();
+        store.onReceive = received -> {
+            if (((ClientId) received.sender()).member() == 1) {
+                heardBeforeQuiet.complete(floodHeard.get());
+            } else if (floodHeard.incrementAndGet() == 1) {
+                quiet.send(STORE, new Progress(2));
+            } else if (!heardBeforeQuiet.isDone()) {
+                // Stands for work that is costly, such as checking a certificate.
+                LockSupport.parkNanos(20_000_000);
+            }
+        };
+        try (SSLSocket flooder = bareLink()) {
+            var burst = new Writer();
+            IntStream.range(0, flood).forEach(_ -> burst.sized(Wire.encode(new Progress(1))));
+            flooder.getOutputStream().write(burst.toArray());
+
+            assertThat(heardBeforeQuiet.get()).isLessThan(flood);
+            await(() -> floodHeard.get() == flood);
+        }
+    }
+
+    private static byte[] frame(byte[] content) {
+        return new Writer().sized(content).toArray();
+    }
+}

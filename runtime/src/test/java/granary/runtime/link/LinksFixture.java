@@ -1,0 +1,68 @@
+package granary.runtime.link;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.ClientMessage.Submit;
+import granary.runtime.Loopback;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A fresh network on loopback for each test, and ways to reach its storage node that keep no rules. */
+@Timeout(180)
+abstract class LinksFixture {
+    static final NodeId STORE = NodeId.storage(0);
+
+    Loopback net;
+
+    @BeforeEach
+    void create(@TempDir Path dir) {
+        net = new Loopback(dir);
+    }
+
+    @AfterEach
+    void close() {
+        net.close();
+    }
+
+    /** The first member's link, with nothing behind it to keep the rules. */
+    SSLSocket bareLink() throws Exception {
+        return bareLink(Loopback.member(0));
+    }
+
+    SSLSocket bareLink(Signer key) throws Exception {
+        return bareLink(LinkKey.vouchedForBy(key));
+    }
+
+    SSLSocket bareLink(LinkKey key) throws Exception {
+        var built = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .keyManager(key.secret(), key.certificate())
+                .trustManager(new PinnedKeys(net.genesis))
+                .build();
+        SSLContext context = ((JdkSslContext) built).context();
+        var socket = (SSLSocket) context.getSocketFactory().createSocket(net.socketTo(STORE), null, 0, true);
+        SSLParameters parameters = socket.getSSLParameters();
+        parameters.setApplicationProtocols(new String[] {"granary/1/" + net.genesis.network()});
+        socket.setSSLParameters(parameters);
+        socket.startHandshake();
+        return socket;
+    }
+
+    static Submit submit(int bytes) {
+        byte[] content = new byte[bytes];
+        new Random(bytes).nextBytes(content);
+        return new Submit(bytes, List.of(Bytes.wrap(content)));
+    }
+}
