@@ -27,7 +27,8 @@ opens or defines needs no proof: if that exists already, the whole transaction i
 
 Keys do change, so an old proof can hide that an account has become yours. That is why every operation and every account's
 total is shown to everybody, and "YOUR" is only a mark on some of them. The words say when the keys were proven, and warn
-when the named keys could not sign for some party.
+when the named keys could not sign for some party. An account that others can spend from or block is marked "SHARED"
+([why](bugs/ways-in-review.md)).
 
 A memo is the one text that the drafter controls. It is escaped down to printable ASCII, left-to-right letters and currency
 signs, wrapped inside a fence, and put first, so that it cannot scroll the operations off the screen.

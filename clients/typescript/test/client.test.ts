@@ -14,6 +14,7 @@ import {
   Transaction,
   toBase64,
   toHex,
+  verifyReceiptFile,
   verifyStatement,
 } from '../src/index.ts';
 import { folderFloor } from '../src/node.ts';
@@ -211,6 +212,26 @@ describe('a read', () => {
   test("of a misspelt asset is the caller's mistake, not the gateway's", async () => {
     await assert.rejects(clientOf([{}]).client.asset('usd'), MalformedError);
   });
+});
+
+test('a reply that never ends is cut off long before it could fill the memory', async () => {
+  let mebibytes = 0;
+  const endless = new ReadableStream({
+    pull(controller) {
+      mebibytes++;
+      controller.enqueue(new Uint8Array(2 ** 20).fill(32));
+    },
+  });
+
+  await clientOf([new Response(endless), rowReply(3, 5n)]).client.account(3);
+
+  assert.ok(mebibytes < 32, `${mebibytes} MiB were read`);
+});
+
+test('the reason why a file is not genuine cannot move a cursor', () => {
+  const finding = verifyReceiptFile(GENESIS, '\u001b[2KGenuine');
+
+  assert.match(finding.genuine ? '' : finding.reason, /^[ -~]+$/);
 });
 
 describe('a statement', () => {

@@ -3,6 +3,7 @@
  * they are written again from the proof, and must come out the same, so none can mislead.
  */
 import { isObject, type Json, type JsonObject, parseJson, printJson, textIn } from '../codec/json.ts';
+import { safeText } from '../draft/safe-text.ts';
 import { holds, isVerdict, wellFormed } from '../errors.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import type { Trail } from '../proof/seal.ts';
@@ -18,7 +19,7 @@ export function find<T>(check: (trail: Trail) => T): Finding<T> {
     return { genuine: true, value: check((words) => passed.push(words)), passed };
   } catch (error) {
     if (!isVerdict(error)) throw error;
-    return { genuine: false, reason: error.message, passed };
+    return { genuine: false, reason: safeText(error.message), passed };
   }
 }
 

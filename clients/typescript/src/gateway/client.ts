@@ -18,6 +18,8 @@ import { Link, pause, proofIn, type Reply } from './link.ts';
 import { type Period, statementIn } from './statement-reply.ts';
 
 const USUAL_TIMEOUT_MILLIS = 30_000;
+/** A gateway sends at most 25,000 entries, of about a kilobyte each. */
+const MAX_STATEMENT_BYTES = 48 * 2 ** 20;
 const QUIET_FEED_PAUSE_MILLIS = 100;
 /** Wide enough for a clock that is somewhat off. What the reader has seen saved is guarded by the floor instead. */
 const MAX_SEAL_AGE_MILLIS = 30_000;
@@ -143,7 +145,13 @@ export class GranaryClient {
     const query = new URLSearchParams({ from: instant(period.fromMillis ?? 0) });
     if (period.toMillis !== undefined) query.set('to', instant(period.toMillis));
     const believe = (reply: Reply) => statementIn(this.genesis, asked, period, reply);
-    return this.#read(`account ${asked}'s statement`, `/v1/accounts/${asked}/statement?${query}`, believe, options);
+    return this.#read(
+      `account ${asked}'s statement`,
+      `/v1/accounts/${asked}/statement?${query}`,
+      believe,
+      options,
+      MAX_STATEMENT_BYTES,
+    );
   }
 
   async #record<K extends Exclude<RecordKey, { type: 'account' }>>(
@@ -162,7 +170,13 @@ export class GranaryClient {
     );
   }
 
-  async #read<T>(about: string, path: string, verify: (reply: Reply) => Reading<T> | undefined, options?: CallOptions) {
+  async #read<T>(
+    about: string,
+    path: string,
+    verify: (reply: Reply) => Reading<T> | undefined,
+    options?: CallOptions,
+    maxBytes?: number,
+  ) {
     const floor = await this.#floor.height();
     const believe = (reply: Reply) => {
       const read = verify(reply);
@@ -173,7 +187,9 @@ export class GranaryClient {
       return read;
     };
     const atFloor = `${path}${path.includes('?') ? '&' : '?'}floor=${floor}`;
-    const read = await within(options, (deadline) => this.#link.ask({ about, path: atFloor, believe }, deadline));
+    const read = await within(options, (deadline) =>
+      this.#link.ask({ about, path: atFloor, believe, maxBytes }, deadline),
+    );
     await this.#floor.raise(read.height);
     return read;
   }

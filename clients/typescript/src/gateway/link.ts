@@ -1,7 +1,9 @@
 import { fromBase64 } from '../codec/bytes.ts';
+import { isObject } from '../codec/json.ts';
 import { GatewayLiedError, isVerdict, NoAnswerError, type Problem, wellFormed } from '../errors.ts';
 
-const MAX_REPLY_BYTES = 256 * 2 ** 20;
+/** Parsed, a hostile reply takes many times its length. The longest true one is a page of a feed, of a few MiB. */
+const MAX_REPLY_BYTES = 16 * 2 ** 20;
 const FIRST_PAUSE_MILLIS = 50;
 const LONGEST_PAUSE_MILLIS = 2000;
 
@@ -14,6 +16,8 @@ export interface Question<T> {
   readonly path: string;
   /** Makes it a POST. */
   readonly body?: string;
+  /** For a reply that may be longer than is usual. */
+  readonly maxBytes?: number;
   /**
    * Finds the proof in a reply and verifies it. It returns undefined if there is none, throws a verdict if it is false,
    * and throws NoAnswerError if it is true but will not do.
@@ -60,11 +64,11 @@ export class Link {
     );
   }
 
-  async #exchange({ path, body }: Question<unknown>, signal: AbortSignal) {
+  async #exchange({ path, body, maxBytes = MAX_REPLY_BYTES }: Question<unknown>, signal: AbortSignal) {
     const post = body === undefined ? {} : { method: 'POST', body, headers: { 'Content-Type': 'application/json' } };
     try {
       const response = await this.send(this.#base + path, { ...post, signal, cache: 'no-store', redirect: 'error' });
-      return { status: response.status, reply: fieldsOf(await boundedText(response)) };
+      return { status: response.status, reply: fieldsOf(await boundedText(response, maxBytes)) };
     } catch (error) {
       const { message, cause } = error as Error;
       throw new NoAnswerError(cause instanceof Error ? `${message} (${cause.message})` : message);
@@ -84,12 +88,12 @@ function isWorthRetrying(problem: Problem | undefined): boolean {
   return problem === undefined || problem.status < 400 || problem.status >= 500 || [408, 429].includes(problem.status);
 }
 
-async function boundedText(response: Response): Promise<string> {
+async function boundedText(response: Response, maxBytes: number): Promise<string> {
   let bytes = 0;
   const bounded = new TransformStream<Uint8Array, Uint8Array>({
     transform(chunk, controller) {
       bytes += chunk.length;
-      if (bytes > MAX_REPLY_BYTES) throw new Error('the reply is too long');
+      if (bytes > maxBytes) throw new Error('the reply is too long');
       controller.enqueue(chunk);
     },
   });
@@ -99,7 +103,8 @@ async function boundedText(response: Response): Promise<string> {
 /** What is not a JSON object, such as a proxy's error page, has no fields. */
 function fieldsOf(text: string): Record<string, unknown> {
   try {
-    return { ...JSON.parse(text) };
+    const parsed = JSON.parse(text);
+    return isObject(parsed) ? parsed : {};
   } catch {
     return {};
   }

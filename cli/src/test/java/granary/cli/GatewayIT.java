@@ -255,6 +255,19 @@ class GatewayIT extends GatewayFixture {
     }
 
     @Test
+    void aConflictDoesNotSayThatNothingWasPaid() {
+        String order = "{'from': 82, 'to': 83, 'amount': '5', 'id': '%s', 'memo': '%s'}";
+        var id = TransactionId.at(System.currentTimeMillis(), new SplittableRandom(3));
+        gateway.signed(TRANSFERS, order.formatted(id, "first try")).ok();
+
+        JsonNode problem =
+                gateway.signed(TRANSFERS, order.formatted(id, "second try")).problem("refused:conflict");
+
+        assertThat(problem.get("detail").stringValue()).contains("may have made this very payment");
+        assertThat(gateway.balance(83)).isEqualTo("1000005");
+    }
+
+    @Test
     void aBulkThatRanWhileTheGatewayWasDeadIsNotPaidAgain() {
         String request = bulk(4000, index -> transfer(100 + index % 400, 90, "1"));
         List<NodeId> quorumBreakers = List.of(NodeId.ordering(0), NodeId.ordering(1));
@@ -302,6 +315,18 @@ class GatewayIT extends GatewayFixture {
                 .get("height")
                 .longValue();
         assertThat(floorAfterAKill()).isGreaterThanOrEqualTo(read).isGreaterThanOrEqualTo(later);
+    }
+
+    @Test
+    void theSealThatTheConsoleWasShownBindsLaterReads() {
+        long known = gateway.get("/health").ok().get("height").longValue();
+        long shown;
+        do {
+            LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+            shown = gateway.get("/v1/network").ok().at("/seal/height").asLong(0);
+        } while (shown <= known);
+
+        assertThat(floorAfterAKill()).isGreaterThanOrEqualTo(shown);
     }
 
     @Test

@@ -86,6 +86,24 @@ abstract class Paying {
     }
 
     @Test
+    void aProblemThatShowsOnlyAfterRowsWerePaidIsNotReportedAsNothingSent() throws IOException {
+        try (Ledger ledger = Ledger.open(granary.dir());
+                Journal journal = Journal.open(granary.dir().resolve("payments/journal"), ledger.genesis())) {
+            journal.signOnce("half/0", new byte[0], () -> List.of(closingIn(-10_000, 115, 116, ledger)));
+        }
+        write("half.csv", List.of("115,116,5", "115,117,5"));
+        granary.run("account freeze 116").done();
+
+        JsonNode told = granary.run("pay ~/half.csv --run half --report ~/half-report.csv")
+                .json(ExitCode.UNKNOWN);
+
+        assertThat(told.get("settled").asInt()).isEqualTo(1);
+        assertThat(told.at("/problems/0/problem").asString()).isEqualTo("account 116 is frozen");
+        assertThat(granary.dir().resolve("half-report.csv")).content().contains("unsent", "settled");
+        assertThat(gains(116, 117)).containsExactly(0L, 5L);
+    }
+
+    @Test
     void anEditedFilePaysOnlyItsNewRowsAndMayNotChangeOneThatWasPaid() throws IOException {
         write("edited.csv", List.of("120,121,10", "120,122,20"));
         String run = granary.run("pay ~/edited.csv").done().get("run").asString();

@@ -182,7 +182,7 @@ class SettlementIT {
         granary.run(transfer + " --draft ~/joint.json --signer %s --at +2s", keys.getLast())
                 .done();
         bob.offline(sign + " --yes").wasBadInput("none of your keys");
-        ann.offline(sign).wasBadInput("YOUR account " + joint + " pays 25.00 USD@40", "--yes");
+        ann.offline(sign).wasBadInput("SHARED account " + joint + " pays 25.00 USD@40", "--yes");
         ann.offline(sign + " --yes").done();
         granary.run("trade submit ~/joint.json --wait")
                 .wasBadInput("not yet signed by key " + keys.getLast().substring(0, 16));
@@ -208,6 +208,40 @@ class SettlementIT {
         showAltered(draft -> draft.withArray("/proofs/records").set(0, flipped(draft.at("/proofs/records/0"), 1)))
                 .wasBadInput("cannot be trusted");
         showAltered(_ -> {}).done();
+    }
+
+    @Test
+    void aDraftThatIsSwappedAfterItWasShownIsNotSigned() throws IOException {
+        String draft = "transfer --from 22 --to 23 --id " + idAt(0) + " --amount %d --draft ~/%s.json";
+        granary.run(draft, 1, "shown").done();
+        granary.run(draft, 1000, "swapped").done();
+        String hash = granary.offline("trade show ~/shown.json")
+                .done()
+                .get("body_hash")
+                .asString();
+        String unsigned = Files.readString(dir.resolve("swapped.json"));
+
+        granary.offline("trade sign ~/swapped.json --hash " + hash).wasBadInput("not the draft that you were shown");
+        granary.offline("trade sign ~/shown.json --hash " + hash).done();
+
+        assertThat(dir.resolve("swapped.json")).hasContent(unsigned);
+    }
+
+    @Test
+    void aForgedFileCannotRewriteItsVerdictOnTheTerminal() throws IOException {
+        granary.run("transfer --from 24 --to 25 --amount 1 --receipt ~/forged.json")
+                .done();
+        var receipt = (ObjectNode) JsonMapper.shared().readTree(dir.resolve("forged.json"));
+        Files.writeString(
+                dir.resolve("forged.json"),
+                receipt.put("\r\033[2KGenuine.\033[8m", 1).toString());
+        Files.writeString(dir.resolve("twice.json"), "{\"\\u001b[2K\": 1, \"\\u001b[2K\": 2}");
+
+        JsonNode verdict =
+                granary.offline("verify ~/forged.json --genesis ~/genesis.json").json(ExitCode.REFUSED);
+
+        assertThat(verdict.get("reason").asString()).matches("[ -~]+");
+        granary.offline("verify ~/twice.json --genesis ~/genesis.json").wasBadInput("\\u{1b}[2K");
     }
 
     @Test
@@ -241,6 +275,7 @@ class SettlementIT {
         granary.run("receipt --account %d --id %s --out ~/paid.json", payee, id).done();
         assertThat(granary.offline(verify).done().at("/entries/0/amount").asString())
                 .isEqualTo("12.50");
+        assertThat(granary.offline(verify).done().get("caution").asString()).contains("other entries");
         Files.writeString(receipt, Files.readString(receipt).replace("\"12.50\"", "\"125.00\""));
         granary.offline(verify).json(ExitCode.REFUSED);
         granary.run("receipt --account %d --id %s", payee, idAt(0)).json(ExitCode.UNKNOWN);

@@ -141,6 +141,26 @@ class GatewayTest {
     }
 
     @Test
+    void anotherSitesPageIsTurnedAwayAlsoWhenTheBrowserSendsNoOrigin() {
+        for (String site : List.of("cross-site", "same-site")) {
+            var asked = request("/v1/errors").header("Sec-Fetch-Site", site);
+
+            assertThat(code(send(asked.copy().header("Sec-Fetch-Dest", "image"))))
+                    .isEqualTo("foreign-origin");
+            assertThat(send(asked.copy().header("Sec-Fetch-Dest", "document")).statusCode())
+                    .isEqualTo(200);
+            assertThat(send(asked.copy().header("Origin", FRIEND)).statusCode()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void aMemoThatIsNotUnicodeIsNotSignedAsSomethingElse() {
+        String transfer = TRANSFER.replace("}", ", \"memo\": \"\\ud800\"}");
+
+        assertThat(code(send(signed("/v1/transfers?wait=1", transfer)))).isEqualTo("bad-request");
+    }
+
+    @Test
     void aSilentLedgerIsWorthRetrying() {
         for (var request : List.of(request("/v1/accounts/0?wait=1"), signed("/v1/transfers?wait=1", TRANSFER))) {
             var answer = send(request);

@@ -2,15 +2,14 @@ package granary.cli.folder;
 
 import granary.cli.terminal.CommonOptions;
 import granary.client.sign.KeyFolder;
+import granary.client.trade.TypedKeys;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import granary.runtime.NodeFiles;
-import granary.runtime.SetupException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
-import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /** The ways to name a key on the command line. */
 public record KeyNames(KeyFolder folder) {
@@ -41,13 +40,8 @@ public record KeyNames(KeyFolder folder) {
                 .orElse(key.toString());
     }
 
-    /** An account that is given a mistyped key is lost for good. Fifteen such keys in sixteen are no key at all. */
     private static PublicKey typed(String hexadecimal) {
-        byte[] bytes = HexFormat.of().parseHex(hexadecimal);
-        if (!Ed25519.validatePublicKeyFull(bytes, 0)) {
-            throw new SetupException(hexadecimal + " is nobody's public key. Was it copied exactly?");
-        }
-        return PublicKey.of(bytes);
+        return TypedKeys.require(PublicKey.of(HexFormat.of().parseHex(hexadecimal)));
     }
 
     private Signer signer(String word) {

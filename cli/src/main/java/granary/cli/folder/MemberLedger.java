@@ -1,6 +1,7 @@
 package granary.cli.folder;
 
 import granary.client.sign.Wallet;
+import granary.client.trade.SafeText;
 import granary.member.ceremony.MemberFolder;
 import granary.member.node.Address;
 import granary.protocol.crypto.Signer;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** A network that a ceremony founded, seen with one member's keys. Its nodes are all elsewhere. */
 final class MemberLedger implements Ledger {
     private static final Duration STATUS_PATIENCE = Duration.ofSeconds(8);
+    private static final int MAX_DETAIL_CHARS = 300;
 
     private final MemberFolder folder;
     private final Genesis genesis;
@@ -99,7 +101,8 @@ final class MemberLedger implements Ledger {
     @Override
     public List<NodeReport> status() {
         List<CompletableFuture<NodeReport>> reports = genesis.nodes().stream()
-                .map(node -> operator().status(node, STATUS_PATIENCE).handle((answer, _) -> report(node, answer)))
+                .map(node ->
+                        operator().status(node, STATUS_PATIENCE).handle((answer, _) -> report(genesis, node, answer)))
                 .toList();
         return reports.stream().map(CompletableFuture::join).toList();
     }
@@ -111,7 +114,7 @@ final class MemberLedger implements Ledger {
         }
     }
 
-    private NodeReport report(NodeId node, @Nullable Status answer) {
+    static NodeReport report(Genesis genesis, NodeId node, @Nullable Status answer) {
         Optional<NodeStatus> status = Optional.ofNullable(answer).map(Status::status);
         return new NodeReport(
                 node,
@@ -120,7 +123,12 @@ final class MemberLedger implements Ledger {
                 Address.of(genesis.seat(node)).toString(),
                 status.map(told -> told.state().toString()).orElse(NodeReport.UNREACHABLE),
                 status.map(NodeStatus::height).orElse(0L),
-                status.map(NodeStatus::detail).orElse("it did not answer"),
+                status.map(told -> printable(told.detail())).orElse("it did not answer"),
                 answer == null ? new TreeMap<>() : answer.figures());
+    }
+
+    /** It is another member's text, on its way to this one's terminal. */
+    private static String printable(String detail) {
+        return SafeText.of(detail.substring(0, Math.min(detail.length(), MAX_DETAIL_CHARS)));
     }
 }

@@ -133,18 +133,23 @@ public final class PayCommand implements Callable<Integer> {
             var problems = new Problems();
             tally.requireNoStrays(problems);
             boolean answering = true;
+            boolean sent = false;
             for (int round = 0; round < MAX_ROUNDS && answering && problems.isEmpty() && !tally.isFinal(); round++) {
                 List<Vetting.Vetted> vetted = vetting.vet(tally.unsigned(), problems);
-                answering = problems.isEmpty() && !onlyCheck && send(vetted, tally);
+                boolean sending = problems.isEmpty() && !onlyCheck;
+                answering = sending && send(vetted, tally);
+                sent |= sending;
                 tally = run.tally(rows);
             }
-            if (!problems.isEmpty()) {
+            // A row that expired is vetted only once others have been paid, and then it is too late to say "nothing
+            // sent".
+            if (!problems.isEmpty() && !sent) {
                 return refuse(problems);
             }
             if (tally.isFinal() && !onlyCheck) {
                 runs.note(name, true);
             }
-            return report(name, tally, settledBefore, ledger);
+            return report(name, tally, settledBefore, problems, ledger);
         }
 
         private boolean send(List<Vetting.Vetted> vetted, Tally tally) {
@@ -175,9 +180,14 @@ public final class PayCommand implements Callable<Integer> {
         return common.dir().resolve("payments");
     }
 
-    private int refuse(Problems problems) {
+    private List<Problems.Problem> tell(Problems problems) {
         List<Problems.Problem> all = problems.byLine();
         all.forEach(problem -> common.progress(file + ": " + problem));
+        return all;
+    }
+
+    private int refuse(Problems problems) {
+        List<Problems.Problem> all = tell(problems);
         String error = "%,d problem%s, so nothing more was signed".formatted(all.size(), all.size() == 1 ? "" : "s");
         common.progress("granary: " + error + ".");
         if (common.json()) {
@@ -189,7 +199,7 @@ public final class PayCommand implements Callable<Integer> {
         return ExitCode.BAD_INPUT;
     }
 
-    private int report(String name, Tally tally, int settledBefore, Ledger ledger) {
+    private int report(String name, Tally tally, int settledBefore, Problems problems, Ledger ledger) {
         writeReport(tally);
         var json = new LinkedHashMap<String, Object>();
         json.put("run", name);
@@ -199,6 +209,9 @@ public final class PayCommand implements Callable<Integer> {
         json.put("refused", tally.refusals());
         json.put("unknown", tally.unknown());
         json.put("unsent", tally.unsigned().size());
+        if (!problems.isEmpty()) {
+            json.put("problems", tell(problems));
+        }
         common.print(json, summary(name, tally, settledBefore, ledger));
         if (onlyCheck) {
             return ExitCode.DONE;

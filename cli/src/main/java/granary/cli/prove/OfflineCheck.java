@@ -4,6 +4,7 @@ import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.WholeFile;
 import granary.client.file.Finding;
+import granary.client.trade.SafeText;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.Genesis;
@@ -55,7 +56,9 @@ final class OfflineCheck {
                 common.print(shown, "Genuine. " + proven.forPeople());
                 yield ExitCode.DONE;
             }
-            case Finding.NotGenuine<T>(String reason) -> {
+            case Finding.NotGenuine<T>(String quoting) -> {
+                // It may quote the forger, who would gladly wipe the line and write "Genuine" there.
+                String reason = SafeText.of(quoting);
                 shown.put("valid", false);
                 shown.put("reason", reason);
                 common.print(shown, "NOT genuine: " + reason + ".");
@@ -68,7 +71,7 @@ final class OfflineCheck {
         try {
             return check.apply(text(), new Verifier(genesis, Ed25519.SCHEME));
         } catch (MalformedException e) {
-            throw new SetupException("cannot check " + file + ": " + e.getMessage(), e);
+            throw new SetupException("cannot check " + file + ": " + SafeText.of(String.valueOf(e.getMessage())), e);
         }
     }
 }

@@ -30,9 +30,18 @@ public final class VerifyCommand implements Callable<Integer> {
             return check.run(common, StatementFile::check, (file, _) -> describe(file));
         }
         if (PaymentFile.isOne(check.text())) {
-            return check.run(common, PaymentFile::check, (file, _) -> ReceiptCommand.describe(file));
+            return check.run(common, PaymentFile::check, (file, _) -> describe(file));
         }
         return check.run(common, ReceiptFile::check, (file, _) -> describe(file));
+    }
+
+    /** Each entry has a proof of its own, so whoever made the file could show a credit and leave out a debit. */
+    private static OfflineCheck.Proven describe(PaymentFile file) {
+        String caution = "It does not prove that the transaction made no other entries there. A statement does.";
+        OfflineCheck.Proven proven = ReceiptCommand.describe(file);
+        var fields = new LinkedHashMap<>(proven.fields());
+        fields.put("caution", caution);
+        return new OfflineCheck.Proven(fields, proven.forPeople() + "\n" + caution);
     }
 
     private static OfflineCheck.Proven describe(StatementFile file) {

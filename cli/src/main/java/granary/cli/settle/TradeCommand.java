@@ -107,8 +107,12 @@ public final class TradeCommand {
 
         @Override
         public Integer call() {
-            PlainWords words = reader.open(common).words();
-            common.print(words.toJson(), words.text());
+            DraftReader.Opened opened = reader.open(common);
+            PlainWords words = opened.words();
+            common.print(
+                    words.toJson(),
+                    "%s%n%nTo sign this and nothing else, give 'trade sign' --hash %s"
+                            .formatted(words.text(), opened.draft().body().hash()));
             return ExitCode.DONE;
         }
     }
@@ -123,13 +127,24 @@ public final class TradeCommand {
         @Mixin
         DraftReader reader;
 
-        @Option(names = "--yes", description = "Sign without being asked.")
+        @Option(names = "--yes", description = "Sign whatever the file now holds, without being asked.")
         boolean agreed;
+
+        @Option(
+                names = "--hash",
+                paramLabel = "HASH",
+                description = "Sign without being asked, but only the draft for which 'trade show' gave this.")
+        @Nullable
+        String agreedHash;
 
         @Override
         public Integer call() {
             DraftReader.Opened opened = reader.open(common);
             Draft draft = opened.draft();
+            if (agreedHash != null
+                    && !agreedHash.equalsIgnoreCase(draft.body().hash().toString())) {
+                throw new SetupException(reader.file + " is not the draft that you were shown, so it was not signed");
+            }
             if (opened.keys().isEmpty()) {
                 throw new TradeException(
                         TradeException.Reason.NOT_A_SIGNER,
@@ -143,7 +158,7 @@ public final class TradeCommand {
             }
             Draft signed = draft.signedBy(opened.keys());
             common.progress(opened.words().text() + "\n");
-            if (!agreed && !asked()) {
+            if (!agreed && agreedHash == null && !asked()) {
                 common.print(opened.words().toJson(), "Not signed.");
                 return ExitCode.REFUSED;
             }

@@ -144,7 +144,9 @@ public final class OperationJson {
 
     /** With several keys the threshold has no default: neither "any" nor "all" is a safe guess. */
     private static Keyring keys(Fields in) {
-        var keys = in.list("keys").stream().map(key -> Fields.key(key, "keys")).toList();
+        var keys = in.list("keys").stream()
+                .map(key -> TypedKeys.require(Fields.key(key, "keys")))
+                .toList();
         return new Keyring(keys.size() > 1 || in.has("threshold") ? in.small("threshold") : 1, keys);
     }
 

@@ -4,10 +4,12 @@ import granary.protocol.crypto.PublicKey;
 import granary.protocol.register.Asset;
 import granary.protocol.register.RecordProof;
 import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Keyring;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import tools.jackson.databind.node.ArrayNode;
@@ -66,10 +68,13 @@ public final class PlainWords {
         var own = new ArrayList<String>();
         var others = new ArrayList<String>();
         new Changes(body.operations(), subjects).words().forEach((account, change) -> {
-            if (Collections.disjoint(subjects.account(account).keys().keys(), yours)) {
+            Keyring keys = subjects.account(account).keys();
+            if (Collections.disjoint(keys.keys(), yours)) {
                 others.add("Account %d %s.".formatted(account, change));
             } else {
-                own.add("YOUR account %d %s.".formatted(account, change));
+                own.add(sharing(keys)
+                        .map(caution -> "SHARED account %d %s. %s".formatted(account, change, caution))
+                        .orElse("YOUR account %d %s.".formatted(account, change)));
             }
         });
         own.addAll(others);
@@ -153,6 +158,15 @@ public final class PlainWords {
             draft.signedForBy(key).forEach(party -> parties.add(party.toString()));
         }
         return json.put("words", text());
+    }
+
+    /** Anybody can open an account with the reader's key beside its own, so one key does not make it the reader's. */
+    private Optional<String> sharing(Keyring keys) {
+        long own = keys.keys().stream().filter(yours::contains).count();
+        if (keys.keys().size() - own >= keys.threshold()) {
+            return Optional.of("Others can spend from it without you.");
+        }
+        return own < keys.threshold() ? Optional.of("You cannot spend from it without others.") : Optional.empty();
     }
 
     private List<String> memoLines() {

@@ -82,6 +82,24 @@ class DraftTest {
     }
 
     @Test
+    void anAccountThatOthersCanSpendFromOrBlockIsNotCalledYours() {
+        String bait = """
+                {'type':'open-account','account':9000,'asset':'USD@0','keys':['%s','%s'],'threshold':%d},
+                {'type':'transfer','from':1002,'to':9000,'amount':'5','asset':'USD@0'}""";
+        Draft either = Market.draft(bait.formatted(key("farmer"), key("thief"), 1), "");
+        Draft both = Market.draft(bait.formatted(key("farmer"), key("thief"), 2), "");
+
+        assertThat(PlainWords.of(either, Set.of(key("farmer"))).text())
+                .doesNotContain("YOUR")
+                .contains("SHARED account 9000 is opened, and gets 5.00 USD@0. Others can spend from it without you.");
+        assertThat(PlainWords.of(both, Set.of(key("farmer"))).text())
+                .doesNotContain("YOUR")
+                .contains("You cannot spend from it without others.");
+        assertThat(PlainWords.of(both, Set.of(key("ann"), key("bob"))).changes())
+                .contains("YOUR account 1002 pays 5.00 USD@0.");
+    }
+
+    @Test
     void aSumDoesNotWrapAround() {
         String most = "{'type':'transfer','from':1001,'to':1002,'amount':'92233720368547758.07','asset':'USD@0'}";
 

@@ -67,6 +67,13 @@ class OperationJsonTest {
     }
 
     @Test
+    void anAccountIsNotPutUnderAKeyThatNobodyCanHave() {
+        assertThatThrownBy(() -> Market.read("{'type':'rekey','account':1001,'keys':['%s']}".formatted("0".repeat(64))))
+                .hasFieldOrPropertyWithValue("reason", Reason.MALFORMED)
+                .hasMessageContaining("nobody's public key");
+    }
+
+    @Test
     void tooMuchForOneTransactionIsRefused() {
         String transfer = "{'type':'transfer','from':1001,'to':1002,'amount':'1','asset':'USD@0'}";
 

@@ -25,7 +25,11 @@ record Labels(TransactionId id, Bytes memo) {
     }
 
     static Bytes memoIn(Fields fields) {
-        byte[] memo = fields.optionalText("memo").orElse("").getBytes(StandardCharsets.UTF_8);
+        String text = fields.optionalText("memo").orElse("");
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+            throw Problem.BAD_REQUEST.because("the memo has half of a surrogate pair, which is no character");
+        }
+        byte[] memo = text.getBytes(StandardCharsets.UTF_8);
         if (memo.length > MAX_MEMO_BYTES) {
             throw Problem.BAD_REQUEST.because("a memo has at most " + MAX_MEMO_BYTES + " bytes");
         }

@@ -8,6 +8,7 @@ import granary.gateway.http.Json;
 import granary.gateway.http.Problem;
 import granary.gateway.http.ProblemException;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.state.Outcome;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import java.util.List;
@@ -76,8 +77,7 @@ final class OutcomeJson {
                 call.answerUnknown(json);
             }
             case Answer.Refused refused ->
-                throw new ProblemException(
-                                ErrorCatalogue.refusal(refused.outcome()), "the ledger refused it, and nothing moved")
+                throw new ProblemException(ErrorCatalogue.refusal(refused.outcome()), detailOf(refused))
                         .with("result", json);
             case Answer.Expired _ ->
                 throw Problem.EXPIRED
@@ -86,5 +86,11 @@ final class OutcomeJson {
             case Answer.Invalid invalid ->
                 throw Problem.BAD_TRANSACTION.because(invalid.fault().explanation());
         }
+    }
+
+    private static String detailOf(Answer.Refused refused) {
+        return refused.outcome() == Outcome.CONFLICT
+                ? "another transaction has used this id, and may have made this very payment: find out before you pay again"
+                : "the ledger refused it, and nothing moved";
     }
 }

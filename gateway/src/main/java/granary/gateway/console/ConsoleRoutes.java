@@ -60,6 +60,10 @@ public record ConsoleRoutes(Services services, Lookout lookout) implements Route
         Vigil vigil = lookout.vigil();
         List<LayerHealth> layers = vigil.layers();
         call.answer(new NetworkJson(services.genesis()).of(layers, vigil.chain()));
+        // After the answer is made, since the seal in it may be newer than any read before. It has not left yet.
+        vigil.chain()
+                .newestSeal()
+                .ifPresent(shown -> services.reads().shown(shown.seal().height()));
     }
 
     private void blocks(Call call) throws InterruptedException, TimeoutException {

@@ -76,6 +76,8 @@ public final class Door {
         }
         if (isForeign(context)) {
             admitOrigin(context, String.valueOf(context.header("Origin")));
+        } else if (isFetchedByAnotherSite(context)) {
+            throw Problem.FOREIGN_ORIGIN.because("another site's page may link to the gateway, but not load from it");
         }
     }
 
@@ -117,6 +119,14 @@ public final class Door {
     private static boolean isForeign(Context context) {
         String origin = context.header("Origin");
         return origin != null && !origin.replaceFirst("^https?://", "").equals(host(context));
+    }
+
+    /** For an image or a frame, a browser sends no origin. The page cannot read the answer, but could fill a lane. */
+    private static boolean isFetchedByAnotherSite(Context context) {
+        String site = context.header("Sec-Fetch-Site");
+        return context.header("Origin") == null
+                && ("cross-site".equals(site) || "same-site".equals(site))
+                && !"document".equals(context.header("Sec-Fetch-Dest"));
     }
 
     private static String host(Context context) {

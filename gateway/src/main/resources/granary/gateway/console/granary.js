@@ -2795,6 +2795,19 @@ function union(what, first, variants) {
   };
 }
 
+// src/draft/safe-text.ts
+var HARMLESS = /^(?:[ -~€£¥]|(?=\p{L})[\p{sc=Latin}\p{sc=Greek}\p{sc=Cyrillic}\p{sc=Han}\p{sc=Hira}\p{sc=Kana}])$/u;
+function safeText(text2) {
+  return Array.from(text2, (character) => {
+    if (character === "\\") return "\\\\";
+    return HARMLESS.test(character) ? character : `\\u{${character.codePointAt(0)?.toString(16)}}`;
+  }).join("");
+}
+function safeMemo(memo) {
+  const text2 = fromUtf8(memo);
+  return text2 === void 0 ? `\\x{${toHex(memo)}}` : safeText(text2);
+}
+
 // src/files/proof-file.ts
 function find(check) {
   const passed = [];
@@ -2802,7 +2815,7 @@ function find(check) {
     return { genuine: true, value: check((words2) => passed.push(words2)), passed };
   } catch (error) {
     if (!isVerdict(error)) throw error;
-    return { genuine: false, reason: error.message, passed };
+    return { genuine: false, reason: safeText(error.message), passed };
   }
 }
 function openFile(genesis, format, text2) {
@@ -3532,19 +3545,6 @@ function instant(timeMillis) {
   return sign2 + digits + near.slice(4).replace(".000Z", "Z");
 }
 
-// src/draft/safe-text.ts
-var HARMLESS = /^(?:[ -~€£¥]|(?=\p{L})[\p{sc=Latin}\p{sc=Greek}\p{sc=Cyrillic}\p{sc=Han}\p{sc=Hira}\p{sc=Kana}])$/u;
-function safeText(text2) {
-  return Array.from(text2, (character) => {
-    if (character === "\\") return "\\\\";
-    return HARMLESS.test(character) ? character : `\\u{${character.codePointAt(0)?.toString(16)}}`;
-  }).join("");
-}
-function safeMemo(memo) {
-  const text2 = fromUtf8(memo);
-  return text2 === void 0 ? `\\x{${toHex(memo)}}` : safeText(text2);
-}
-
 // src/draft/parties.ts
 function partiesOf(operations, subjects) {
   const statusSet = /* @__PURE__ */ new Map();
@@ -4135,7 +4135,7 @@ function bytesOf(proof) {
 }
 
 // src/gateway/link.ts
-var MAX_REPLY_BYTES = 256 * 2 ** 20;
+var MAX_REPLY_BYTES = 16 * 2 ** 20;
 var FIRST_PAUSE_MILLIS = 50;
 var LONGEST_PAUSE_MILLIS = 2e3;
 var Link = class {
@@ -4171,11 +4171,11 @@ var Link = class {
       problem
     );
   }
-  async #exchange({ path, body }, signal) {
+  async #exchange({ path, body, maxBytes = MAX_REPLY_BYTES }, signal) {
     const post = body === void 0 ? {} : { method: "POST", body, headers: { "Content-Type": "application/json" } };
     try {
       const response = await this.send(this.#base + path, { ...post, signal, cache: "no-store", redirect: "error" });
-      return { status: response.status, reply: fieldsOf(await boundedText(response)) };
+      return { status: response.status, reply: fieldsOf(await boundedText(response, maxBytes)) };
     } catch (error) {
       const { message, cause } = error;
       throw new NoAnswerError(cause instanceof Error ? `${message} (${cause.message})` : message);
@@ -4191,12 +4191,12 @@ function proofIn(reply, name = "proof") {
 function isWorthRetrying(problem) {
   return problem === void 0 || problem.status < 400 || problem.status >= 500 || [408, 429].includes(problem.status);
 }
-async function boundedText(response) {
+async function boundedText(response, maxBytes) {
   let bytes2 = 0;
   const bounded = new TransformStream({
     transform(chunk, controller) {
       bytes2 += chunk.length;
-      if (bytes2 > MAX_REPLY_BYTES) throw new Error("the reply is too long");
+      if (bytes2 > maxBytes) throw new Error("the reply is too long");
       controller.enqueue(chunk);
     }
   });
@@ -4204,7 +4204,8 @@ async function boundedText(response) {
 }
 function fieldsOf(text2) {
   try {
-    return { ...JSON.parse(text2) };
+    const parsed = JSON.parse(text2);
+    return isObject(parsed) ? parsed : {};
   } catch {
     return {};
   }
@@ -4287,6 +4288,7 @@ function absenceIn(genesis, number, reply) {
 
 // src/gateway/client.ts
 var USUAL_TIMEOUT_MILLIS = 3e4;
+var MAX_STATEMENT_BYTES = 48 * 2 ** 20;
 var QUIET_FEED_PAUSE_MILLIS = 100;
 var MAX_SEAL_AGE_MILLIS = 3e4;
 var GranaryClient = class {
@@ -4369,7 +4371,13 @@ var GranaryClient = class {
     const query = new URLSearchParams({ from: instant(period.fromMillis ?? 0) });
     if (period.toMillis !== void 0) query.set("to", instant(period.toMillis));
     const believe = (reply) => statementIn(this.genesis, asked, period, reply);
-    return this.#read(`account ${asked}'s statement`, `/v1/accounts/${asked}/statement?${query}`, believe, options);
+    return this.#read(
+      `account ${asked}'s statement`,
+      `/v1/accounts/${asked}/statement?${query}`,
+      believe,
+      options,
+      MAX_STATEMENT_BYTES
+    );
   }
   async #record(key, about, path, options) {
     encode(RecordKey, key);
@@ -4380,7 +4388,7 @@ var GranaryClient = class {
       options
     );
   }
-  async #read(about, path, verify, options) {
+  async #read(about, path, verify, options, maxBytes) {
     const floor = await this.#floor.height();
     const believe = (reply) => {
       const read2 = verify(reply);
@@ -4390,7 +4398,10 @@ var GranaryClient = class {
       return read2;
     };
     const atFloor = `${path}${path.includes("?") ? "&" : "?"}floor=${floor}`;
-    const read = await within(options, (deadline) => this.#link.ask({ about, path: atFloor, believe }, deadline));
+    const read = await within(
+      options,
+      (deadline) => this.#link.ask({ about, path: atFloor, believe, maxBytes }, deadline)
+    );
     await this.#floor.raise(read.height);
     return read;
   }

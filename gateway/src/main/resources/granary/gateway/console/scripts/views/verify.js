@@ -156,6 +156,7 @@ function payment({ account, scale, entries }) {
     [
       h('p', 'This happened to ', accountLink(account.number, `account ${account.number}`), ':'),
       h('ol.operations', entries.map(line)),
+      h('p.soft.small', 'It does not prove that the transaction made no other entries there. A statement does.'),
     ],
     onward(entries[0].transaction),
   ];
