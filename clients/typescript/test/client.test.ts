@@ -223,7 +223,7 @@ test('a reply that never ends is cut off long before it could fill the memory', 
     },
   });
 
-  await clientOf([new Response(endless), rowReply(3, 5n)]).client.account(3);
+  await clientOf([new Response(endless), rowReply(3, 5n)]).client.account(2);
 
   assert.ok(mebibytes < 32, `${mebibytes} MiB were read`);
 });
