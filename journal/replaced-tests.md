@@ -110,3 +110,18 @@ Each bug named here was planted for this reading, and the test failed.
 Read by somebody who did not write it: **as strict about what a node can control.** The vote must still have been in a sync that
 finished, and must still be under its key on the durable disk. Only the simulator's own mark of rot is ignored, and no longer once
 the node has met it. The check of pieces still uses the old rule.
+
+## Five changes made with the trades, read by somebody who wrote none of them
+
+The first two were changed before they were ever committed, so only their present form could be read.
+
+| Change | Verdict |
+|---|---|
+| `KeptRegisterTest.snapshotReplacesAnOlderRegister…` withholds a batch | **Strict, and it can fail:** with the old register left on disk under a snapshot, it alone of its class failed. Withholding only makes sure of the snapshot, which it still asserts. **Its reason did not reproduce:** with that one line removed, the snapshot is adopted all the same, and it passes |
+| `FalseKeepersTest.assertCaught` counts blames | **As strict, for a true reason.** The monitor lists each peer and fault once, so a second catch could not show there. It wants exactly one more for each reading, and nobody blamed but the liar |
+| The TypeScript tests' lying proxy passes 202 and 5xx through | **As strict, for a true reason.** Those replies have no proof to falsify. The client asks again, the reply with the proof is falsified as before, and the assertions are unchanged |
+| `LedgerModelTest.theTrafficMeetsEveryOutcome…` wants ten outcomes | **As strict, for a true reason.** They are exactly the ten that there were, with the same seeds, and its traffic can reach no other. `TradePropertiesTest` and `ChaosRunTest` want every outcome |
+| `EveryLieTest` leaves `false-entries` out of its first test | **Nothing is lost.** The lie is new, and that workload reads no entries, so it could not be told. A test beside it has it told and caught at full strength. That one does not check that the lie stops when it is ended; `FalseKeepersTest.aLoneLiarGetsNothingBelieved` does |
+
+`SettlementIT.twoOfThreeSign…` now expects "SHARED account" where it expected "YOUR account", since
+[the words were changed](bugs/ways-in-review.md). It injects no fault.
