@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,13 +29,12 @@ import java.util.stream.Stream;
 final class Founding {
     private final Layout layout;
     private final NetworkPlan plan;
-    private final byte[] secret = new byte[KeyFile.BYTES];
+    private final byte[] secret = KeyFile.newSecret();
     private final DemoKeys keys;
 
     Founding(Layout layout, NetworkPlan plan) {
         this.layout = layout;
         this.plan = plan;
-        new SecureRandom().nextBytes(secret);
         keys = new DemoKeys(secret, plan.signing());
     }
 

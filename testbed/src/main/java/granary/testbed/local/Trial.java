@@ -45,7 +45,7 @@ public final class Trial {
     private final NetworkPlan plan;
     private final Launcher launcher;
     private final SortedMap<NodeId, TrialHost> placement = new TreeMap<>();
-    private final byte[] secret = newSecret();
+    private final byte[] secret = KeyFile.newSecret();
     private final DemoMembers members;
     private final DemoKeys nodeKeys;
 
@@ -54,7 +54,7 @@ public final class Trial {
         this.plan = plan;
         this.launcher = launcher;
         members = new DemoMembers(plan, new DemoKeys(secret, plan.signing()));
-        nodeKeys = new DemoKeys(newSecret(), plan.signing());
+        nodeKeys = new DemoKeys(KeyFile.newSecret(), plan.signing());
         Stream.of(Layer.values()).forEach(this::deal);
     }
 
@@ -172,10 +172,5 @@ public final class Trial {
 
     private int ownerOf(TrialHost host) {
         return hosts.indexOf(host) % NetworkPlan.MEMBERS;
-    }
-
-    private static byte[] newSecret() {
-        byte[] secret = KeyFile.newSecret();
-        return secret;
     }
 }
