@@ -34,7 +34,7 @@ final class HonestRoots {
             when from.is(NodeId.execution(signed.signer())) -> check(from, signed.statement());
             case OperatorMessage.Roots roots -> roots.attestations().forEach(signed -> check(from, signed.statement()));
             case ClientMessage.Outcomes outcomes -> check(from, outcomes.seal().attestation());
-            case ClientMessage.Accounts accounts -> check(from, accounts.seal().attestation());
+            case ClientMessage.Reply reply -> check(from, reply.seal().attestation());
             default -> {}
         }
     }
