@@ -15,7 +15,6 @@ import java.io.File;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +40,12 @@ final class Inspection {
     Inspection(Path database, boolean thorough) {
         this.database = database;
         try (var disk = ReadOnlyDisk.open(database)) {
-            FirstRecord.ownerOf(disk)
-                    .ifPresentOrElse(owner -> read(disk, owner, thorough), () -> facts.put("node", null));
+            facts.put("node", null);
+            Map<Integer, String> names =
+                    FirstRecord.ownerOf(disk).map(owner -> read(disk, owner)).orElse(Map.of());
+            if (thorough) {
+                IntStream.range(0, 0xff).forEach(tag -> readTable(disk, tag, names.getOrDefault(tag, "other")));
+            }
         } catch (DiskDamagedException e) {
             damage.add(String.valueOf(e.getMessage()));
         }
@@ -76,7 +79,8 @@ final class Inspection {
         return sizes;
     }
 
-    private void read(Disk disk, FirstRecord.Owner owner, boolean thorough) {
+    /** Returns the names of the owner's tables, by their tags. */
+    private Map<Integer, String> read(Disk disk, FirstRecord.Owner owner) {
         Layer layer = owner.node().layer();
         facts.put("node", owner.node().toString());
         facts.put("layer", layer.toString());
@@ -95,10 +99,7 @@ final class Inspection {
                         : Instant.ofEpochMilli(inventory.timeMillis()).toString());
         inventory.items().forEach(item -> facts.put(item.name(), item.value()));
         readEvidence(new EvidenceLocker(disk));
-        if (thorough) {
-            IntStream.range(0, 0xff)
-                    .forEach(tag -> readTable(disk, tag, inventory.tables().getOrDefault(tag, "other")));
-        }
+        return inventory.tables();
     }
 
     private void readEvidence(EvidenceLocker locker) {
@@ -121,8 +122,7 @@ final class Inspection {
                         name,
                         new Size(page.size(), bytes),
                         (a, b) -> new Size(a.records + b.records, a.bytes + b.bytes));
-                byte[] lastKey = page.getLast().key().array();
-                page = disk.scan(Arrays.copyOf(lastKey, lastKey.length + 1), until, PAGE_RECORDS);
+                page = disk.scan(page.getLast().nextKey(), until, PAGE_RECORDS);
             }
         } catch (DiskDamagedException e) {
             damage.add("in " + name + ": " + e.getMessage());
