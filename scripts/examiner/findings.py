@@ -28,7 +28,9 @@ class Findings:
 
     def show(self):
         for check, count in self.judged.items():
-            verdict = f"{self.wrong[check]:,} WRONG, first: {self.first[check]}" if check in self.wrong else "ok"
+            verdict = "ok" if count else "nothing to judge"
+            if check in self.wrong:
+                verdict = f"{self.wrong[check]:,} WRONG, first: {self.first[check]}"
             print(f"{check:24}{count:>12,}  {verdict}")
         for name, value in self.figures.items():
             print(f"{name}: {value}")
