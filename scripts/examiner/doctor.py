@@ -29,9 +29,14 @@ def on_file(record, kind):
     return next(found for found in record.register if found.kind == kind)
 
 
-@caught_by("has-receipt")
+@caught_by("has-outcome")
 def a_transfer_is_never_answered(record):
     record.transfers.outcome[lone(record)[-1]] = EXPIRED + 1
+
+
+@caught_by("expires-only-if-late")
+def a_timely_transfer_expires(record):
+    record.transfers.outcome[lone(record, NO_FUNDS)[0]] = EXPIRED
 
 
 @caught_by("retry-same-receipt")
@@ -106,8 +111,8 @@ def a_watcher_is_told_another_outcome(record):
 
 
 @caught_by("time-goes-forward", "time-not-ahead")
-def a_block_is_an_hour_ahead(record):
-    record.trades[0].time_ms += 3_600_000
+def a_block_is_three_seconds_ahead(record):
+    record.trades[0].time_ms += 3_000
 
 
 @caught_by("runs-in-its-window")

@@ -53,7 +53,7 @@ def judge_outcomes(record, findings):
             if trade.outcome not in ("expired", "invalid", "refused:conflict", "refused:wrong-key", "refused:unknown-origin"):
                 findings.demand("id-runs-once", users.setdefault((body.origin, body.id), body.hash) == body.hash, body.id.hex())
     for body in {trade.body.hash for trade in record.sent_trades}:
-        findings.demand("has-receipt", body in outcomes, body.hex())
+        findings.demand("has-outcome", body in outcomes, body.hex())
     findings.figures["trades, and settled"] = len(outcomes), len(record.settled_trades())
 
 
@@ -68,13 +68,16 @@ def block_times(record):
 
 
 def judge_clock(record, findings):
+    # The record does not say when time 0 was. Most ids are made from the sender's clock just before they are sent.
+    sent = [trade for trade in record.sent_trades if trade.outcome == "unknown"]
+    zero_ms = np.median([int.from_bytes(trade.body.id[:6], "big") - trade.sent_us // 1000 for trade in sent])
     heights, times = block_times(record)
     findings.demand_all("time-goes-forward", (np.diff(heights) > 0) & (np.diff(times) >= 0), "height", heights)
     for answer in record.trades + record.side_reads():
-        now = record.side.start_time_ms + answer.done_us // 1000
+        now = zero_ms + answer.done_us // 1000
         findings.demand("time-not-ahead", answer.time_ms <= now + AHEAD_MILLIS, answer.height)
     for read in record.side_reads():
-        asked = record.side.start_time_ms + read.sent_us // 1000
+        asked = zero_ms + read.sent_us // 1000
         findings.demand("read-is-fresh", read.time_ms >= asked - FRESH_MILLIS, f"seal {read.height}")
     for feed in record.feeds.values():
         age = feed["time"] - (feed["id_high"] >> 16).astype(np.int64)

@@ -14,8 +14,8 @@ JUNK = ("lie:flood", "lie:bad-encoding", "lie:withhold")
 
 def judge(record, findings):
     rows = record.transfers
-    findings.demand_all("has-receipt", rows.outcome < EXPIRED, "id", rows.id)
-    ran, first_sent = one_outcome(rows, findings)
+    findings.demand_all("has-outcome", rows.outcome <= EXPIRED, "id", rows.id)
+    ran, first_sent = one_outcome(rows, record.run.id_window_ms * 1000, findings)
     judge_places(record, ran, findings)
     judge_time(record, ran, first_sent, findings)
     judge_money(record, ran, findings)
@@ -28,7 +28,7 @@ def starts(*sorted_keys):
     return np.r_[True, np.logical_or.reduce([key[1:] != key[:-1] for key in sorted_keys])]
 
 
-def one_outcome(rows, findings):
+def one_outcome(rows, window_micros, findings):
     """Gives one row for each body that has a place of its own, in the ledger's order, and when it was first sent."""
     places = place(rows.height, rows.position)
     order = np.lexsort((rows.sent_us, rows.amount, rows.payee, rows.payer, rows.id))
@@ -37,17 +37,23 @@ def one_outcome(rows, findings):
     retry, original = order[~is_first], bodies[np.cumsum(is_first) - 1][~is_first]
     same = (rows.outcome[retry] == rows.outcome[original]) & (places[retry] == places[original])
     findings.demand_all("retry-same-receipt", same, "id", rows.id[retry])
-    late = rows.sent_us[retry] - rows.sent_us[original] > 300_000_000
+    late = rows.sent_us[retry] - rows.sent_us[original] > window_micros
     findings.figures["retries after the id window"] = int(late.sum())
 
-    users = bodies[~np.isin(rows.outcome[bodies], (CONFLICT, NO_ORIGIN))]
+    users = bodies[~np.isin(rows.outcome[bodies], (CONFLICT, NO_ORIGIN, EXPIRED))]
     findings.demand_all("id-runs-once", starts(rows.id[users], rows.payer[users]), "id", rows.id[users])
     rivals = bodies[rows.outcome[bodies] == CONFLICT]
     winners = users[np.minimum(np.searchsorted(rows.id[users], rows.id[rivals]), len(users) - 1)]
     beaten = (rows.id[winners] == rows.id[rivals]) & (places[winners] <= places[rivals])
     findings.demand_all("conflict-has-winner", beaten, "id", rows.id[rivals])
 
-    ran = np.setdiff1d(bodies, rivals[places[winners] == places[rivals]], assume_unique=True)
+    # No outage outlasts the window, so only a body that was first sent after it may expire, and only if its id is unused.
+    expired = bodies[rows.outcome[bodies] == EXPIRED]
+    for row in expired:
+        too_late = rows.sent_us[row] - rows.sent_us[rows.id == rows.id[row]].min() > window_micros
+        findings.demand("expires-only-if-late", too_late and rows.id[row] not in rows.id[users], f"id {rows.id[row]}")
+
+    ran = np.setdiff1d(bodies, np.r_[expired, rivals[places[winners] == places[rivals]]], assume_unique=True)
     ran = ran[np.argsort(places[ran], kind="stable")]
     return ran, rows.sent_us[ran]
 
