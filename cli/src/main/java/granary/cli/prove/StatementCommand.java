@@ -105,10 +105,15 @@ public final class StatementCommand implements Callable<Integer> {
         }
         // Only some executors keep the index, so it dials them all from the start.
         var _ = visit.client();
-        return visit.read(timeout.duration(), (client, left) -> client.statement(account, fromMillis, toMillis, left))
+        AccountStatement statement = visit.read(
+                        timeout.duration(), (client, left) -> client.statement(account, fromMillis, toMillis, left))
                 .orElseThrow(() -> new TradeException(TradeException.Reason.UNANSWERED, EntryRows.unserved(ledger)))
                 .orElseThrow(() ->
                         new TradeException(TradeException.Reason.UNKNOWN_ACCOUNT, "there is no account " + account));
+        if (statement.toMillis() < (to == null ? fromMillis : toMillis)) {
+            common.progress("The ledger has not reached the end of that period yet, so the statement stops short.");
+        }
+        return statement;
     }
 
     private void write(Path path, StatementFile file, Genesis genesis) {
