@@ -373,3 +373,20 @@ tests:
               summary: "The register takes over 40% of the heap of a."
               runbook: docs/operations.md#register-outgrows-heap
       - {alertname: GranaryRegisterOutgrowsHeap, eval_time: 29m}
+
+  - name: one hole in an index stays until a rebuild, and another is slowly filled
+    interval: 1m
+    input_series:
+      - {series: 'granary_index_missing_blocks{job="granary", instance="a"}', values: 0x9 70x19 0x9}
+      - {series: 'granary_index_missing_blocks{job="granary", instance="b"}', values: 0x9 900-1x29}
+      - {series: 'granary_index_missing_blocks{job="granary", instance="c"}', values: 0x39}
+    alert_rule_test:
+      - {alertname: GranaryIndexHoleUnfilled, eval_time: 24m}
+      - alertname: GranaryIndexHoleUnfilled
+        eval_time: 29m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, instance: a}
+            exp_annotations:
+              summary: "The index of a has a hole that no other keeper is filling."
+              runbook: docs/operations.md#index-hole-unfilled
+      - {alertname: GranaryIndexHoleUnfilled, eval_time: 39m}

@@ -153,3 +153,12 @@ groups:
         annotations:
           summary: "The register takes over 40% of the heap of {{ $labels.instance }}."
           runbook: docs/operations.md#register-outgrows-heap
+
+      # A hole that peers are filling shrinks. A new one looks stuck for its first five minutes.
+      - alert: GranaryIndexHoleUnfilled
+        expr: granary_index_missing_blocks > 0 and granary_index_missing_blocks >= granary_index_missing_blocks offset 5m
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The index of {{ $labels.instance }} has a hole that no other keeper is filling."
+          runbook: docs/operations.md#index-hole-unfilled
