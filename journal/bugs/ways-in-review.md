@@ -30,8 +30,10 @@ Each test failed before its fix.
 - **A payee's receipt can leave entries out.** Each has its own proof, so its maker can show a credit without a debit of the same
   transaction. `verify` and the console now say so. The cure is to carry the entries on both sides, which changes the format.
 - `receipt --id` takes in any origin's transaction with that id. Every entry shown is true.
-- **4,096 idle connections keep every caller out of the gateway,** token or not (tried: three payments got no answer in 4 s). It
-  takes a program on the machine. A shorter idle timeout would only make it reconnect.
+- **4,096 idle connections kept every caller out of the gateway,** token or not (tried: three payments got no answer in 4 s).
+  Since this review, those idle for a second are closed at the limit (`GatewayTest.idleConnectionsMakeWay…`). Tried once with 4,110 silent
+  connections, on a busy machine: a caller was answered in 1.7 s. What is left: a program
+  on the machine that keeps reconnecting, or keeps its connections busy, can still crowd others out.
 - An offline signer cannot know whether a "renewed" draft's predecessor ran.
 - A drafter can still name an account that is under the victim's key alone, but that the drafter's member can freeze. The
   sentences say whose it is.

@@ -28,6 +28,7 @@ import io.javalin.util.JavalinException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.Server;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,13 +36,14 @@ import org.slf4j.LoggerFactory;
 public final class Gateway implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
     private static final int MAX_CONNECTIONS = 4096;
+    private static final long IDLE_WHEN_FULL_MILLIS = 1000;
     private static final String CONSOLE = "/granary/gateway/console";
 
     private final Journal journal;
     private final ClientRuntime runtime = new ClientRuntime(2);
     private final Javalin server;
 
-    private Gateway(GatewayConfig config, Credentials credentials, GatewayData data) {
+    private Gateway(GatewayConfig config, Credentials credentials, GatewayData data, int maxConnections) {
         journal = data.journal();
         var verifier = new Verifier(credentials.genesis(), Ed25519.SCHEME);
         var client = GranaryClient.connect(runtime, verifier, credentials.member(), credentials.clientKey());
@@ -56,6 +58,7 @@ public final class Gateway implements AutoCloseable {
         var door = new Door(data.token(), config.names(), config.origins());
         server = Javalin.create(javalin -> {
             configure(javalin);
+            javalin.jetty.modifyServer(jetty -> limitConnections(jetty, maxConnections));
             javalin.routes.before(door::inspect);
             routes(services, credentials).forEach(routes -> routes.addTo(javalin.routes, door));
         });
@@ -63,7 +66,11 @@ public final class Gateway implements AutoCloseable {
 
     /** Returns once it listens. Throws a {@link SetupException} if it cannot. */
     public static Gateway start(GatewayConfig config, Credentials credentials) {
-        var gateway = new Gateway(config, credentials, GatewayData.open(config, credentials.genesis()));
+        return start(config, credentials, MAX_CONNECTIONS);
+    }
+
+    static Gateway start(GatewayConfig config, Credentials credentials, int maxConnections) {
+        var gateway = new Gateway(config, credentials, GatewayData.open(config, credentials.genesis()), maxConnections);
         Address listen = config.listen();
         try {
             gateway.server.start(listen.host(), listen.port());
@@ -120,6 +127,13 @@ public final class Gateway implements AutoCloseable {
                 new HistoryRoutes(services, scales));
     }
 
+    /** At the limit, idle connections make way. One whose request is being handled does not count as idle. */
+    private static void limitConnections(Server jetty, int maxConnections) {
+        var limit = new NetworkConnectionLimit(maxConnections, jetty);
+        limit.setEndPointIdleTimeout(IDLE_WHEN_FULL_MILLIS);
+        jetty.addBean(limit);
+    }
+
     private static void configure(JavalinConfig javalin) {
         javalin.startup.showJavalinBanner = false;
         javalin.startup.showOldJavalinVersionWarning = false;
@@ -127,7 +141,6 @@ public final class Gateway implements AutoCloseable {
         javalin.concurrency.useVirtualThreads = true;
         javalin.http.prefer405over404 = true;
         javalin.http.compressionStrategy = CompressionStrategy.NONE;
-        javalin.jetty.modifyServer(jetty -> jetty.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, jetty)));
         javalin.staticFiles.add(files -> {
             files.directory = CONSOLE;
             files.location = Location.CLASSPATH;

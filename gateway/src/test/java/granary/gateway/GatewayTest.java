@@ -34,6 +34,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -188,6 +189,27 @@ class GatewayTest {
     }
 
     @Test
+    void idleConnectionsMakeWayForCallersButAWaitingCallerDoesNot() throws IOException {
+        int maxConnections = 8;
+        gateway.close();
+        gateway = Gateway.start(config, credentials(), maxConnections);
+        var idle = new ArrayList<Socket>();
+        try (Socket waiting = ask("GET /v1/accounts/0?wait=5 HTTP/1.1\r\nHost: localhost")) {
+            while (idle.size() < 3 * maxConnections) {
+                idle.add(ask("GET /v1/errors HTTP/1.1\r\nHost: localhost"));
+                assertThat(status(idle.getLast())).contains("200");
+            }
+
+            assertThat(status(waiting))
+                    .contains(" " + send(request("/v1/accounts/0?wait=1")).statusCode());
+        } finally {
+            for (Socket socket : idle) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
     void aBodyIsBoundedEvenIfItsLengthIsNotDeclared() {
         var endless = HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(new byte[70_000]));
 
@@ -254,11 +276,21 @@ class GatewayTest {
 
     /** Java's own client will not send a false Host. */
     private String statusFor(String head) throws IOException {
-        try (var socket = new Socket("127.0.0.1", gateway.port())) {
-            socket.getOutputStream().write((head + "\r\n\r\n").getBytes(StandardCharsets.US_ASCII));
-            return new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII))
-                    .readLine();
+        try (Socket socket = ask(head)) {
+            return status(socket);
         }
+    }
+
+    /** Its patience is less than the 30 s after which the gateway closes any idle connection. */
+    private Socket ask(String head) throws IOException {
+        var socket = new Socket("127.0.0.1", gateway.port());
+        socket.setSoTimeout(20_000);
+        socket.getOutputStream().write((head + "\r\n\r\n").getBytes(StandardCharsets.US_ASCII));
+        return socket;
+    }
+
+    private static String status(Socket socket) throws IOException {
+        return new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII)).readLine();
     }
 
     private static String code(HttpResponse<String> answer) {
