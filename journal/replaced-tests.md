@@ -125,3 +125,18 @@ The first two were changed before they were ever committed, so only their presen
 
 `SettlementIT.twoOfThreeSign…` now expects "SHARED account" where it expected "YOUR account", since
 [the words were changed](bugs/ways-in-review.md). It injects no fault.
+
+## The final register, judged at its own height
+
+`TradeReplay.checkEnd` compared the final register with the newest state that the replay knew. Feeds are followed after the register
+is read, so a hold that expired in between was reported as lost. It now compares at the register's height.
+
+Read by somebody who did not write it: **the old check was wrong, and the new one is as strict.** Above the register, only a trade or
+the sweep of holds can change a record. Any trade placed there is now a violation by itself, even a refused one, which the old check let
+pass. So only later sweeps are excused, and a hold that is wrong at the register's own height still fails.
+`SideRecordTest.finalRegisterMayBeOlderThanAFeedButNotThanATrade` pins both sides.
+
+- One gap was in both forms, and this reading closed it. The keys to compare came from the newest state, so a register that lacked a
+  hold would pass if that hold was forgotten just afterwards. They now come from the register's height too.
+- One false alarm is left in both forms. If the bench's patience runs out, a trade still in flight can be answered above the register,
+  and is then reported. The record does not say when the register was read, so the check stays on the strict side.

@@ -4,10 +4,12 @@ import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.runtime.SetupException;
 import granary.testbed.history.HistoryChecker;
+import granary.testbed.history.Judgement;
 import granary.testbed.history.Violation;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,14 +28,24 @@ public final class CheckCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        List<String> violations = judge().stream().map(Violation::toString).toList();
+        Judgement judgement = judge();
+        List<String> violations =
+                judgement.violations().stream().map(Violation::toString).toList();
+        var lines = new ArrayList<>(violations.isEmpty() ? List.of("The record breaks no promise.") : violations);
+        judgement.notJudged().forEach(skipped -> lines.add("NOT JUDGED: " + skipped));
         common.print(
-                new TreeMap<>(Map.of("violations", violations.size(), "violation_details", violations)),
-                violations.isEmpty() ? "The record breaks no promise." : String.join("\n", violations));
+                new TreeMap<>(Map.of(
+                        "violations",
+                        violations.size(),
+                        "violation_details",
+                        violations,
+                        "not_judged",
+                        judgement.notJudged())),
+                String.join("\n", lines));
         return violations.isEmpty() ? ExitCode.DONE : ExitCode.REFUSED;
     }
 
-    private List<Violation> judge() {
+    private Judgement judge() {
         try {
             return HistoryChecker.check(folder);
         } catch (NoSuchFileException e) {

@@ -9,6 +9,7 @@ import granary.testbed.bench.report.RecordFiles;
 import granary.testbed.bench.report.RunRecord;
 import granary.testbed.bench.report.Summary;
 import granary.testbed.history.HistoryChecker;
+import granary.testbed.history.Judgement;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,8 +108,9 @@ public final class Bench {
         progress.accept("writing and checking the record");
         RecordFiles.write(record, options.out());
         List<String> violations = new ArrayList<>(Objects.requireNonNull(run).violations());
-        HistoryChecker.check(options.out()).forEach(violation -> violations.add(violation.toString()));
-        var summary = new Summary(record, violations);
+        Judgement judgement = HistoryChecker.check(options.out());
+        judgement.violations().forEach(violation -> violations.add(violation.toString()));
+        var summary = new Summary(record, violations, judgement.notJudged());
         RecordFiles.write(summary, options.out());
         return summary;
     }

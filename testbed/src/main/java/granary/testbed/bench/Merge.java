@@ -16,6 +16,7 @@ import granary.testbed.bench.report.RecordFiles;
 import granary.testbed.bench.report.RunRecord;
 import granary.testbed.bench.report.Summary;
 import granary.testbed.history.HistoryChecker;
+import granary.testbed.history.Judgement;
 import granary.testbed.local.LocalNetwork;
 import granary.testbed.local.NetworkPlan;
 import java.io.IOException;
@@ -66,9 +67,10 @@ public final class Merge {
         RecordFiles.write(record(), out);
         progress.accept("checking the record");
         List<String> violations = witnessed();
-        HistoryChecker.check(out).forEach(violation -> violations.add(violation.toString()));
+        Judgement judgement = HistoryChecker.check(out);
+        judgement.violations().forEach(violation -> violations.add(violation.toString()));
         progress.accept("summing up");
-        var summary = new Summary(record(), violations);
+        var summary = new Summary(record(), violations, judgement.notJudged());
         RecordFiles.write(summary, out);
         return summary;
     }
@@ -140,7 +142,7 @@ public final class Merge {
                 witness.report("share " + share.share() + " read other starting balances than the first");
             }
         }
-        witness.seeSignedRoots(roots(), ExecutedFault.liarsAmong(faults));
+        witness.seeSignedRoots(roots(), ExecutedFault.falseSignersAmong(faults));
         return new ArrayList<>(witness.violations());
     }
 

@@ -90,7 +90,8 @@ final class Run {
         meter.begin();
         RunRecord record = perform(start, RunClock.startingNow());
         witness.seeSignedRoots(
-                record.end().roots(), ExecutedFault.liarsAmong(record.end().faults()));
+                record.end().roots(),
+                ExecutedFault.falseSignersAmong(record.end().faults()));
         return record;
     }
 

@@ -11,6 +11,7 @@ final class Findings {
     static final int KEPT_FOR_EACH_PROMISE = 10;
 
     private final List<Violation> kept = new ArrayList<>();
+    private final List<String> notJudged = new ArrayList<>();
     private final Map<Promise, Long> counts = new EnumMap<>(Promise.class);
 
     void add(Promise promise, Supplier<String> detail) {
@@ -19,13 +20,17 @@ final class Findings {
         }
     }
 
-    List<Violation> toList() {
+    void skip(Promise promise, String reason) {
+        notJudged.add(promise + ": " + reason);
+    }
+
+    Judgement judgement() {
         var all = new ArrayList<>(kept);
         counts.forEach((promise, count) -> {
             if (count > KEPT_FOR_EACH_PROMISE) {
                 all.add(new Violation(promise, "and " + (count - KEPT_FOR_EACH_PROMISE) + " more"));
             }
         });
-        return List.copyOf(all);
+        return new Judgement(List.copyOf(all), List.copyOf(notJudged));
     }
 }

@@ -2,18 +2,13 @@ package granary.testbed.history;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 
 /** Checks the record that the benchmark left in a folder against every promise that such a record can show. */
 public final class HistoryChecker {
     private HistoryChecker() {}
 
-    /**
-     * Returns the first few violations of each promise, and nothing if all were kept.
-     *
-     * @throws IOException if a file is missing or malformed
-     */
-    public static List<Violation> check(Path outDir) throws IOException {
+    /** Throws if a file is missing or malformed. */
+    public static Judgement check(Path outDir) throws IOException {
         var history = new History(outDir);
         var findings = new Findings();
         OneOutcome.check(history, findings);
@@ -27,7 +22,7 @@ public final class HistoryChecker {
         SameRoots.check(outDir, history.setting, findings);
         NoQuorumNoSave.check(history, findings);
         SideRecord.in(outDir, history.setting).ifPresent(side -> check(history, side, findings));
-        return findings.toList();
+        return findings.judgement();
     }
 
     private static void check(History history, SideRecord side, Findings findings) {

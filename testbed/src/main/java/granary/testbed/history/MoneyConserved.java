@@ -12,6 +12,9 @@ final class MoneyConserved {
     private MoneyConserved() {}
 
     static void check(Setting setting, Findings findings) {
+        if (setting.closing().isEmpty()) {
+            findings.skip(Promise.MONEY_CONSERVED, "the final balances could not be read");
+        }
         setting.closing().ifPresent(closing -> {
             BigInteger before = units(setting.opening(), setting.accounts());
             BigInteger after = units(closing, setting.accounts());

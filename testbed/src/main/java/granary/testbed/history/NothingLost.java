@@ -48,6 +48,7 @@ final class NothingLost {
                 .filter(row -> Replay.canMoveMoney(history, row))
                 .toArray();
         if (history.setting.closing().isEmpty()) {
+            findings.skip(Promise.NOTHING_LOST, "the final balances could not be read");
             return inDoubt;
         }
         Setting.Snapshot closing = history.setting.closing().get();

@@ -9,13 +9,15 @@ import java.util.stream.Collectors;
 
 /**
  * Honest executors sign one root for each height, all the same, and the final balances were proven under it. A node
- * that was killed, wiped or rolled back is honest. One that was told to lie at any time is not.
+ * that was killed, wiped or rolled back is honest. So is one that told some other lie: only one that was told to
+ * sign false roots, at any time, is excused.
  */
 final class SameRoots {
     private final Setting setting;
     private final Findings findings;
     private final Set<String> liars;
     private final NavigableMap<Long, Signed> honest = new TreeMap<>();
+    private boolean isAnyRootSigned;
     private boolean isClosingRootSigned;
 
     private record Signed(String node, long height, String root) {
@@ -29,7 +31,7 @@ final class SameRoots {
         this.setting = setting;
         this.findings = findings;
         liars = setting.faults().stream()
-                .filter(Setting.Fault::isLie)
+                .filter(Setting.Fault::falsifiesRoots)
                 .flatMap(fault -> fault.nodes().stream())
                 .collect(Collectors.toSet());
     }
@@ -38,10 +40,11 @@ final class SameRoots {
         var check = new SameRoots(setting, findings);
         new Table(folder.resolve("roots.csv"), "node,height,state_root")
                 .forEachRow(line -> check.see(new Signed(line.text(0), line.number(1), line.text(2))));
-        setting.closing().ifPresent(closing -> check.judgeClosingRoot(closing.height()));
+        check.judgeEnd();
     }
 
     private void see(Signed signed) {
+        isAnyRootSigned = true;
         isClosingRootSigned |= signed.root().equals(setting.closingRoot());
         if (liars.contains(signed.node())) {
             return;
@@ -49,6 +52,17 @@ final class SameRoots {
         Signed first = honest.computeIfAbsent(signed.height(), _ -> signed);
         if (!first.root().equals(signed.root())) {
             findings.add(Promise.SAME_ROOTS, () -> first + ", but " + signed);
+        }
+    }
+
+    /** Executors that gave the final balances were answering, so a record with no root at all is then a broken one. */
+    private void judgeEnd() {
+        if (!isAnyRootSigned && setting.closing().isPresent()) {
+            findings.add(Promise.SAME_ROOTS, () -> "the final balances were read, but roots.csv has no root at all");
+        } else if (honest.isEmpty()) {
+            findings.skip(Promise.SAME_ROOTS, "no honest executor said what it had signed");
+        } else {
+            setting.closing().ifPresent(closing -> judgeClosingRoot(closing.height()));
         }
     }
 
@@ -63,6 +77,8 @@ final class SameRoots {
                     Promise.SAME_ROOTS,
                     () -> "the final balances are under %s, which no honest executor signed at height %d"
                             .formatted(setting.closingRoot(), height));
+        } else if (there == null) {
+            findings.skip(Promise.SAME_ROOTS, "the final root, since no honest executor gave one for height " + height);
         }
     }
 }

@@ -47,6 +47,10 @@ record Setting(
         boolean isLie() {
             return action.startsWith("lie:");
         }
+
+        boolean falsifiesRoots() {
+            return action.equals("lie:false-root");
+        }
     }
 
     static Setting of(Path folder) throws IOException {

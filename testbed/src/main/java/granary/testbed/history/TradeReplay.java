@@ -45,9 +45,24 @@ final class TradeReplay {
         run();
         if (order.horizon == Table.NONE) {
             order.answers.stream().filter(trade -> !trade.hasOwnPlace()).forEach(this::checkNeverRan);
+        } else {
+            reportHorizon();
         }
         side.lookups.forEach(this::checkLookup);
         setting.closing().filter(closing -> closing.height() <= order.horizon).ifPresent(this::checkEnd);
+    }
+
+    private void reportHorizon() {
+        String cause = "since an unanswered trade may have run above height " + order.horizon;
+        findings.skip(Promise.RIGHT_VERDICT, "later trades, " + cause);
+        findings.skip(Promise.RIGHT_READ, "later reads of the register, " + cause);
+        findings.skip(Promise.RIGHT_FEED, "later entries, " + cause);
+        findings.skip(Promise.ID_USED_ONCE, "trades that got no place, " + cause);
+        if (setting.closing()
+                .filter(closing -> closing.height() > order.horizon)
+                .isPresent()) {
+            findings.skip(Promise.NOTHING_LOST, "the final register, " + cause);
+        }
     }
 
     private void gatherBlocks() {
@@ -120,7 +135,7 @@ final class TradeReplay {
                 .filter(trade -> trade.hasOwnPlace() && trade.call().height() > closing.height())
                 .forEach(trade -> findings.add(Promise.NOTHING_LOST, () -> trade + " lies above the final register"));
         var keys = new LinkedHashSet<>(closing.register().records().keySet());
-        records.all(Table.NONE).forEach(record -> keys.add(record.key()));
+        records.all(closing.height()).forEach(record -> keys.add(record.key()));
         for (RecordKey key : keys) {
             Optional<Filed> found =
                     Optional.ofNullable(closing.register().records().get(key)).flatMap(this::comparable);

@@ -79,7 +79,8 @@ class HistoryCheckerTest {
 
     @Test
     void goodRecordPasses() throws IOException {
-        assertThat(HistoryChecker.check(folder)).isEmpty();
+        assertThat(HistoryChecker.check(folder).violations()).isEmpty();
+        assertThat(notJudged()).isEmpty();
     }
 
     @Test
@@ -93,7 +94,7 @@ class HistoryCheckerTest {
                             : line.replaceFirst("(,[^,]*){4}$", ",,unknown,,"))
                     .collect(Collectors.joining("\n"));
             write("transfers.csv", record);
-            assertThat(HistoryChecker.check(folder)).as(record).isEmpty();
+            assertThat(HistoryChecker.check(folder).violations()).as(record).isEmpty();
         }
     }
 
@@ -261,6 +262,36 @@ class HistoryCheckerTest {
         assertThat(broken()).containsExactly(SAME_ROOTS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"stale-read", "bad-snapshot", "false-entries"})
+    void noOtherLieExcusesAFalseRoot(String lie) throws IOException {
+        edit("run.json", "false-root", lie);
+        assertThat(broken()).containsExactly(SAME_ROOTS);
+    }
+
+    @Test
+    void finalBalancesButNoRootAtAll() throws IOException {
+        write("roots.csv", "node,height,state_root\n");
+        assertThat(broken()).containsExactly(SAME_ROOTS);
+    }
+
+    @Test
+    void rootsThatStopShortAreSaidToProveNothingOfTheEnd() throws IOException {
+        edit("roots.csv", "execution:0,9,ee\n", "");
+        assertThat(broken()).isEmpty();
+        assertThat(notJudged()).singleElement().asString().startsWith("same-roots: the final root");
+    }
+
+    @Test
+    void whatNeedsAnswersThatNeverCameIsSaidToBeUnjudged() throws IOException {
+        edit("run.json", "\"balances_height\": 9", "\"balances_height\": null");
+        write("roots.csv", "node,height,state_root\n");
+        assertThat(broken()).isEmpty();
+        assertThat(notJudged())
+                .map(skipped -> skipped.substring(0, skipped.indexOf(':')))
+                .containsExactly("nothing-lost", "money-conserved", "same-roots");
+    }
+
     @Test
     void balancesUnderALiarsRoot() throws IOException {
         append("roots.csv", "execution:2,9,bad\n");
@@ -293,7 +324,7 @@ class HistoryCheckerTest {
     @Test
     void floodOfViolationsIsCounted() throws IOException {
         append("reads.csv", "0,0,150,160,5,41\n".repeat(Findings.KEPT_FOR_EACH_PROMISE + 7));
-        assertThat(HistoryChecker.check(folder))
+        assertThat(HistoryChecker.check(folder).violations())
                 .hasSize(Findings.KEPT_FOR_EACH_PROMISE + 1)
                 .endsWith(new Violation(RIGHT_READ, "and 7 more"));
     }
@@ -305,10 +336,14 @@ class HistoryCheckerTest {
     }
 
     private List<Promise> broken() throws IOException {
-        return HistoryChecker.check(folder).stream()
+        return HistoryChecker.check(folder).violations().stream()
                 .map(Violation::promise)
                 .distinct()
                 .toList();
+    }
+
+    private List<String> notJudged() throws IOException {
+        return HistoryChecker.check(folder).notJudged();
     }
 
     private void pause(String layer, int from, int to, long untilMicros) throws IOException {

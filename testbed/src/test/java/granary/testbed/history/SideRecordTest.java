@@ -132,15 +132,20 @@ class SideRecordTest {
 
     @Test
     void goodRecordPasses() throws IOException {
-        assertThat(HistoryChecker.check(folder)).isEmpty();
+        assertThat(HistoryChecker.check(folder).violations()).isEmpty();
+        assertThat(HistoryChecker.check(folder).notJudged()).isEmpty();
     }
 
     @Test
     void goodRecordPassesThoughATradeOrATransferWasNeverAnswered() throws IOException {
         edit("transfers.csv", "210,settled,2,0", ",unknown,,");
-        assertThat(HistoryChecker.check(folder)).isEmpty();
+        assertThat(HistoryChecker.check(folder).violations()).isEmpty();
         edit("trades.csv", ",3,3000,settled,0,true,", NO_PLACE);
-        assertThat(HistoryChecker.check(folder)).isEmpty();
+        assertThat(HistoryChecker.check(folder).violations()).isEmpty();
+        assertThat(HistoryChecker.check(folder).notJudged())
+                .allMatch(skipped -> skipped.endsWith("above height 2"))
+                .anyMatch(skipped -> skipped.startsWith("right-verdict"))
+                .anyMatch(skipped -> skipped.startsWith("nothing-lost"));
     }
 
     @ParameterizedTest(name = "{0}")
@@ -248,7 +253,7 @@ class SideRecordTest {
     }
 
     private Set<Promise> broken() throws IOException {
-        return HistoryChecker.check(folder).stream()
+        return HistoryChecker.check(folder).violations().stream()
                 .map(found -> found.promise())
                 .collect(Collectors.toCollection(TreeSet::new));
     }

@@ -69,7 +69,7 @@ class UsedNetworkTest {
 
     @Test
     void goodRecordPasses() throws IOException {
-        assertThat(HistoryChecker.check(folder)).isEmpty();
+        assertThat(HistoryChecker.check(folder).violations()).isEmpty();
     }
 
     @ParameterizedTest
@@ -84,7 +84,7 @@ class UsedNetworkTest {
     })
     void anotherOutcomeIsWrong(String good, String bad) throws IOException {
         write("transfers.csv", Files.readString(folder.resolve("transfers.csv")).replace(good, bad));
-        assertThat(HistoryChecker.check(folder))
+        assertThat(HistoryChecker.check(folder).violations())
                 .extracting(found -> found.promise())
                 .containsOnly(Promise.RIGHT_VERDICT);
     }
@@ -92,7 +92,7 @@ class UsedNetworkTest {
     @Test
     void paymentToAnOpenedAccountMustArrive() throws IOException {
         writeRegister("register.csv", 190, 10, 0, 0);
-        assertThat(HistoryChecker.check(folder))
+        assertThat(HistoryChecker.check(folder).violations())
                 .extracting(found -> found.promise())
                 .containsOnly(Promise.NOTHING_LOST, Promise.MONEY_CONSERVED);
     }

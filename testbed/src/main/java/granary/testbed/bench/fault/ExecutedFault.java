@@ -1,6 +1,7 @@
 package granary.testbed.bench.fault;
 
 import granary.protocol.genesis.NodeId;
+import granary.testbed.liar.Lie;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -16,9 +17,9 @@ public record ExecutedFault(
         long struckMicros,
         long releasedMicros,
         long endMicros) {
-    public static Set<NodeId> liarsAmong(List<ExecutedFault> faults) {
+    public static Set<NodeId> falseSignersAmong(List<ExecutedFault> faults) {
         return faults.stream()
-                .filter(fault -> fault.planned().action() instanceof Lying)
+                .filter(fault -> fault.planned().action() instanceof Lying lying && lying.lie() == Lie.FALSE_ROOT)
                 .flatMap(fault -> fault.nodes().stream())
                 .collect(Collectors.toSet());
     }

@@ -61,8 +61,8 @@ public final class HtmlReport {
     private String heading() {
         Genesis genesis = run.genesis();
         String verdict = summary.violations().isEmpty()
-                ? "<p class='verdict good'>No violation" + (summary.hasBalances() ? "" : ", but no final balances")
-                        + "</p>"
+                ? "<p class='verdict good'>No violation"
+                        + (summary.notJudged().isEmpty() ? "" : ", but not all was judged") + "</p>"
                 : "<p class='verdict bad'>" + summary.violations().size() + " violations</p>";
         return String.format(
                 Locale.ROOT,
@@ -105,12 +105,16 @@ public final class HtmlReport {
     }
 
     private String violations() {
-        return summary.violations().isEmpty()
+        return listed("Violations", summary.violations()) + listed("Not judged", summary.notJudged());
+    }
+
+    private String listed(String title, List<String> items) {
+        return items.isEmpty()
                 ? ""
                 : wide(
-                        "Violations",
-                        summary.violations().stream()
-                                .map(violation -> "<li>" + Units.escaped(violation))
+                        title,
+                        items.stream()
+                                .map(item -> "<li>" + Units.escaped(item))
                                 .collect(Collectors.joining("", "<ol>", "</ol>")));
     }
 

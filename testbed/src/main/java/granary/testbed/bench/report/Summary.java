@@ -26,6 +26,7 @@ public final class Summary {
 
     private final RunRecord run;
     private final List<String> violations;
+    private final List<String> notJudged;
     private final Usage usage;
     private final Statistics statistics;
     private final Latencies latencies;
@@ -38,9 +39,10 @@ public final class Summary {
     /** How often liars told a lie, and how often others blamed somebody for what that lie does. */
     record LieCount(String name, long told, long caught) {}
 
-    public Summary(RunRecord run, List<String> violations) {
+    public Summary(RunRecord run, List<String> violations, List<String> notJudged) {
         this.run = run;
         this.violations = List.copyOf(violations);
+        this.notJudged = List.copyOf(notJudged);
         RunRecord.Measured measured = run.measured();
         usage = measured.usage();
         statistics = new Statistics(measured.transfers(), measured.loadMicros());
@@ -120,12 +122,14 @@ public final class Summary {
         if (!run.end().notReady().isEmpty()) {
             lines.add("Dead or not ready at the end: " + run.end().notReady());
         }
-        if (!hasBalances()) {
-            lines.add("The final balances could not be read, so they were not checked.");
-        }
+        notJudged.forEach(skipped -> lines.add("NOT JUDGED: " + skipped));
         lines.add(violations.isEmpty() ? "No violation." : violations.size() + " VIOLATIONS:");
         violations.stream().limit(MAX_VIOLATIONS_SHOWN).forEach(violation -> lines.add("  " + violation));
         return String.join("\n", lines);
+    }
+
+    List<String> notJudged() {
+        return notJudged;
     }
 
     RunRecord run() {
@@ -205,6 +209,7 @@ public final class Summary {
         byLayer(json.putObject("max_rss_bytes"), layer -> usage.largest(layer, Usage.Party::maxRssBytes));
         json.put("violations", violations.size());
         violations.forEach(json.putArray("violation_details")::add);
+        notJudged.forEach(json.putArray("not_judged")::add);
     }
 
     private void addTransfers(ObjectNode json) {
