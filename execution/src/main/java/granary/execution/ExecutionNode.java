@@ -298,6 +298,11 @@ public final class ExecutionNode implements NodeMachine {
         }
 
         @Override
+        public boolean isAtTip() {
+            return replica != null && replica.isAtTip();
+        }
+
+        @Override
         public int peersKeepingUp() {
             return attestor.peersKeepingUp();
         }

@@ -25,6 +25,9 @@ public final class Learner {
 
         long tipHeight();
 
+        /** Whether it answers clients, which it does from somewhat behind too. */
+        boolean isAtTip();
+
         int peersKeepingUp();
 
         /** Stops the ledger, makes a change to the checkpoint that calls back when durable, and starts from that. */
@@ -143,7 +146,8 @@ public final class Learner {
                     new Wanted.Head(),
                     answer -> SnapshotDownload.Offer.check(identity.verifier(), answer),
                     survey.offers::add);
-        } else if (!archive.gap().isClosed() && isNearTip()) {
+        } else if (!archive.gap().isClosed() && (isNearTip() || pupil.isAtTip())) {
+            // One that only just keeps pace may never come nearer, and counts as faulty until this is done.
             enter(new Refilling());
             refill(archive.blocks().frontier(archive.gap().heldFrom() - 1));
         } else if (index.held().missing() > 0 && isNearTip()) {

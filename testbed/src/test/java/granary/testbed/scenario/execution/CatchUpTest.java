@@ -111,6 +111,25 @@ class CatchUpTest {
     }
 
     @Test
+    void nodeThatKeepsPaceSomeBlocksBehindStillGetsItsOlderResults() {
+        runUnderLoad(LONG_HISTORY_MILLIS);
+        world.links().rewrite(envelope -> {
+            if (envelope.to().equals(learner) && envelope.message() instanceof StorageMessage.Pieces) {
+                world.after(5 * ExecutionLayer.BLOCK_MILLIS, () -> world.links().inject(envelope));
+                return null;
+            }
+            return envelope.message();
+        });
+
+        learner.wipe();
+        layer.awaitState(learner, NodeStatus.State.READY);
+
+        assertThat(learner.monitor().figure("snapshot.adopted")).isPositive();
+        assertThat(learner.monitor().figure("lag_blocks")).isGreaterThan(2);
+        assertThat(client.receiptFrom(learner, ancient).height()).isEqualTo(ancientHeight);
+    }
+
+    @Test
     void peersServeOneHeightAlthoughTheyHaveRunPastIt() {
         runUnderLoad(10_000);
         layer.setLoad(50);
