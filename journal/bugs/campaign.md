@@ -36,3 +36,18 @@ Four parts were repeated once on 009d788, beside two runs of the test suite, and
 
 With a third of every layer failing together, the p99 was 1.6 s killed, 2.2 s paused, 1.8 s forging and 6.0 s withholding.
 After `kill-everything` the network took 88 s to be whole.
+
+## At 15,000 a second
+
+**A wiped executor that kept pace, but some way behind, never became ready.** Found by reading the logs of a `wipe-execution` that took
+328 s, in [the examination](../../docs/examination.md). The part passed, and no answer was wrong.
+
+- **Symptom.** `execution:12` said "lacks the results of 784 older blocks" from 100 s after its restart until 319 s. Its counters showed
+  no request to a peer. Two that were wiped with it had refilled in 9 s each.
+- **Cause.** Two thresholds. An executor counts as at the tip within 128 blocks, but `Learner` began a refill only within 64, so that
+  signing current roots would come first. This one stayed 65 to 85 behind. The simulator's nodes always closed their lag.
+- **Fix.** It also refills whenever it is at the tip. `CatchUpTest.nodeThatKeepsPaceSomeBlocksBehindStillGetsItsOlderResults` delays its
+  pieces by five blocks, and never saw it ready before the fix.
+- **Still open: why it lagged.** Both laggards kept the index, which stood about 63 blocks behind their ledgers, near where running waits for it.
+  `EntryIndex` makes and writes one slice at a time, with four changes of thread for each, and the load average was near 200. We think that is the
+  limit, and have not measured it. Filling the index's holes still waits for a lag of 64 or less.
