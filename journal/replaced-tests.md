@@ -140,3 +140,17 @@ pass. So only later sweeps are excused, and a hold that is wrong at the register
   hold would pass if that hold was forgotten just afterwards. They now come from the register's height too.
 - One false alarm is left in both forms. If the bench's patience runs out, a trade still in flight can be answered above the register,
   and is then reported. The record does not say when the register was read, so the check stays on the strict side.
+
+## The examination's changes, and two to the history checker
+
+Judged by reading, by somebody who wrote none of them. No test was run for this.
+
+| Change | Verdict |
+|---|---|
+| An executor refills whenever it is at the tip (`0d9c9a7`) | **Safe and right.** It changes only when a refill starts: one that had started already went on at such a lag. Every chunk is checked as before, a snapshot still comes first, and `ready` still needs the gap closed. Holes in the index still wait for the smaller lag |
+| Its case in `CatchUpTest` | **It can fail.** There the old rule wanted a lag of 2 or less, and pieces come 5 blocks late, so the wait for `ready` would run out. It asserts the snapshot, the lag and an old receipt. No planted bug names it |
+| *nothing-unasked* excuses a liar's junk | **The old check was wrong, but the new one is looser than it need be.** A disperser that withholds or floods does get its own junk run. But `bad-encoding` is excused too, whose batches must run as empty, and so is a holder's `withhold`, which cuts no junk but has the same name in the record. In all, 46% of the places in `lies` and 13% in `storms` went unjudged by this check. Balances and verdicts were judged throughout. The first form was never committed |
+| *expires-only-if-late*, where no transfer could expire | **The old check was wrong, and the new one is as strict as the promise.** The body must be first sent over a window after its id was, and the id must be unused. Any other expiry still fails, and has a forgery |
+| *time-not-ahead* takes time 0 from the ids | **The old check was wrong, and the new one is as strict.** `start_time_ms` is the starting seal's time. The new origin comes from the clients' clock, and owes nothing to the ledger: in the short campaign's record four ids in five agree on it within 1 ms. The limit is still 1 s, and the forgery is now 3 s, not an hour. *read-is-fresh* became stricter by the same shift |
+| `TradeReplay.checkEnd` takes its keys at the register's height | **Right, and stricter.** A key that exists only later was absent on both sides, or is among the register's own keys. One that is forgotten later is now compared. No test pins that case |
+| `SameRoots` excuses only `false-root` | **Stricter, and it can fail** (`noOtherLieExcusesAFalseRoot`, `finalBalancesButNoRootAtAll`). Nothing that failed before passes now. What used to pass in silence for lack of roots now fails, or is reported as not judged |
