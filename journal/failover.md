@@ -1,7 +1,7 @@
 # The wait while machines fail
 
 The target: at 15,000 a second, 10 orderers, 19 storage nodes and 4 executors fail at once, the leader and the preferred
-dispersers among them, and the worst p99 stays within 2 s. **Crashes and pauses now meet it in short trials. Two lies do not.**
+dispersers among them, and the worst p99 stays within 2 s. **Crashes and pauses meet it. Two mixes of lies do not.**
 
 Figures from real processes are single trials, with faults of 8 to 22 s, on one machine that builds were using too. Other
 layers were being made faster between trials, so a row's gain is not all its own. "Worst second" is the highest p99, over all
@@ -102,16 +102,44 @@ of the clients, showed four separate things.
 | Orderers nullified a known equivocator's view, but still voted to notarize its block. With the liars' votes, one of its two blocks got through, and the half that had the other had to fetch it first: 34 requests a node in 10 s | Such a leader's block gets no vote |
 | A client waited 150 ms for other executors, although it had asked them long before | It waits one tick |
 
-With the machine to itself, a short trial after the first two changes gave 2.6 s in the worst second, and after the third 1.9 s.
-[Performance](../docs/performance.md) has the full-length runs with all four.
+With the machine to itself, a short trial after the first two changes gave 2.6 s in the worst second, and after the third 1.9 s. We took
+that for the cure, and it was luck. With all four, the full-length row gave **4,072 ms** and a shorter run 2,807 ms. Timed alternately on a
+slower machine, with the lies held for 15 s, the four changes are worth little:
+
+| | Worst p99, ms | p99 of all, ms | Median, ms |
+|---|---:|---:|---:|
+| Before, 3543c86 | 4,162 / 3,332 / 3,429 | 3,515 / 2,855 / 2,848 | 745 / 539 / 605 |
+| After, 0d9c9a7 | 3,351 / 3,267 / 3,093 | 2,421 / 2,433 / 2,665 | 572 / 326 / 532 |
 
 **Tried and taken back:** judging a parcel by how quick saving was when it was sent, so that a fault's own slowness could not excuse it.
 Under overload that convicts honest dispersers, as `FailOverTest.resultsThatComeSlowerThanTheLoadAreNotAskedForAgain` showed at once.
 **Rejected on paper:** moving after a fixed 600 ms, whatever the ledger shows. Every stall of ordering would then send all members to
 four cold stand-ins.
 
+## The bottleneck is the processors
+
+Only then did we sample the whole machine through the moment of the lies, which should have come first. In cores, of 32:
+
+| | Just before | 1 s in | 25 s in |
+|---|---:|---:|---:|
+| Storage, without compilers | 3.7 | 7.5 | 13.0 |
+| Ordering, the same | 2.8 | 5.8 | 6.1 |
+| Executors' and clients' optimising compilers | 1.2 | 7.4 | 0.6 |
+| Idle | 17.9 | 2.9 | 4.7 |
+
+The machine is full within a second, and every stage then takes several times as long. Finding the fault takes one slow round, and
+saving at a stand-in another. Three things fill it:
+
+- **The liars' own batches.** Nineteen cut two a second each, within their quota, and a thin batch costs all layers as much as a full one.
+- **Compilers.** Executors and clients take paths that they never have, and we suppose that this throws away their optimised code.
+- **Healing,** from about 25 s on. Each of those batches leaves 20 honest nodes without a piece. The median wait then stays near
+  800 ms until the lies end.
+
+With ten orderers lying, a quorum often needs all 21 honest ones, so it also waits for the one that the scheduler served last.
+
 ## What is left
 
-Under the two lies that miss, finding the fault takes about a second, and so does the next try, because ordering then needs 250 to
-900 ms for each certificate. Faults of a whole minute, `isolate` and `bad-encoding` were not tried on real processes with this code.
-If all four stand-ins lie as well, the next dispersers have no claim, and may get one batch a second.
+Not yet tried: holding dispersers without a claim to one batch a second while the stand-ins serve; putting off the healing of gaps
+while the machine is short of time; and rehearsing the paths of a failure before one comes. Flooders with slow leaders took 2.4 s in
+one short trial, and have not been timed since. If all four stand-ins lie as well, the next dispersers have no claim, and may get one
+batch a second.

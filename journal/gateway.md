@@ -62,7 +62,8 @@ freshly started gateway. Payers are drawn at random and have a key each, so few 
 
 Each is one run, and the first two last only 11 s. The last is the worst case, in which nearly every transfer needs a
 verified read of a payer never seen before, and it **missed 5,000** on that machine. Reading founding accounts by ranges
-would be the next thing to try.
+would be the next thing to try. A repeat with the machine alone, of 150,000 transfers, was stopped after 110 s with no result; the
+script reads every balance that it touches, before and after.
 
 In the first run the gateway used 85 s of processor time, its start and 20,000 balance reads included, and 490 MB. Of
 the 92 processor seconds that the network's 13 processes took for `up` on two cores, the gateway's were 7.

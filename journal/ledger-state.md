@@ -88,3 +88,8 @@ machine. [The third review](bugs/third-review.md) has the options, and what is l
   numbers, would have shared ids or been paid twice. They now have a table of wider rows. Found by reading, before any ran.
 - Members choose account numbers and ids, so they could make Java's hash codes collide. The overlay's keys are comparable, which bounds
   that.
+
+## The whole network, before and after
+
+At 40,000 plain transfers a second, timed alternately, a million cost 460 CPU-seconds before and 470 after (medians of three), and the
+median wait was 164 and 162 ms. The executors' share rose by 5%. [Performance](../docs/performance.md#timed-alternately) has each run.

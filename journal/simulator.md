@@ -109,6 +109,8 @@ about four minutes. Sizes are small / between / full.
 | 5 | ff1178d, with plain pieces sent unasked | 120,000 from 7,000,000 | 104,550 / 14,864 / 586 | none |
 | 6 | f6ca00b, after the second tuning | 8,000 from each 10,000 from 20,700,000: 96,000 | 76,619 / 10,935 / 446, and one range whose count was lost | seven |
 | 7 | cb2ce17 | 120,000 from 21,820,000 | 614 at full size | none |
+| 8 | ad70c0b or just after, with trading | 2,000 from each 100,000 from 7,000,000: 16,000 | 72 at full size | none |
+| 9 | f0959e0 | 8,000 from each 100,000 from 8,000,000: 64,000 | 370 at full size | none |
 
 Five of the sixth's failures were one real bug, [healing that never caught up](bugs/storage.md#gaps-were-filled-exactly-as-fast-as-liars-made-them),
 and two were [the checker's mistake](bugs/ordering.md). The 2,000 seeds that had been run with each change had found neither. One of its
