@@ -70,8 +70,12 @@ final class Admission {
         if (waitMillis > 0) {
             return new Defer(waitMillis);
         }
-        quotas.charge(header.disperser(), header.length());
-        return check(key, store);
+        Decision checked = check(key, store);
+        if (checked instanceof Accept) {
+            // Until the piece is verified the length is only a claim, and what is charged comes out of a shared budget.
+            quotas.charge(header.disperser(), header.length());
+        }
+        return checked;
     }
 
     private Decision check(BatchKey key, Store store) {

@@ -3,11 +3,15 @@ package granary.testbed.scenario.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.batch.BatchCode;
+import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
+import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
 import granary.protocol.message.ExecutionMessage.Voided;
+import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.message.StorageMessage.Stored;
+import granary.testbed.sim.SimNode;
 import granary.testbed.sim.TestGenesis;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -115,6 +119,29 @@ class FloodingTest {
         layer.world.runFor(15_000);
 
         assertThat(signedOfFiftyFullBatchesInASecond(layer)).isBetween(20L, 25L);
+    }
+
+    @Test
+    void headersThatClaimFullBatchesAndBringNoPieceTakeNothingFromTheByteBudget() {
+        assertThat(signedOfFullBatchesBesideEmptyClaims(10)).isEqualTo(signedOfFullBatchesBesideEmptyClaims(0));
+    }
+
+    /** For three seconds, four liars each send this many claims a second, while rank 0 offers 40 MB a second. */
+    private static long signedOfFullBatchesBesideEmptyClaims(int claimsPerSecond) {
+        var layer = new StorageLayer(new TestGenesis(StorageLayer.MEDIUM, Timing.STANDARD, 5), 0, 1, 2, 10, 11);
+        BatchCode.Coded full = HandCut.code(layer).encode(new byte[BatchHeader.MAX_LENGTH]);
+        SimNode holder = layer.node(3);
+        for (int step = 0; step < 60; step++) {
+            for (int rank : step % 20 < claimsPerSecond ? List.of(1, 2, 10, 11) : List.<Integer>of()) {
+                HandCut claim = HandCut.of(layer, rank, full);
+                Piece own = claim.pieceOf(holder);
+                var tiny = new Piece(own.index(), Bytes.wrap(new byte[1]), own.path());
+                layer.liar(rank).send(holder.id(), new Store(claim.signedHeader(), tiny));
+            }
+            HandCut.of(layer, 0, full).sendTo(List.of(holder));
+            layer.world.runFor(50);
+        }
+        return signedBy(layer, 3, 0);
     }
 
     private static long signedOfFiftyFullBatchesInASecond(StorageLayer layer) {
