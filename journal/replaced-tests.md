@@ -154,3 +154,10 @@ Judged by reading, by somebody who wrote none of them. No test was run for this.
 | *time-not-ahead* takes time 0 from the ids | **The old check was wrong, and the new one is as strict.** `start_time_ms` is the starting seal's time. The new origin comes from the clients' clock, and owes nothing to the ledger: in the short campaign's record four ids in five agree on it within 1 ms. The limit is still 1 s, and the forgery is now 3 s, not an hour. *read-is-fresh* became stricter by the same shift |
 | `TradeReplay.checkEnd` takes its keys at the register's height | **Right, and stricter.** A key that exists only later was absent on both sides, or is among the register's own keys. One that is forgotten later is now compared. No test pins that case |
 | `SameRoots` excuses only `false-root` | **Stricter, and it can fail** (`noOtherLieExcusesAFalseRoot`, `finalBalancesButNoRootAtAll`). Nothing that failed before passes now. What used to pass in silence for lack of roots now fails, or is reported as not judged |
+
+## `disperser:0-18` takes the clients' stand-ins too
+
+The target used to follow the ranking in genesis, and clients fall back on nodes far down that ranking. So `disperser:0-18`, in
+`scripts/faults` and in the campaign, spared every node that clients turn to first. It now means the dispersers in use and then
+their fall-backs, in the clients' order. The number of victims, the times and the limits are unchanged, and the victims are worse
+for clients. `FaultFileTest` pins the order. Nobody but its author has read this change yet.

@@ -2,6 +2,7 @@ package granary.testbed.bench;
 
 import granary.runtime.SetupException;
 import granary.testbed.bench.fault.FaultFile;
+import granary.testbed.bench.fault.LinkFault;
 import granary.testbed.bench.fault.PlannedFault;
 import granary.testbed.bench.load.Load;
 import granary.testbed.bench.load.LoadGenerator;
@@ -35,6 +36,11 @@ record Programme(Load load, long loadMicros, double warmUpSeconds, List<PlannedF
         if (!venue.isFresh() && faults.stream().anyMatch(PlannedFault::needsSwitchboard)) {
             throw new SetupException("the nodes running in " + options.dir()
                     + " are production nodes, which cannot lie or isolate themselves. Give another --dir");
+        }
+        if (faults.stream()
+                .anyMatch(fault -> fault.action() instanceof LinkFault
+                        || !fault.target().members().isEmpty())) {
+            throw new SetupException("bench cannot yet slow a link or strike a member");
         }
         double warmUp = options.warmUpSeconds().orElse(plan.size() == NetworkPlan.Size.FULL ? 55.0 : 10.0);
         return switch (options.source()) {

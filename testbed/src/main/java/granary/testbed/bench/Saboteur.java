@@ -57,7 +57,7 @@ final class Saboteur {
 
     List<NodeId> aim(Target target) {
         return switch (target) {
-            case Target.Range range -> range.candidates(network.genesis());
+            case Target.Range _, Target.MemberRange _ -> target.candidates(network.genesis());
             case Target.Leader leading -> leading.from(leader(), network.genesis());
         };
     }

@@ -3,11 +3,13 @@ package granary.testbed.bench.fault;
 import granary.protocol.genesis.Layer;
 import granary.testbed.bench.load.CsvInput;
 import granary.testbed.liar.Lie;
+import granary.testbed.local.NetworkPlan;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,6 +20,8 @@ public final class FaultFile {
     private static final List<String> COLUMNS = List.of("at_ms", "action", "target", "duration_ms");
     private static final Pattern LEADER = Pattern.compile("ordering:leader(?:\\+(\\d{1,6}))?");
     private static final Pattern RANGE = Pattern.compile("([a-z]+):(\\d{1,6})(?:-(\\d{1,6}))?");
+    private static final Pattern LINK_FAULT =
+            Pattern.compile("delay:(?<millis>\\d{1,6})|throttle:(?<megabits>[1-9]\\d{0,5})");
 
     /** Some thirty years: for ever, yet small enough to count in nanoseconds. */
     private static final long MAX_MILLIS = 1_000_000_000_000L;
@@ -29,8 +33,7 @@ public final class FaultFile {
         new CsvInput(file, COLUMNS).forEachLine(line -> {
             long at = line.integer("at_ms", 0, MAX_MILLIS);
             Target target = target(line, sizeOf);
-            faults.add(new PlannedFault(
-                    at, action(line, target.role()), target, line.integer("duration_ms", 0, MAX_MILLIS)));
+            faults.add(new PlannedFault(at, action(line, target), target, line.integer("duration_ms", 0, MAX_MILLIS)));
         });
         faults.sort(Comparator.comparingLong(PlannedFault::atMillis));
         return List.copyOf(faults);
@@ -47,34 +50,61 @@ public final class FaultFile {
             return new Target.Leader(others);
         }
         Matcher range = RANGE.matcher(line.text("target"));
-        Role role = Arrays.stream(Role.values())
-                .filter(candidate -> range.matches() && candidate.toString().equals(range.group(1)))
-                .findFirst()
-                .orElseThrow(
-                        () -> line.mustBe("target", "like storage:0-18, execution:3, ordering:leader or disperser:0"));
-        int first = Integer.parseInt(range.group(2));
-        int last = range.group(3) == null ? first : Integer.parseInt(range.group(3));
-        int size = sizeOf.applyAsInt(role.layer());
-        if (first > last || last >= size) {
-            throw line.mustBe("target", "a rising range within " + new Target.Range(role, 0, size - 1));
+        String kind = range.matches() ? range.group(1) : "";
+        if (kind.equals("member")) {
+            return within(NetworkPlan.MEMBERS, line, range, Target.MemberRange::new);
         }
-        return new Target.Range(role, first, last);
+        Role role = Arrays.stream(Role.values())
+                .filter(candidate -> candidate.toString().equals(kind))
+                .findFirst()
+                .orElseThrow(() -> line.mustBe(
+                        "target", "like storage:0-18, execution:3, ordering:leader, disperser:0 or member:31-44"));
+        return within(
+                sizeOf.applyAsInt(role.layer()), line, range, (first, last) -> new Target.Range(role, first, last));
     }
 
-    /** A storage node can tell a disperser's lies and the other way round. Where a name is both, the target decides. */
-    private static Action action(CsvInput.Line line, Role role) {
-        Stream<Lying> lies = Arrays.stream(Lie.values())
-                .map(Lying::new)
-                .filter(lie -> lie.role().layer() == role.layer())
-                .sorted(Comparator.comparing(lie -> lie.role() != role));
-        List<Action> possible =
-                Stream.<Action>concat(Arrays.stream(Mishap.values()), lies).toList();
+    private static Target within(int size, CsvInput.Line line, Matcher range, BiFunction<Integer, Integer, Target> of) {
+        int first = Integer.parseInt(range.group(2));
+        int last = range.group(3) == null ? first : Integer.parseInt(range.group(3));
+        if (first > last || last >= size) {
+            throw line.mustBe("target", "a rising range within " + of.apply(0, size - 1));
+        }
+        return of.apply(first, last);
+    }
+
+    private static Action action(CsvInput.Line line, Target target) {
+        Matcher link = LINK_FAULT.matcher(line.text("action"));
+        if (link.matches()) {
+            return link.group("millis") != null
+                    ? new LinkFault.Delay(Long.parseLong(link.group("millis")))
+                    : new LinkFault.RateLimit(Long.parseLong(link.group("megabits")));
+        }
+        List<Action> possible = switch (target) {
+            case Target.Range range -> actionsOn(range.role());
+            case Target.Leader _ -> actionsOn(Role.ORDERING);
+            case Target.MemberRange _ ->
+                lies().filter(lie -> lie.role() == Role.DISPERSER)
+                        .<Action>map(lie -> lie)
+                        .toList();
+        };
         for (Action action : possible) {
             if (action.word().equals(line.text("action"))) {
                 return action;
             }
         }
         List<String> words = possible.stream().map(Action::word).distinct().toList();
-        throw line.mustBe("action", "one of " + String.join(", ", words) + " for that target");
+        throw line.mustBe(
+                "action", "one of " + String.join(", ", words) + ", delay:MS or throttle:MBIT for that target");
+    }
+
+    /** A storage node can tell a disperser's lies and the other way round. Where a name is both, the target decides. */
+    private static List<Action> actionsOn(Role role) {
+        Stream<Lying> lies = lies().filter(lie -> lie.role().layer() == role.layer())
+                .sorted(Comparator.comparing(lie -> lie.role() != role));
+        return Stream.<Action>concat(Arrays.stream(Mishap.values()), lies).toList();
+    }
+
+    private static Stream<Lying> lies() {
+        return Arrays.stream(Lie.values()).map(Lying::new);
     }
 }

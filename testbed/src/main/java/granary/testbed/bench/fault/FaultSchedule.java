@@ -116,7 +116,8 @@ public final class FaultSchedule {
     }
 
     private static String describe(Target target, List<NodeId> nodes) {
-        return target instanceof Target.Leader || target.role() == Role.DISPERSER
+        return target instanceof Target.Leader
+                        || (target instanceof Target.Range range && range.role() == Role.DISPERSER)
                 ? target + " " + nodes
                 : target.toString();
     }

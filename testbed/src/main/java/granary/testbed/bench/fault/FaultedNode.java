@@ -40,7 +40,7 @@ final class FaultedNode {
                 }
             }
             case Mishap.ISOLATE -> setSwitchesUnlessPaused();
-            case Lying _ -> setSwitchesUnlessPaused();
+            case Lying _, LinkFault _ -> setSwitchesUnlessPaused();
         }
     }
 
@@ -58,7 +58,7 @@ final class FaultedNode {
                 }
             }
             case Mishap.ISOLATE -> setSwitchesUnlessPaused();
-            case Lying _ -> setSwitchesUnlessPaused();
+            case Lying _, LinkFault _ -> setSwitchesUnlessPaused();
         }
     }
 

@@ -8,6 +8,6 @@ public record PlannedFault(long atMillis, Action action, Target target, long dur
 
     /** Whether it is done from inside the node, which only a node started by the testbed allows. */
     public boolean needsSwitchboard() {
-        return action == Mishap.ISOLATE || action instanceof Lying;
+        return action == Mishap.ISOLATE || !(action instanceof Mishap);
     }
 }

@@ -5,12 +5,13 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** A way of numbering nodes in a fault's target. */
 public enum Role {
     ORDERING(Layer.ORDERING),
     STORAGE(Layer.STORAGE),
-    /** The storage nodes again, in the order in which clients prefer them. */
+    /** The storage nodes again, beginning with those whose failure hurts clients most. */
     DISPERSER(Layer.STORAGE),
     EXECUTION(Layer.EXECUTION);
 
@@ -26,8 +27,14 @@ public enum Role {
 
     List<NodeId> nodes(Genesis genesis) {
         return this == DISPERSER
-                ? genesis.disperserRanking()
+                ? mostNeededFirst(genesis)
                 : genesis.committee(layer).nodes();
+    }
+
+    /** The storage nodes that clients use, and then those that clients would turn to, in that order. */
+    private static List<NodeId> mostNeededFirst(Genesis genesis) {
+        Stream<NodeId> inUse = genesis.disperserRanking().stream().limit(genesis.preferredDispersers());
+        return Stream.concat(inUse, genesis.fallBackDispersers().stream()).toList();
     }
 
     @Override

@@ -8,10 +8,13 @@ import java.util.stream.IntStream;
 
 /** Whom a fault strikes. */
 public sealed interface Target {
-    Role role();
-
     /** Every node that the fault could strike. */
     List<NodeId> candidates(Genesis genesis);
+
+    /** The members whose clients the fault strikes. A target has nodes or members, never both. */
+    default List<Integer> members() {
+        return List.of();
+    }
 
     record Range(Role role, int first, int last) implements Target {
         @Override
@@ -22,6 +25,23 @@ public sealed interface Target {
         @Override
         public String toString() {
             return role + ":" + first + (last == first ? "" : "-" + last);
+        }
+    }
+
+    record MemberRange(int first, int last) implements Target {
+        @Override
+        public List<NodeId> candidates(Genesis genesis) {
+            return List.of();
+        }
+
+        @Override
+        public List<Integer> members() {
+            return IntStream.rangeClosed(first, last).boxed().toList();
+        }
+
+        @Override
+        public String toString() {
+            return "member:" + first + (last == first ? "" : "-" + last);
         }
     }
 
@@ -36,11 +56,6 @@ public sealed interface Target {
             return IntStream.rangeClosed(0, others)
                     .mapToObj(step -> ordering.node((leader.index() + step) % ordering.size()))
                     .toList();
-        }
-
-        @Override
-        public Role role() {
-            return Role.ORDERING;
         }
 
         @Override

@@ -3,9 +3,12 @@ package granary.testbed.bench.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import granary.protocol.genesis.Genesis;
 import granary.runtime.SetupException;
 import granary.testbed.liar.Lie;
 import granary.testbed.local.NetworkPlan;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.TestGenesis;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +39,31 @@ class FaultFileTest {
                 .hasToString("ordering:leader+9");
     }
 
+    @Test
+    void linksOfNodesAndMembersCanBeSlowed() throws IOException {
+        assertThat(read("0,delay:30,disperser:0-18,5\n5,throttle:50,member:31-44,7"))
+                .containsExactly(
+                        new PlannedFault(0, new LinkFault.Delay(30), new Target.Range(Role.DISPERSER, 0, 18), 5),
+                        new PlannedFault(5, new LinkFault.RateLimit(50), new Target.MemberRange(31, 44), 7));
+    }
+
+    @Test
+    void aMemberTellsTheLiesOfADisperser() throws IOException {
+        PlannedFault fault = read("0,lie:flood,member:43-44,5").getFirst();
+
+        assertThat(fault.action()).isEqualTo(new Lying(Lie.FLOOD));
+        assertThat(fault.target().members()).containsExactly(43, 44);
+    }
+
+    @Test
+    void dispersersAreStruckTogetherWithThoseThatClientsWouldTurnTo() throws IOException {
+        Genesis genesis = new TestGenesis(Size.FULL).genesis();
+
+        assertThat(read("0,kill,disperser:0-18,5").getFirst().target().candidates(genesis))
+                .containsAll(genesis.disperserRanking().subList(0, 4))
+                .containsAll(genesis.fallBackDispersers().subList(0, 15));
+    }
+
     @ParameterizedTest
     @EnumSource
     void theTargetDecidesWhichLieANameMeans(Lie told) throws IOException {
@@ -57,6 +85,10 @@ class FaultFileTest {
                 "0,kill,storage:leader,5|target must be like",
                 "0,kill,ordering:leader+31,5|at most ordering:leader+30",
                 "0,kill,client:0,5|target must be like",
+                "0,delay:5,member:44-45,5|within member:0-44",
+                "0,kill,member:0,5|lie:flood, delay:MS or throttle:MBIT",
+                "0,throttle:0,storage:0,5|action must be",
+                "0,delay:-1,storage:0,5|action must be",
                 "-1,kill,storage:0,5|at_ms must be between",
                 "0,kill,storage:0,|duration_ms must be",
                 "0,kill,storage:0|expected the 4 fields"
