@@ -1,33 +1,126 @@
 package granary.protocol.certificate;
 
 import granary.protocol.codec.Encodable;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Reader;
 import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.Signatures;
-import granary.protocol.genesis.Statement;
+import granary.protocol.genesis.Committee;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Proof that a batch can be rebuilt: a quorum of storage nodes signed that their pieces are on disk. */
-public record AvailabilityCertificate(SignedHeader signedHeader, Signatures holders) implements Encodable {
-    /** What each holder signs. */
-    public static Statement held(Hash batch) {
-        return new Statement.About(Statement.Kind.PIECE_HELD, batch);
+/**
+ * Proof that all of a block's batches can be rebuilt: for each, a quorum of storage nodes acknowledged that their pieces
+ * are on disk. One acknowledgement usually names every batch of a tick, so the signatures are shared among the batches.
+ *
+ * @param batches those that it certifies, in the order in which they run
+ * @param others the ids of whatever else the acknowledgements name, without which their signatures could not be checked
+ */
+public record AvailabilityCertificate(List<SignedHeader> batches, List<Hash> others, List<Group> groups)
+        implements Encodable {
+    public static final AvailabilityCertificate EMPTY = new AvailabilityCertificate(List.of(), List.of(), List.of());
+
+    static final int EMPTY_BYTES = 6;
+    static final int HEADER_BYTES = 57 + Signature.BYTES;
+    static final int SIGNATURE_BYTES = 2 + Signature.BYTES;
+
+    /**
+     * The acknowledgements that name the same batches.
+     *
+     * @param names places in the list of {@code batches} followed by {@code others}, in the order signed
+     */
+    public record Group(List<Integer> names, Signatures holders) implements Encodable {
+        public Group {
+            names = List.copyOf(names);
+            MalformedException.require(
+                    !names.isEmpty() && names.size() <= Acknowledgement.MAX_BATCHES && holders.count() > 0,
+                    "a group of acknowledgements is empty, or names too many batches");
+        }
+
+        public static Group read(Reader in) {
+            return new Group(in.each(in.u8(), Reader::u16), Signatures.read(in));
+        }
+
+        static int bytesBeforeSignatures(int names) {
+            return 3 + 2 * names;
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u8(names.size());
+            names.forEach(out::u16);
+            out.put(holders);
+        }
+    }
+
+    public AvailabilityCertificate {
+        batches = List.copyOf(batches);
+        others = List.copyOf(others);
+        groups = List.copyOf(groups);
+        int places = batches.size() + others.size();
+        for (Group group : groups) {
+            for (int name : group.names()) {
+                MalformedException.require(name >= 0 && name < places, "an acknowledgement names no batch");
+            }
+        }
     }
 
     public static AvailabilityCertificate read(Reader in) {
-        return new AvailabilityCertificate(SignedHeader.read(in), Signatures.read(in));
+        return new AvailabilityCertificate(
+                in.each(in.u16(), SignedHeader::read), in.each(in.u16(), Hash::read), in.each(in.u16(), Group::read));
     }
 
-    public BatchHeader header() {
-        return signedHeader.header();
+    /** Room for any one batch, even if the acknowledgements of its quorum are all full and have nothing else in common. */
+    public static int maxBytes(Committee storage) {
+        int names = Acknowledgement.MAX_BATCHES;
+        int acknowledgement = Group.bytesBeforeSignatures(names) + SIGNATURE_BYTES + names * Hash.BYTES;
+        return EMPTY_BYTES + HEADER_BYTES + Math.max(storage.quorum(), 16) * acknowledgement;
     }
 
-    public Hash batch() {
-        return header().id();
+    /** The length of the encoding. */
+    public int bytes() {
+        int bytes = EMPTY_BYTES + batches.size() * HEADER_BYTES + others.size() * Hash.BYTES;
+        for (Group group : groups) {
+            bytes += Group.bytesBeforeSignatures(group.names().size())
+                    + group.holders().count() * SIGNATURE_BYTES;
+        }
+        return bytes;
+    }
+
+    /** The ids that the groups' names refer to. */
+    public List<Hash> table() {
+        return Stream.concat(batches.stream().map(signed -> signed.header().id()), others.stream())
+                .toList();
+    }
+
+    /** Each batch with the holders that the certificate says have acknowledged it. */
+    public List<CertifiedBatch> certified() {
+        var holders = new ArrayList<BitSet>();
+        batches.forEach(_ -> holders.add(new BitSet()));
+        for (Group group : groups) {
+            var signers = new BitSet();
+            group.holders().entries().forEach(entry -> signers.set(entry.signer()));
+            for (int name : group.names()) {
+                if (name < batches.size()) {
+                    holders.get(name).or(signers);
+                }
+            }
+        }
+        return IntStream.range(0, batches.size())
+                .mapToObj(i -> new CertifiedBatch(
+                        batches.get(i), holders.get(i).stream().boxed().toList()))
+                .toList();
     }
 
     @Override
     public void write(Writer out) {
-        out.put(signedHeader).put(holders);
+        out.u16(batches.size()).each(batches);
+        out.u16(others.size()).each(others);
+        out.u16(groups.size()).each(groups);
     }
 }

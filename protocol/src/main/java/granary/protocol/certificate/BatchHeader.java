@@ -6,28 +6,48 @@ import granary.protocol.codec.Reader;
 import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Domain;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Principal;
 
 /**
  * Names a batch, by the hash of the whole header: two dispersers may cut the same bytes, and so have the same root.
  *
+ * @param disperser the member or storage node in whose lane the batch travels, and which is charged for it
  * @param length the bytes before coding
+ * @param work what its transactions cost to check and run. A batch whose header declares another figure is void
  * @param root of the tree over all the coded pieces
  */
-public record BatchHeader(int disperser, int length, Hash root, long cutMillis, long expiryMillis)
+public record BatchHeader(Principal disperser, int length, int work, Hash root, long cutMillis, long expiryMillis)
         implements Encodable {
-    public static final int MAX_LENGTH = 2 << 20;
+    /** The bytes that weigh as much as one operation. */
+    public static final int BYTES_PER_UNIT = 512;
+
+    /** A batch has a cost of its own, however little is in it. */
+    public static final int MIN_WEIGHT = 16;
+
+    public static final int MAX_WEIGHT = 1024;
+    public static final int MAX_LENGTH = MAX_WEIGHT * BYTES_PER_UNIT;
 
     public BatchHeader {
-        MalformedException.require(length > 0 && length <= MAX_LENGTH, "a batch has between 1 byte and 2 MiB");
+        MalformedException.require(length > 0 && length <= MAX_LENGTH, "a batch has between 1 byte and 512 KiB");
+        MalformedException.require(work > 0 && work <= MAX_WEIGHT, "a batch has between 1 and 1,024 units of work");
         MalformedException.require(cutMillis >= 0 && expiryMillis >= cutMillis, "a batch expires before it is cut");
     }
 
     public static BatchHeader read(Reader in) {
-        return new BatchHeader(in.u16(), in.i32(), Hash.read(in), in.i64(), in.i64());
+        return new BatchHeader(Principal.read(in), in.i32(), in.u16(), Hash.read(in), in.i64(), in.i64());
+    }
+
+    public static int weightOf(int length, int work) {
+        return Math.max(MIN_WEIGHT, Math.max(work, Math.ceilDiv(length, BYTES_PER_UNIT)));
     }
 
     public Hash id() {
         return Domain.BATCH_HEADER.hash(this);
+    }
+
+    /** What the batch takes of the ledger's capacity. It has no more transactions than this. */
+    public int weight() {
+        return weightOf(length, work);
     }
 
     /** Block time decides this, never a clock: storage deletes by the same rule. */
@@ -37,6 +57,6 @@ public record BatchHeader(int disperser, int length, Hash root, long cutMillis, 
 
     @Override
     public void write(Writer out) {
-        out.u16(disperser).i32(length).put(root).i64(cutMillis).i64(expiryMillis);
+        out.put(disperser).i32(length).u16(work).put(root).i64(cutMillis).i64(expiryMillis);
     }
 }

@@ -1,6 +1,8 @@
 package granary.protocol.chain;
 
 import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Reader;
@@ -9,30 +11,36 @@ import granary.protocol.crypto.Domain;
 import granary.protocol.crypto.Hash;
 import java.util.List;
 
-/** A header and the certificates that it names. It cannot be built with any others, so its digest covers them. */
-public record Block(BlockHeader header, List<AvailabilityCertificate> certificates) implements Encodable {
-    public static final int MAX_CERTIFICATES = 64;
+/**
+ * A header, the certificate of the batches that it orders, and what those leave of the reservations. It cannot be built
+ * with any others, so its digest covers them.
+ */
+public record Block(BlockHeader header, AvailabilityCertificate certificate, Reservations reservations)
+        implements Encodable {
+    /** The most that one block's batches may weigh, which bounds an executor's memory and its work for a block. */
+    public static final int MAX_WEIGHT = 16 * BatchHeader.MAX_WEIGHT;
 
-    /** The most batch bytes that one block may name, which bounds an executor's memory and its work for a block. */
-    public static final int MAX_NAMED_BYTES = 16 << 20;
+    private static final int HEADER_BYTES = 96;
 
     public Block {
-        certificates = List.copyOf(certificates);
-        MalformedException.require(certificates.size() <= MAX_CERTIFICATES, "a block has too many certificates");
-        MalformedException.require(namedBytes(certificates) <= MAX_NAMED_BYTES, "a block names too many bytes");
+        MalformedException.require(weightOf(certificate) <= MAX_WEIGHT, "a block's batches weigh too much");
         MalformedException.require(
-                header.payload().equals(payload(certificates)), "a block's header names other certificates");
+                header.payload().equals(payload(certificate, reservations)), "a block's header is of other contents");
     }
 
     public static Block after(
-            BlockHeader parent, long view, long timeMillis, List<AvailabilityCertificate> certificates) {
-        var header = new BlockHeader(
-                view, parent.height() + 1, parent.view(), parent.digest(), timeMillis, payload(certificates));
-        return new Block(header, certificates);
+            BlockHeader parent,
+            long view,
+            long timeMillis,
+            AvailabilityCertificate certificate,
+            Reservations reservations) {
+        Hash payload = payload(certificate, reservations);
+        var header = new BlockHeader(view, parent.height() + 1, parent.view(), parent.digest(), timeMillis, payload);
+        return new Block(header, certificate, reservations);
     }
 
     public static Block read(Reader in) {
-        return new Block(BlockHeader.read(in), in.each(in.u8(), AvailabilityCertificate::read));
+        return new Block(BlockHeader.read(in), AvailabilityCertificate.read(in), Reservations.read(in));
     }
 
     public long height() {
@@ -43,18 +51,38 @@ public record Block(BlockHeader header, List<AvailabilityCertificate> certificat
         return header.digest();
     }
 
+    /** In the order in which they run. */
+    public List<BatchHeader> batches() {
+        return certificate.batches().stream().map(SignedHeader::header).toList();
+    }
+
+    public boolean isEmpty() {
+        return certificate.batches().isEmpty();
+    }
+
+    public int weight() {
+        return weightOf(certificate);
+    }
+
+    /** The length of the encoding. */
+    public int bytes() {
+        return HEADER_BYTES + certificate.bytes() + reservations.bytes();
+    }
+
     @Override
     public void write(Writer out) {
-        out.put(header).u8(certificates.size()).each(certificates);
+        out.put(header).put(certificate).put(reservations);
     }
 
-    private static long namedBytes(List<AvailabilityCertificate> certificates) {
-        return certificates.stream()
-                .mapToLong(certificate -> certificate.header().length())
-                .sum();
+    private static int weightOf(AvailabilityCertificate certificate) {
+        int weight = 0;
+        for (SignedHeader signed : certificate.batches()) {
+            weight += signed.header().weight();
+        }
+        return weight;
     }
 
-    private static Hash payload(List<AvailabilityCertificate> certificates) {
-        return Domain.BLOCK_PAYLOAD.hash(out -> out.each(certificates));
+    private static Hash payload(AvailabilityCertificate certificate, Reservations reservations) {
+        return Domain.BLOCK_PAYLOAD.hash(out -> out.put(certificate).put(reservations));
     }
 }

@@ -9,13 +9,14 @@ import granary.protocol.codec.Reader;
 import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Signatures;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Principal;
 import granary.protocol.genesis.Signed;
 import granary.protocol.state.Attestation;
 import java.util.List;
 
 /** Signatures that no honest node gives. Like all else, it is only a claim until a verifier has checked it. */
 public sealed interface Evidence extends Encodable {
-    NodeId accused();
+    Principal accused();
 
     static Evidence read(Reader in) {
         return switch (in.u8()) {
@@ -64,15 +65,15 @@ public sealed interface Evidence extends Encodable {
         }
     }
 
-    /** Just enough pieces to show that a batch is wrongly coded, or holds a malformed or wrongly signed transaction. */
+    /** Just enough pieces to show that a batch is wrongly coded, misstates its work, or holds a malformed or wrongly signed transaction. */
     record VoidBatch(SignedHeader signedHeader, List<Piece> pieces) implements Evidence {
         public VoidBatch {
             pieces = List.copyOf(pieces);
         }
 
         @Override
-        public NodeId accused() {
-            return NodeId.storage(signedHeader.header().disperser());
+        public Principal accused() {
+            return signedHeader.header().disperser();
         }
 
         @Override

@@ -43,7 +43,7 @@ public final class ChainFollower {
     private static final int MAX_SOURCES = 8;
     /** Even an idle chain's newest block is younger than this. */
     private static final long STALE_MILLIS = 2000;
-    /** In blocks and certificates. A full segment has far more, and so many at our patience outrun any chain. */
+    /** One for each block, and one for each 2 KiB. A full segment has far more, and so many at our patience outrun any chain. */
     private static final int GENEROUS_ITEMS = 128;
 
     public enum Pace {
@@ -202,7 +202,7 @@ public final class ChainFollower {
             prefer(orderer);
         }
         boolean behind = stale || isBehind();
-        boolean busy = !verified.value().blocks().getLast().certificates().isEmpty();
+        boolean busy = !verified.value().blocks().getLast().isEmpty();
         long silenceMillis = busy || behind ? BUSY_SILENCE_MILLIS : SILENCE_MILLIS;
         if (pace.restMillis == 0 || behind) {
             ask(silenceMillis);
@@ -220,7 +220,7 @@ public final class ChainFollower {
     /** A source that gives little when much is owed may be dripping, just fast enough never to seem silent. */
     private static boolean isMeagre(Segment segment) {
         return segment.blocks().stream()
-                        .mapToInt(block -> 1 + block.certificates().size())
+                        .mapToInt(block -> 1 + block.bytes() / 2048)
                         .sum()
                 < GENEROUS_ITEMS;
     }

@@ -2,7 +2,7 @@ package granary.protocol.follow;
 
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Layer;
@@ -63,16 +63,13 @@ public final class PieceFetcher {
     }
 
     /** The caller has checked the certificate, and bounds how many fetches it has open. A second fetch replaces the first. */
-    public void fetch(AvailabilityCertificate certificate, Consumer<List<Verified<Piece>>> done) {
-        fetch(certificate, Collections.emptySortedMap(), done);
+    public void fetch(CertifiedBatch certified, Consumer<List<Verified<Piece>>> done) {
+        fetch(certified, Collections.emptySortedMap(), done);
     }
 
     /** The same, starting with unchecked pieces that holders have already sent. If those are enough, it calls back at once. */
-    public void fetch(
-            AvailabilityCertificate certificate,
-            SortedMap<NodeId, Piece> atHand,
-            Consumer<List<Verified<Piece>>> done) {
-        var fetch = new Fetch(certificate, done);
+    public void fetch(CertifiedBatch certified, SortedMap<NodeId, Piece> atHand, Consumer<List<Verified<Piece>>> done) {
+        var fetch = new Fetch(certified, done);
         cancel(fetch.batch);
         atHand.forEach((holder, piece) -> fetch.weigh(holder, List.of(piece)));
         if (fetch.lacking() == 0) {
@@ -111,7 +108,7 @@ public final class PieceFetcher {
     }
 
     private final class Fetch {
-        private final AvailabilityCertificate certificate;
+        private final CertifiedBatch certified;
         private final Hash batch;
         private final Consumer<List<Verified<Piece>>> done;
         private final long startedMillis = host.clock().steadyMillis();
@@ -124,11 +121,11 @@ public final class PieceFetcher {
         private Clock.Timer patience = Clock.Timer.NONE;
         private boolean firstRound = true;
 
-        Fetch(AvailabilityCertificate certificate, Consumer<List<Verified<Piece>>> done) {
-            this.certificate = certificate;
-            this.batch = certificate.batch();
+        Fetch(CertifiedBatch certified, Consumer<List<Verified<Piece>>> done) {
+            this.certified = certified;
+            this.batch = certified.id();
             this.done = done;
-            certificate.holders().entries().forEach(entry -> signers.set(entry.signer()));
+            certified.holders().forEach(signers::set);
         }
 
         int lacking() {
@@ -177,8 +174,7 @@ public final class PieceFetcher {
         private void ask(List<NodeId> nodes) {
             nodes.forEach(node -> awaited.set(node.index()));
             host.network()
-                    .sendToAll(
-                            nodes, new PieceRequest(batch, certificate.header().expiryMillis()));
+                    .sendToAll(nodes, new PieceRequest(batch, certified.header().expiryMillis()));
         }
 
         void waitFor(long patienceMillis) {
@@ -222,7 +218,7 @@ public final class PieceFetcher {
         /** Whether the sender gave its own piece, or enough others to finish with. */
         private boolean take(NodeId sender, List<Piece> offered) {
             for (Piece piece : offered.subList(0, Math.min(offered.size(), code.piecesNeeded()))) {
-                switch (verifier.batches().piece(certificate.header(), piece)) {
+                switch (verifier.batches().piece(certified.header(), piece)) {
                     case Rejected<Piece>(Fault fault) -> {
                         host.monitor().blame(sender, fault);
                         return false;

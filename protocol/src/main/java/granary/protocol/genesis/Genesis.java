@@ -6,14 +6,16 @@ import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Domain;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The founding record, and the only thing that anybody takes on trust. Its hash names the network. */
 public final class Genesis implements Encodable {
@@ -25,12 +27,14 @@ public final class Genesis implements Encodable {
     private final String name;
     private final long createdMillis;
     private final Timing timing;
+    private final Capacity capacity;
     private final List<Member> members;
     private final Map<Layer, Committee> committees = new EnumMap<>(Layer.class);
     private final OpeningAccounts.Pin accounts;
     private final Hash network;
-    private final List<NodeId> disperserRanking;
+    private final List<NodeId> dispersers;
 
+    /** With the standard capacity. */
     public Genesis(
             String name,
             long createdMillis,
@@ -38,6 +42,18 @@ public final class Genesis implements Encodable {
             List<Member> members,
             List<Committee> committees,
             OpeningAccounts.Pin accounts) {
+        this(name, createdMillis, timing, standardCapacity(members, committees), members, committees, accounts);
+    }
+
+    public Genesis(
+            String name,
+            long createdMillis,
+            Timing timing,
+            Capacity capacity,
+            List<Member> members,
+            List<Committee> committees,
+            OpeningAccounts.Pin accounts) {
+        this.capacity = capacity;
         this.name = name;
         this.createdMillis = createdMillis;
         this.timing = timing;
@@ -49,8 +65,13 @@ public final class Genesis implements Encodable {
         MalformedException.require(createdMillis >= 0, "the creation time cannot be negative");
         MalformedException.require(accounts.count() > 0, "there must be at least one account");
         checkOwnersAndKeys();
+        checkCapacity();
         network = Domain.GENESIS.hash(this);
-        disperserRanking = storage().shuffled(network, -1);
+        dispersers = capacity.dispersers().stream()
+                .filter(index -> index != Capacity.OWN_LANE)
+                .distinct()
+                .map(NodeId::storage)
+                .toList();
     }
 
     public String name() {
@@ -64,6 +85,10 @@ public final class Genesis implements Encodable {
 
     public Timing timing() {
         return timing;
+    }
+
+    public Capacity capacity() {
+        return capacity;
     }
 
     public List<Member> members() {
@@ -120,30 +145,48 @@ public final class Genesis implements Encodable {
         return storage().quorum() - storage().faults();
     }
 
-    /** The order in which clients prefer dispersers, so that batches are few and fat. Safety never depends on it. */
-    public List<NodeId> disperserRanking() {
-        return disperserRanking;
+    /** The storage nodes that disperse for some member. */
+    public List<NodeId> dispersers() {
+        return dispersers;
     }
 
-    /** How many dispersers, from the top of the ranking, share the load when all is well. */
-    public int preferredDispersers() {
-        return Math.min(4, storage().size() / 2);
+    /** The storage node that the member hands its transactions to first, unless it always disperses for itself. */
+    public Optional<NodeId> disperserOf(int member) {
+        int index = capacity.dispersers().get(member);
+        return index == Capacity.OWN_LANE ? Optional.empty() : Optional.of(NodeId.storage(index));
     }
 
-    /**
-     * The other dispersers, in the order in which clients fall back on them. The first few are the preferred ones'
-     * <i>stand-ins</i>. Whatever struck those may have struck the whole top of the ranking, so these begin far from there.
-     */
-    public List<NodeId> fallBackDispersers() {
-        int topThird = Math.max(preferredDispersers(), storage().faults());
-        List<NodeId> fallBacks = spread(disperserRanking.subList(topThird, disperserRanking.size()));
-        fallBacks.addAll(spread(disperserRanking.subList(preferredDispersers(), topThird)));
-        return List.copyOf(fallBacks);
+    /** All who may sign a batch's header: every member, and the members' dispersers. */
+    public List<Principal> lanes() {
+        return Stream.<Principal>concat(IntStream.range(0, members.size()).mapToObj(MemberId::new), dispersers.stream())
+                .toList();
+    }
+
+    public boolean hasLane(Principal principal) {
+        return switch (principal) {
+            case MemberId(int index) -> index >= 0 && index < members.size();
+            case NodeId node -> dispersers.contains(node);
+        };
+    }
+
+    public PublicKey keyOf(Principal principal) {
+        return switch (principal) {
+            case MemberId(int index) -> members.get(index).clientKey();
+            case NodeId node -> seat(node).key();
+        };
+    }
+
+    /** The member itself, or the one that runs the node. */
+    public Member ownerOf(Principal principal) {
+        return switch (principal) {
+            case MemberId(int index) -> members.get(index);
+            case NodeId node -> members.get(seat(node).member());
+        };
     }
 
     /** The leaders of a lap's views, in turn. Every orderer leads once in each lap, and the order changes from lap to lap. */
     public List<NodeId> leadersOfLap(long lap) {
-        return ordering().shuffled(network, lap);
+        return new LeaderSchedule(ordering(), network).lap(lap);
     }
 
     public byte[] bytesToSign(Statement statement) {
@@ -191,6 +234,7 @@ public final class Genesis implements Encodable {
         out.u8(PROTOCOL_VERSION).text(name).i64(createdMillis).put(timing);
         out.u16(members.size()).each(members);
         out.put(ordering()).put(storage()).put(execution()).put(accounts);
+        out.put(capacity);
     }
 
     private void checkOwnersAndKeys() {
@@ -206,19 +250,23 @@ public final class Genesis implements Encodable {
         }
     }
 
-    /** The middle one, then the middles of the two halves, and so on. */
-    private static List<NodeId> spread(List<NodeId> nodes) {
-        var spread = new ArrayList<NodeId>();
-        var spans = new ArrayDeque<List<NodeId>>(List.of(nodes));
-        while (!spans.isEmpty()) {
-            List<NodeId> span = spans.removeFirst();
-            if (!span.isEmpty()) {
-                int middle = span.size() / 2;
-                spread.add(span.get(middle));
-                spans.add(span.subList(0, middle));
-                spans.add(span.subList(middle + 1, span.size()));
-            }
-        }
-        return spread;
+    private void checkCapacity() {
+        MalformedException.require(
+                capacity.reservations().size() == members.size()
+                        && capacity.dispersers().size() == members.size(),
+                "each member needs one reservation and one disperser");
+        MalformedException.require(
+                capacity.dispersers().stream()
+                        .allMatch(
+                                index -> index == Capacity.OWN_LANE || storage().has(index)),
+                "a member's disperser is no storage node");
+    }
+
+    private static Capacity standardCapacity(List<Member> members, List<Committee> committees) {
+        int storageNodes = committees.stream()
+                .filter(committee -> committee.layer() == Layer.STORAGE)
+                .mapToInt(Committee::size)
+                .sum();
+        return Capacity.standard(members.size(), storageNodes);
     }
 }

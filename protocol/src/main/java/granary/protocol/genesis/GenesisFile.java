@@ -47,12 +47,15 @@ public final class GenesisFile {
             String name,
             long createdMillis,
             Timing timing,
+            CapacityEntry capacity,
             int accounts,
             String accountsHash,
             List<MemberEntry> members,
             List<SeatEntry> ordering,
             List<SeatEntry> storage,
             List<SeatEntry> execution) {}
+
+    record CapacityEntry(int perSecond, List<Integer> reservations, List<Integer> dispersers) {}
 
     record MemberEntry(String name, String clientKey) {}
 
@@ -120,12 +123,14 @@ public final class GenesisFile {
 
     public static String toJson(SignedGenesis signed) {
         Genesis genesis = signed.genesis();
+        Capacity capacity = genesis.capacity();
         var document = new Document(
                 Genesis.PROTOCOL_VERSION,
                 genesis.network().toString(),
                 genesis.name(),
                 genesis.createdMillis(),
                 genesis.timing(),
+                new CapacityEntry(capacity.perSecond(), capacity.reservations(), capacity.dispersers()),
                 genesis.accounts().count(),
                 genesis.accounts().hash().toString(),
                 genesis.members().stream()
@@ -177,6 +182,7 @@ public final class GenesisFile {
                 document.name(),
                 document.createdMillis(),
                 document.timing(),
+                capacity(document.capacity()),
                 document.members().stream()
                         .map(GenesisFile::present)
                         .map(member -> new Member(member.name(), fromHex(member.clientKey(), PublicKey::read)))
@@ -200,6 +206,13 @@ public final class GenesisFile {
             signatures.put(entry.member(), Signature.of(HexFormat.of().parseHex(hex)));
         }
         return signatures;
+    }
+
+    private static Capacity capacity(CapacityEntry entry) {
+        return new Capacity(
+                entry.perSecond(),
+                entry.reservations().stream().map(GenesisFile::present).toList(),
+                entry.dispersers().stream().map(GenesisFile::present).toList());
     }
 
     private static Committee committee(Layer layer, List<SeatEntry> entries) {

@@ -1,11 +1,12 @@
 package granary.protocol.genesis;
 
 import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Writer;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** A node, by its layer and its place in that layer's committee. */
-public record NodeId(Layer layer, int index) implements Peer, Comparable<NodeId> {
+public record NodeId(Layer layer, int index) implements Peer, Principal, Comparable<NodeId> {
     private static final Comparator<NodeId> ORDER =
             Comparator.comparing(NodeId::layer).thenComparingInt(NodeId::index);
 
@@ -29,6 +30,26 @@ public record NodeId(Layer layer, int index) implements Peer, Comparable<NodeId>
             }
         }
         throw new MalformedException("'" + text + "' is not a node; write ordering:N, storage:N or execution:N");
+    }
+
+    @Override
+    public Principal principal() {
+        return this;
+    }
+
+    @Override
+    public Peer asPeer() {
+        return this;
+    }
+
+    @Override
+    public void write(Writer out) {
+        int kind = switch (layer) {
+            case ORDERING -> 1;
+            case STORAGE -> 2;
+            case EXECUTION -> 3;
+        };
+        out.u8(kind).u16(index);
     }
 
     @Override

@@ -5,14 +5,18 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Writer;
 
 /**
- * The periods that decide outcomes, so that all must agree on them.
+ * The periods that all must agree on. The first three decide outcomes, and the last two only how long those take.
  *
  * @param idWindowMillis how long after its id's time a transaction may run
  * @param idSkewMillis how long before its id's time it may run
  * @param batchLifetimeMillis the most by which a batch's expiry may follow its cut time
+ * @param tickMillis how often dispersers cut a batch, holders acknowledge pieces and leaders propose a block
+ * @param delayMillis the delay bound: the longest that a message between honest parties should take, handling included
  */
-public record Timing(long idWindowMillis, long idSkewMillis, long batchLifetimeMillis) implements Encodable {
-    public static final Timing STANDARD = new Timing(300_000, 5_000, 30_000);
+public record Timing(
+        long idWindowMillis, long idSkewMillis, long batchLifetimeMillis, long tickMillis, long delayMillis)
+        implements Encodable {
+    public static final Timing STANDARD = new Timing(300_000, 5_000, 30_000, 100, 50);
 
     private static final long DAY_MILLIS = 86_400_000;
 
@@ -24,10 +28,31 @@ public record Timing(long idWindowMillis, long idSkewMillis, long batchLifetimeM
         MalformedException.require(
                 batchLifetimeMillis > 0 && batchLifetimeMillis <= 30_000,
                 "the batch lifetime must be between 1 ms and 30 s");
+        MalformedException.require(tickMillis >= 20 && tickMillis <= 500, "the tick must be between 20 and 500 ms");
+        MalformedException.require(
+                delayMillis >= 5 && delayMillis <= 1000, "the delay bound must be between 5 ms and a second");
+    }
+
+    public Timing withWindows(long idWindowMillis, long idSkewMillis, long batchLifetimeMillis) {
+        return new Timing(idWindowMillis, idSkewMillis, batchLifetimeMillis, tickMillis, delayMillis);
+    }
+
+    /**
+     * How long a client waits for a receipt before it stops relying on one disperser and one executor. A transfer that
+     * meets no fault waits for at most three ticks, and is passed on eight times.
+     */
+    public long receiptDeadlineMillis() {
+        return 3 * tickMillis + 8 * delayMillis;
+    }
+
+    /** The least time that a leader is given: a delay each to enter the view, to propose, and to vote. */
+    public long viewDeadlineMillis() {
+        return 3 * delayMillis;
     }
 
     @Override
     public void write(Writer out) {
         out.i64(idWindowMillis).i64(idSkewMillis).i64(batchLifetimeMillis);
+        out.i64(tickMillis).i64(delayMillis);
     }
 }

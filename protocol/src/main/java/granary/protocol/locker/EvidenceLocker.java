@@ -4,7 +4,7 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.codec.Writer;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Committee;
-import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Principal;
 import granary.protocol.message.OperatorMessage;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
@@ -33,7 +33,7 @@ public final class EvidenceLocker {
     }
 
     /** Whether there is no need to gather, or check, more evidence like this. */
-    public boolean has(NodeId accused, Class<? extends Evidence> kind) {
+    public boolean has(Principal accused, Class<? extends Evidence> kind) {
         return kept.contains(label(accused, kind));
     }
 
@@ -53,7 +53,7 @@ public final class EvidenceLocker {
                 request.request(), stored == null ? null : DiskDamagedException.decodeStored(stored, Evidence::read));
     }
 
-    private static Bytes label(NodeId accused, Class<? extends Evidence> kind) {
+    private static Bytes label(Principal accused, Class<? extends Evidence> kind) {
         return Bytes.wrap(new Writer()
                 .raw(FIRST_KEY)
                 .text(accused.toString())

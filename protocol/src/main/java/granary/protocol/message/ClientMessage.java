@@ -15,7 +15,6 @@ import granary.protocol.statement.ChainPage;
 import granary.protocol.statement.ChainQuery;
 import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.TransactionKey;
-import granary.protocol.verify.Fault;
 import java.util.List;
 
 /** Between a client and the dispersers and executors. What comes without a proof is only a hint of whom to ask next. */
@@ -23,17 +22,11 @@ public sealed interface ClientMessage extends Message {
     /** The most transactions in a {@link Submit}, and keys in a {@link Watch}. */
     int MAX_ITEMS = 1024;
 
-    /** To a disperser. The transactions are bare bytes, so that a malformed one is answered and spoils no other. */
-    record Submit(long request, List<Bytes> transactions) implements ClientMessage {}
-
-    /** The disperser will not take the transaction at that index of the request. */
-    record Invalid(long request, int index, Fault fault) implements ClientMessage {}
-
-    /** The request's other transactions are in a certified batch, on its way to the orderers. */
-    record Dispersed(long request) implements ClientMessage {}
-
-    /** None of the request was taken, or its batch could not be certified. Send it again after the wait. */
-    record Busy(long request, int waitMillis) implements ClientMessage {}
+    /**
+     * To the member's disperser, which does not answer: only a receipt would prove anything. The transactions are bare
+     * bytes, so that a malformed one spoils no other.
+     */
+    record Submit(List<Bytes> transactions) implements ClientMessage {}
 
     /**
      * To an executor: tell me what becomes, or became, of these. A watch ends with its answer, its connection, or its

@@ -2,6 +2,7 @@ package granary.protocol.message;
 
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.Principal;
 import granary.protocol.genesis.Signed;
 import granary.protocol.state.Attestation;
 
@@ -32,18 +33,9 @@ public sealed interface ExecutionMessage extends Message {
         }
     }
 
-    /**
-     * To storage and ordering, about once a second, for back-pressure: the height that the sender has attested, or zero
-     * while it has no room for more transactions.
-     */
+    /** To the orderers, for back-pressure: the height that the sender has attested. */
     record Progress(long height) implements ExecutionMessage {}
 
-    /**
-     * To the other executors, now and then: how many ids the sender's memory can take in at any rate, and how many a second
-     * beyond those.
-     */
-    record Capacity(long crowdedIds, long resultsPerSecond) implements ExecutionMessage {}
-
     /** To storage, which cannot see it from one piece: a batch that this disperser lately cut is void. */
-    record Voided(int disperser) implements ExecutionMessage {}
+    record Voided(Principal disperser) implements ExecutionMessage {}
 }

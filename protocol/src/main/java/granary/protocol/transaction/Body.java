@@ -26,8 +26,6 @@ public record Body(
     public static final int MAX_OPERATIONS = 32;
 
     /** After the network's tag, the id and the origin. */
-    private static final int SIGNERS_OFFSET = Integer.BYTES + 2 * Long.BYTES + Long.BYTES;
-
     public Body {
         signers = List.copyOf(signers);
         operations = List.copyOf(operations);
@@ -56,15 +54,6 @@ public record Body(
                 in.each(in.u8(), PublicKey::read),
                 in.each(in.u8(), Operation::read),
                 Bytes.wrap(in.raw(in.u16())));
-    }
-
-    /** How many operations a transaction has, without parsing it. If it is malformed, any number up to the most. */
-    public static int operationsIn(Bytes transaction) {
-        byte[] bytes = transaction.array();
-        int at = bytes.length <= SIGNERS_OFFSET
-                ? bytes.length
-                : SIGNERS_OFFSET + 1 + Byte.toUnsignedInt(bytes[SIGNERS_OFFSET]) * PublicKey.BYTES;
-        return at < bytes.length ? Math.min(MAX_OPERATIONS, Byte.toUnsignedInt(bytes[at])) : 0;
     }
 
     /** Also this body's leaf in the tree that a signer signs. */

@@ -99,8 +99,14 @@ public final class BatchVerifier {
         try {
             A collected = collector.supplier().get();
             BiConsumer<A, Transaction> keep = collector.accumulator();
-            Fault fault = faultIn(
-                    BatchBytes.parseEach(batch.get().array()), transaction -> keep.accept(collected, transaction));
+            int[] work = {0};
+            Fault fault = faultIn(BatchBytes.parseEach(batch.get().array()), transaction -> {
+                work[0] += BatchBytes.workOf(transaction);
+                keep.accept(collected, transaction);
+            });
+            if (fault == null && work[0] != header.work()) {
+                fault = Fault.FALSE_WORK;
+            }
             return Verified.unless(fault, collector.finisher().apply(collected));
         } catch (MalformedException e) {
             return new Rejected<>(Fault.MALFORMED);

@@ -20,6 +20,8 @@ public enum Fault {
     BAD_PIECE("the piece does not belong at that index of that batch"),
     BAD_CODING("the batch is wrongly coded"),
 
+    FALSE_WORK("the batch's header misstates its work"),
+    OVERDRAWN("the block overdraws the reservations, or misstates them"),
     UNCERTIFIED("the block names a batch without a valid availability certificate"),
     BAD_PROPOSAL("the proposal breaks the rules of ordering"),
     BROKEN_CHAIN("the blocks do not form a chain"),

@@ -1,84 +1,106 @@
 package granary.protocol.verify;
 
+import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
+import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Claim;
 import granary.protocol.crypto.Hash;
-import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.SignatureScheme;
-import granary.protocol.crypto.Signatures;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Signed;
 import granary.protocol.genesis.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Checks what storage nodes sign. It needs no transaction bytes, so the ordering layer can use it. */
+/** Checks what dispersers and holders sign. It needs no transaction bytes, so the ordering layer can use it. */
 public final class StorageVerifier {
+    private final Genesis genesis;
+    private final SignatureScheme scheme;
     private final CommitteeCheck storage;
-    private final long batchLifetimeMillis;
 
     StorageVerifier(Genesis genesis, SignatureScheme scheme) {
+        this.genesis = genesis;
+        this.scheme = scheme;
         storage = new CommitteeCheck(genesis, genesis.storage(), scheme);
-        batchLifetimeMillis = genesis.timing().batchLifetimeMillis();
+        scheme.expect(genesis.lanes().stream().map(genesis::keyOf).toList());
     }
 
     public Verdict<SignedHeader> header(SignedHeader signed) {
-        return Verified.unless(faultIn(signed), signed);
+        return headers(List.of(signed)).getFirst();
     }
 
-    /** Checks one holder's promise to keep its piece of a batch. */
-    public Verdict<Signature> holder(Hash batch, int signer, Signature signature) {
-        return Verified.unless(storage.one(AvailabilityCertificate.held(batch), signer, signature), signature);
+    /** A verdict on each header, in order, for the price of one joint check unless one of them is forged. */
+    public List<Verdict<SignedHeader>> headers(List<SignedHeader> headers) {
+        boolean jointHolds = scheme.verifyAll(headers.stream()
+                .filter(signed -> faultInForm(signed.header()) == null)
+                .map(this::claimOf)
+                .toList());
+        return headers.stream()
+                .map(signed -> {
+                    Fault fault = faultInForm(signed.header());
+                    boolean forged = fault == null && !jointHolds && !scheme.verifyAll(List.of(claimOf(signed)));
+                    return Verified.unless(forged ? Fault.BAD_SIGNATURE : fault, signed);
+                })
+                .toList();
     }
 
-    /** A verdict on each holder's {@linkplain AvailabilityCertificate#held promise}, taken from its own link. */
+    /** A verdict on each holder's {@linkplain Acknowledgement#held promise}, taken from its own link. */
     public List<Verdict<Signed<Statement>>> holders(List<Signed<Statement>> promises, Forgers forgers) {
         return storage.each(promises, forgers);
     }
 
+    /** A certificate stands or falls as a whole. Every signature must be valid, also one that no batch needs. */
     public Verdict<AvailabilityCertificate> certificate(AvailabilityCertificate certificate) {
-        Fault fault = faultIn(certificate.signedHeader());
-        if (fault == null) {
-            fault = storage.quorum(AvailabilityCertificate.held(certificate.batch()), certificate.holders());
-        }
-        return Verified.unless(fault, certificate);
+        return Verified.unless(faultIn(certificate), certificate);
     }
 
-    /** One joint check, which is cheaper than one each, and does not say which certificate is bad. */
-    public Optional<List<Verified<AvailabilityCertificate>>> allOrNone(List<AvailabilityCertificate> certificates) {
+    private @Nullable Fault faultIn(AvailabilityCertificate certificate) {
+        if (certificate.bytes() > AvailabilityCertificate.maxBytes(genesis.storage())) {
+            return Fault.MALFORMED;
+        }
+        List<Hash> table = certificate.table();
+        if (Set.copyOf(table).size() != table.size()) {
+            return Fault.MALFORMED;
+        }
         var claims = new ArrayList<Claim>();
-        for (AvailabilityCertificate certificate : certificates) {
-            BatchHeader header = certificate.header();
-            if (livesTooLong(header)
-                    || !storage.committee().has(header.disperser())
-                    || storage.faultInSigners(certificate.holders()) != null) {
-                return Optional.empty();
+        for (SignedHeader signed : certificate.batches()) {
+            Fault fault = faultInForm(signed.header());
+            if (fault != null) {
+                return fault;
             }
-            Hash batch = header.id();
-            var cut = new Signatures.Entry(
-                    header.disperser(), certificate.signedHeader().signature());
-            claims.addAll(storage.claims(SignedHeader.cut(batch), List.of(cut)));
-            claims.addAll(storage.claims(
-                    AvailabilityCertificate.held(batch), certificate.holders().entries()));
+            claims.add(claimOf(signed));
         }
-        return storage.scheme().verifyAll(claims)
-                ? Optional.of(certificates.stream().map(Verified::new).toList())
-                : Optional.empty();
+        for (AvailabilityCertificate.Group group : certificate.groups()) {
+            if (!genesis.storage().has(group.holders().entries().getLast().signer())) {
+                return Fault.UNKNOWN_SIGNER;
+            }
+            Statement held =
+                    Acknowledgement.held(group.names().stream().map(table::get).toList());
+            claims.addAll(storage.claims(held, group.holders().entries()));
+        }
+        int quorum = genesis.storage().quorum();
+        if (certificate.certified().stream().anyMatch(batch -> batch.holders().size() < quorum)) {
+            return Fault.TOO_FEW_SIGNATURES;
+        }
+        return scheme.verifyAll(claims) ? null : Fault.BAD_SIGNATURE;
     }
 
-    private boolean livesTooLong(BatchHeader header) {
-        return header.expiryMillis() - header.cutMillis() > batchLifetimeMillis;
+    private @Nullable Fault faultInForm(BatchHeader header) {
+        if (!genesis.hasLane(header.disperser())) {
+            return Fault.UNKNOWN_SIGNER;
+        }
+        return header.expiryMillis() - header.cutMillis() > genesis.timing().batchLifetimeMillis()
+                ? Fault.BAD_LIFETIME
+                : null;
     }
 
-    private @Nullable Fault faultIn(SignedHeader signed) {
+    private Claim claimOf(SignedHeader signed) {
         BatchHeader header = signed.header();
-        if (livesTooLong(header)) {
-            return Fault.BAD_LIFETIME;
-        }
-        return storage.one(SignedHeader.cut(header.id()), header.disperser(), signed.signature());
+        var message = Bytes.wrap(genesis.bytesToSign(SignedHeader.cut(header.id())));
+        return new Claim(genesis.keyOf(header.disperser()), message, signed.signature());
     }
 }

@@ -11,15 +11,12 @@ import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ClientMessage.Absent;
 import granary.protocol.message.ClientMessage.Accounts;
 import granary.protocol.message.ClientMessage.BlockResults;
-import granary.protocol.message.ClientMessage.Busy;
 import granary.protocol.message.ClientMessage.Chain;
 import granary.protocol.message.ClientMessage.ChainRequest;
-import granary.protocol.message.ClientMessage.Dispersed;
 import granary.protocol.message.ClientMessage.Displaced;
 import granary.protocol.message.ClientMessage.Feed;
 import granary.protocol.message.ClientMessage.FeedRequest;
 import granary.protocol.message.ClientMessage.Found;
-import granary.protocol.message.ClientMessage.Invalid;
 import granary.protocol.message.ClientMessage.Lookup;
 import granary.protocol.message.ClientMessage.NotIndexed;
 import granary.protocol.message.ClientMessage.Outcomes;
@@ -38,7 +35,6 @@ import granary.protocol.statement.ChainPage;
 import granary.protocol.statement.ChainQuery;
 import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.TransactionKey;
-import granary.protocol.verify.Fault;
 import granary.protocol.wire.generated.ClientProto.Client;
 import java.util.List;
 
@@ -48,19 +44,10 @@ final class ClientWire {
     static Client.Builder encode(ClientMessage message) {
         Client.Builder out = Client.newBuilder();
         return switch (message) {
-            case Submit(var request, var transactions) ->
+            case Submit(var transactions) ->
                 out.setSubmit(Client.Submit.newBuilder()
-                        .setRequest(request)
                         .addAllTransactions(
                                 transactions.stream().map(Fields::packBytes).toList()));
-            case Invalid(var request, var index, var fault) ->
-                out.setInvalid(Client.Invalid.newBuilder()
-                        .setRequest(request)
-                        .setIndex(index)
-                        .setFault(fault.name()));
-            case Dispersed(var request) -> out.setDispersed(request);
-            case Busy(var request, var waitMillis) ->
-                out.setBusy(Client.Busy.newBuilder().setRequest(request).setWaitMillis(waitMillis));
             case Watch(var keys) -> out.setWatch(Client.Watch.newBuilder().addAllKeys(packAll(keys)));
             case Outcomes(var seal, var blocks) ->
                 out.setOutcomes(Client.Outcomes.newBuilder()
@@ -112,18 +99,9 @@ final class ClientWire {
     static ClientMessage decode(Client in) {
         return switch (in.getKindCase()) {
             case SUBMIT ->
-                new Submit(
-                        in.getSubmit().getRequest(),
-                        bounded(in.getSubmit().getTransactionsList()).stream()
-                                .map(Fields::unpackBytes)
-                                .toList());
-            case INVALID ->
-                new Invalid(
-                        in.getInvalid().getRequest(),
-                        in.getInvalid().getIndex(),
-                        Fields.named(Fault.class, in.getInvalid().getFault()));
-            case DISPERSED -> new Dispersed(in.getDispersed());
-            case BUSY -> new Busy(in.getBusy().getRequest(), in.getBusy().getWaitMillis());
+                new Submit(bounded(in.getSubmit().getTransactionsList()).stream()
+                        .map(Fields::unpackBytes)
+                        .toList());
             case WATCH -> new Watch(unpackAll(bounded(in.getWatch().getKeysList()), TransactionKey::read));
             case OUTCOMES ->
                 new Outcomes(

@@ -3,10 +3,10 @@ package granary.protocol.wire;
 import static granary.protocol.wire.Fields.pack;
 import static granary.protocol.wire.Fields.unpack;
 
+import granary.protocol.genesis.Principal;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.ExecutionMessage.AttestationRequest;
 import granary.protocol.message.ExecutionMessage.Attested;
-import granary.protocol.message.ExecutionMessage.Capacity;
 import granary.protocol.message.ExecutionMessage.Chunk;
 import granary.protocol.message.ExecutionMessage.ChunkRequest;
 import granary.protocol.message.ExecutionMessage.Progress;
@@ -23,11 +23,7 @@ final class ExecutionWire {
         return switch (message) {
             case Attested(var attestation) -> out.setAttested(pack(attestation));
             case Progress(var height) -> out.setProgress(height);
-            case Capacity(var crowdedIds, var resultsPerSecond) ->
-                out.setCapacity(Execution.Capacity.newBuilder()
-                        .setCrowdedIds(crowdedIds)
-                        .setResultsPerSecond(resultsPerSecond));
-            case Voided(var disperser) -> out.setVoided(disperser);
+            case Voided(var disperser) -> out.setVoided(pack(disperser));
             case AttestationRequest(var height) -> out.setAttestationRequest(height);
             case ChunkRequest(var request, var wanted) ->
                 out.setChunkRequest(
@@ -45,9 +41,7 @@ final class ExecutionWire {
         return switch (in.getKindCase()) {
             case ATTESTED -> new Attested(unpack(in.getAttested(), Attestation::readSigned));
             case PROGRESS -> new Progress(in.getProgress());
-            case CAPACITY ->
-                new Capacity(in.getCapacity().getCrowdedIds(), in.getCapacity().getResultsPerSecond());
-            case VOIDED -> new Voided(in.getVoided());
+            case VOIDED -> new Voided(unpack(in.getVoided(), Principal::read));
             case ATTESTATION_REQUEST -> new AttestationRequest(in.getAttestationRequest());
             case CHUNK_REQUEST ->
                 new ChunkRequest(

@@ -6,18 +6,19 @@ import static granary.protocol.wire.Fields.unpack;
 import static granary.protocol.wire.Fields.unpackAll;
 
 import granary.protocol.batch.Piece;
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.Acknowledgement;
+import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Hash;
-import granary.protocol.crypto.Signature;
 import granary.protocol.message.StorageMessage;
-import granary.protocol.message.StorageMessage.Available;
-import granary.protocol.message.StorageMessage.Deferred;
+import granary.protocol.message.StorageMessage.Acknowledged;
+import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.Healing;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesOffered;
+import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.message.StorageMessage.Store;
-import granary.protocol.message.StorageMessage.Stored;
 import granary.protocol.wire.generated.StorageProto.Storage;
 
 final class StorageWire {
@@ -26,16 +27,16 @@ final class StorageWire {
     static Storage.Builder encode(StorageMessage message) {
         Storage.Builder out = Storage.newBuilder();
         return switch (message) {
-            case Store(var signedHeader, var piece) ->
-                out.setStore(Storage.Store.newBuilder()
-                        .setSignedHeader(pack(signedHeader))
-                        .setPiece(pack(piece)));
-            case Stored(var batch, var signature) ->
-                out.setStored(Storage.Stored.newBuilder().setBatch(pack(batch)).setSignature(pack(signature)));
-            case Deferred(var batch, var waitMillis) ->
-                out.setDeferred(
-                        Storage.Deferred.newBuilder().setBatch(pack(batch)).setWaitMillis(waitMillis));
-            case Available(var certificate) -> out.setAvailable(pack(certificate));
+            case Store store -> out.setStore(encodeStore(store));
+            case PiecesOffered(var batches) ->
+                out.setPiecesOffered(Storage.Batches.newBuilder().addAllBatches(packAll(batches)));
+            case PiecesWanted(var batches) ->
+                out.setPiecesWanted(Storage.Batches.newBuilder().addAllBatches(packAll(batches)));
+            case Acknowledged(var acknowledgement) -> out.setAcknowledged(pack(acknowledgement));
+            case Forwarded(var pieces) ->
+                out.setForwarded(Storage.Forwarded.newBuilder()
+                        .addAllPieces(
+                                pieces.stream().map(StorageWire::encodeStore).toList()));
             case PieceRequest(var batch, var expiryMillis) ->
                 out.setPieceRequest(
                         Storage.PieceRequest.newBuilder().setBatch(pack(batch)).setExpiryMillis(expiryMillis));
@@ -47,19 +48,16 @@ final class StorageWire {
 
     static StorageMessage decode(Storage in) {
         return switch (in.getKindCase()) {
-            case STORE ->
-                new Store(
-                        unpack(in.getStore().getSignedHeader(), SignedHeader::read),
-                        unpack(in.getStore().getPiece(), Piece::read));
-            case STORED ->
-                new Stored(
-                        unpack(in.getStored().getBatch(), Hash::read),
-                        unpack(in.getStored().getSignature(), Signature::read));
-            case DEFERRED ->
-                new Deferred(
-                        unpack(in.getDeferred().getBatch(), Hash::read),
-                        in.getDeferred().getWaitMillis());
-            case AVAILABLE -> new Available(unpack(in.getAvailable(), AvailabilityCertificate::read));
+            case STORE -> decodeStore(in.getStore());
+            case PIECES_OFFERED ->
+                new PiecesOffered(unpackAll(in.getPiecesOffered().getBatchesList(), BatchHeader::read));
+            case PIECES_WANTED ->
+                new PiecesWanted(unpackAll(in.getPiecesWanted().getBatchesList(), Hash::read));
+            case ACKNOWLEDGED -> new Acknowledged(unpack(in.getAcknowledged(), Acknowledgement::read));
+            case FORWARDED ->
+                new Forwarded(in.getForwarded().getPiecesList().stream()
+                        .map(StorageWire::decodeStore)
+                        .toList());
             case PIECE_REQUEST ->
                 new PieceRequest(
                         unpack(in.getPieceRequest().getBatch(), Hash::read),
@@ -71,5 +69,16 @@ final class StorageWire {
                         unpackAll(in.getPieces().getPiecesList(), Piece::read));
             case KIND_NOT_SET -> throw Fields.unknownKind();
         };
+    }
+
+    private static Storage.Store encodeStore(Store store) {
+        return Storage.Store.newBuilder()
+                .setSignedHeader(pack(store.signedHeader()))
+                .setPiece(pack(store.piece()))
+                .build();
+    }
+
+    private static Store decodeStore(Storage.Store in) {
+        return new Store(unpack(in.getSignedHeader(), SignedHeader::read), unpack(in.getPiece(), Piece::read));
     }
 }

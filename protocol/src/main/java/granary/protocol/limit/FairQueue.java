@@ -1,4 +1,4 @@
-package granary.storage;
+package granary.protocol.limit;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,7 +13,7 @@ import java.util.function.ToIntFunction;
  * A queue for each owner, served in turn, so that one with much waiting delays another by one turn at most. A turn is a
  * weight and not an item, or an owner of heavy items would starve one of light ones.
  */
-final class FairQueue<T> {
+public final class FairQueue<T> {
     private final ToIntFunction<T> weight;
     private final int turnWeight;
     /** Only owners with something waiting, the next to be served first. */
@@ -28,36 +28,36 @@ final class FairQueue<T> {
     }
 
     /** For items that all cost alike. */
-    FairQueue() {
+    public FairQueue() {
         this(_ -> 1, 1);
     }
 
-    FairQueue(ToIntFunction<T> weight, int turnWeight) {
+    public FairQueue(ToIntFunction<T> weight, int turnWeight) {
         this.weight = weight;
         this.turnWeight = turnWeight;
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return lines.isEmpty();
     }
 
-    long totalWeight() {
+    public long totalWeight() {
         return totalWeight;
     }
 
-    long weightOf(int owner) {
+    public long weightOf(int owner) {
         Line<T> line = lines.get(owner);
         return line == null ? 0 : line.weight;
     }
 
-    void add(int owner, T item) {
+    public void add(int owner, T item) {
         Line<T> line = lines.computeIfAbsent(owner, _ -> new Line<>());
         line.items.add(item);
         weigh(line, weight.applyAsInt(item));
     }
 
     /** The queue must not be empty. */
-    T remove() {
+    public T remove() {
         Map.Entry<Integer, Line<T>> turn = lines.firstEntry();
         Line<T> line = turn.getValue();
         T item = removeFirst(line);
@@ -72,7 +72,7 @@ final class FairQueue<T> {
     }
 
     /** Removes items from the front of each owner's queue, for as long as they match. */
-    List<T> removeWhile(Predicate<T> matches) {
+    public List<T> removeWhile(Predicate<T> matches) {
         var removed = new ArrayList<T>();
         for (Line<T> line : lines.values()) {
             while (!line.items.isEmpty() && matches.test(line.items.getFirst())) {

@@ -1,4 +1,4 @@
-package granary.storage;
+package granary.protocol.limit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

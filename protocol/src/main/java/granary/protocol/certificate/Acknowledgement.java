@@ -1,0 +1,49 @@
+package granary.protocol.certificate;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
+import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Domain;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signature;
+import granary.protocol.genesis.Signed;
+import granary.protocol.genesis.Statement;
+import java.util.List;
+
+/**
+ * One holder's signed promise that its pieces of all these batches are on disk. The signature covers the batches' ids, in
+ * this order. The headers travel with it because orderers have no other source for them.
+ */
+public record Acknowledgement(List<SignedHeader> batches, int holder, Signature signature) implements Encodable {
+    /** This bounds what the other batches in an acknowledgement can add to the certificate of one. */
+    public static final int MAX_BATCHES = 64;
+
+    public Acknowledgement {
+        batches = List.copyOf(batches);
+        MalformedException.require(
+                !batches.isEmpty() && batches.size() <= MAX_BATCHES, "an acknowledgement names 1 to 64 batches");
+    }
+
+    /** What a holder signs. */
+    public static Statement held(List<Hash> batches) {
+        return new Statement.About(Statement.Kind.PIECE_HELD, Domain.BATCH_LIST.hash(out -> out.each(batches)));
+    }
+
+    public static Acknowledgement read(Reader in) {
+        return new Acknowledgement(in.each(in.u8(), SignedHeader::read), in.u16(), Signature.read(in));
+    }
+
+    public List<Hash> ids() {
+        return batches.stream().map(signed -> signed.header().id()).toList();
+    }
+
+    public Signed<Statement> signed() {
+        return new Signed<>(held(ids()), holder, signature);
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.u8(batches.size()).each(batches).u16(holder).put(signature);
+    }
+}

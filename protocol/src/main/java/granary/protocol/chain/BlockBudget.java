@@ -1,0 +1,108 @@
+package granary.protocol.chain;
+
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.genesis.Capacity;
+import granary.protocol.genesis.MemberId;
+import java.util.Arrays;
+
+/**
+ * What one block may order. Each member has a shallow token bucket, its reservation, and all lanes share one more, the
+ * spare. Ledger time yields the ledger's whole capacity: it refills each reservation at the member's rate, and whatever
+ * that leaves goes to the spare. A batch draws on its member's reservation first. A storage node's lane has none.
+ *
+ * <p>Nothing else refills a bucket, so {@link #maxWeightWithin} bounds every stretch of a valid chain. Amounts here are in
+ * thousandths of a unit, which is what a rate a second yields in a millisecond.
+ */
+public final class BlockBudget {
+    /** A reservation outlasts the longest wait that is promised, so a run of bad leaders takes nothing from it. */
+    private static final int DEPTH_SECONDS = 2;
+
+    private static final long SPARE_DEPTH = 1000L * Block.MAX_WEIGHT;
+
+    /** Every bucket is full after this long, and no product with it overflows. */
+    private static final long MAX_ELAPSED_MILLIS = Integer.MAX_VALUE;
+
+    private final Capacity capacity;
+    private final long[] deficits;
+    private long spareDeficit;
+    private int weight;
+    private boolean drewOnSpare;
+
+    /** @param elapsedMillis from the parent's time to this block's */
+    public BlockBudget(Capacity capacity, Reservations parent, long elapsedMillis) {
+        this.capacity = capacity;
+        long millis = Math.clamp(elapsedMillis, 0, MAX_ELAPSED_MILLIS);
+        long unused = capacity.perSecond() * millis;
+        deficits = new long[capacity.reservations().size()];
+        for (int member = 0; member < deficits.length; member++) {
+            long refill =
+                    Math.min(parent.deficitOf(member), capacity.reservations().get(member) * millis);
+            deficits[member] = parent.deficitOf(member) - refill;
+            unused -= refill;
+        }
+        spareDeficit = Math.max(0, parent.spareDeficit() - unused);
+    }
+
+    /** The most that the blocks of any period so long can weigh together. */
+    public static long maxWeightWithin(Capacity capacity, long millis) {
+        long depths = SPARE_DEPTH
+                + capacity.reservations().stream()
+                        .mapToLong(BlockBudget::depthOf)
+                        .sum();
+        return Math.ceilDiv(capacity.perSecond() * millis + depths, 1000);
+    }
+
+    /** Whether the batch fits in the block and in its member's reservation alone. */
+    public boolean reserves(BatchHeader batch) {
+        return fitsInBlock(batch) && fromSpare(batch) == 0;
+    }
+
+    public boolean allows(BatchHeader batch) {
+        return fitsInBlock(batch) && spareDeficit + fromSpare(batch) <= SPARE_DEPTH;
+    }
+
+    /** The batch must be one that the budget {@linkplain #allows allows}. */
+    public void charge(BatchHeader batch) {
+        long fromSpare = fromSpare(batch);
+        if (batch.disperser() instanceof MemberId(int member) && member < deficits.length) {
+            deficits[member] += 1000L * batch.weight() - fromSpare;
+        }
+        spareDeficit += fromSpare;
+        drewOnSpare = drewOnSpare || fromSpare > 0;
+        weight += batch.weight();
+    }
+
+    public int weight() {
+        return weight;
+    }
+
+    public boolean drewOnSpare() {
+        return drewOnSpare;
+    }
+
+    public Reservations closing() {
+        int members = deficits.length;
+        while (members > 0 && deficits[members - 1] == 0) {
+            members--;
+        }
+        return new Reservations(
+                Math.toIntExact(spareDeficit),
+                Arrays.stream(deficits, 0, members).mapToObj(Math::toIntExact).toList());
+    }
+
+    private boolean fitsInBlock(BatchHeader batch) {
+        return weight + batch.weight() <= Block.MAX_WEIGHT;
+    }
+
+    private long fromSpare(BatchHeader batch) {
+        long reserved = batch.disperser() instanceof MemberId(int member) && member < deficits.length
+                ? depthOf(capacity.reservations().get(member)) - deficits[member]
+                : 0;
+        return Math.max(0, 1000L * batch.weight() - reserved);
+    }
+
+    /** However small a reservation is, it can hold one batch of any size. */
+    private static long depthOf(int perSecond) {
+        return 1000L * Math.max(BatchHeader.MAX_WEIGHT, DEPTH_SECONDS * perSecond);
+    }
+}

@@ -1,0 +1,244 @@
+package granary.protocol.dispersal;
+
+import granary.protocol.batch.BatchBytes;
+import granary.protocol.batch.BatchCode;
+import granary.protocol.batch.Piece;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.SignedHeader;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signature;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Principal;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.message.StorageMessage.PiecesOffered;
+import granary.protocol.message.StorageMessage.PiecesWanted;
+import granary.protocol.message.StorageMessage.Store;
+import granary.protocol.port.Clock;
+import granary.protocol.port.Host;
+import granary.protocol.verify.Verifier;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Sends transactions out in one lane. It cuts a batch once a period, and whenever one is full, codes it, and sends each
+ * storage node its piece. While a batch is overdue and still wanted, it offers the pieces again to those that lack them.
+ * It never makes a second copy of a transaction: that is for the {@link Submission}'s owner to decide.
+ */
+public final class Disperser {
+    /** A leader whose clock is behind ours can then take the batch at once. */
+    private static final long BACKDATE_MILLIS = 1000;
+
+    /** What the disperser needs to know from the storage node or client that hosts it. */
+    public interface Owner {
+        boolean mayCut();
+
+        /** The time of the highest block that is known to be final. */
+        long finalMillis();
+
+        /** An estimate of the ledger's time now. */
+        long ledgerMillis();
+    }
+
+    /** A batch whose pieces have left. */
+    private static final class Dispersal {
+        final SignedHeader signed;
+        final List<Piece> pieces;
+        final List<Submission> submissions;
+        final long sentMillis;
+
+        /** The holders that have not answered the latest offer. Each gets one piece for one offer. */
+        final BitSet offered = new BitSet();
+
+        Dispersal(SignedHeader signed, List<Piece> pieces, List<Submission> submissions, long sentMillis) {
+            this.signed = signed;
+            this.pieces = pieces;
+            this.submissions = submissions;
+            this.sentMillis = sentMillis;
+        }
+    }
+
+    private record Cut(SignedHeader signed, List<Piece> pieces) {}
+
+    private final Principal lane;
+    private final Signer signer;
+    private final Genesis genesis;
+    private final BatchCode code;
+    private final Host host;
+    private final Clock clock;
+    private final long periodMillis;
+    private final Owner owner;
+    private final Intake intake;
+    private final List<NodeId> holders;
+    private final Map<Hash, Dispersal> dispersals = new LinkedHashMap<>();
+    private boolean coding;
+    private boolean ticking;
+    private long lastCutTimeMillis;
+    private long nextCutMillis;
+    private long nextOfferMillis;
+
+    /** @param ticksPerBatch how many ticks pass between batches that are not full */
+    public Disperser(Principal lane, Signer signer, Verifier verifier, Host host, int ticksPerBatch, Owner owner) {
+        this.lane = lane;
+        this.signer = signer;
+        this.host = host;
+        this.owner = owner;
+        genesis = verifier.genesis();
+        code = verifier.batches().code();
+        clock = host.clock();
+        holders = genesis.storage().nodes();
+        periodMillis = ticksPerBatch * genesis.timing().tickMillis();
+        nextCutMillis = clock.steadyMillis();
+        nextOfferMillis = nextCutMillis;
+        intake = new Intake(verifier, host, owner, () -> nextCutMillis - clock.steadyMillis(), this::cutIfDue);
+    }
+
+    /** The caller bounds what waits here. */
+    public void submit(Submission submission) {
+        intake.add(submission);
+        keepTicking();
+    }
+
+    /** The memory that the member's transactions take while they wait to be checked. */
+    public long waitingBytesOf(int member) {
+        return intake.waitingBytesOf(member);
+    }
+
+    public void onWanted(NodeId holder, PiecesWanted wanted) {
+        for (Hash batch : wanted.batches()) {
+            Dispersal dispersal = dispersals.get(batch);
+            if (dispersal != null && dispersal.offered.get(holder.index())) {
+                dispersal.offered.clear(holder.index());
+                host.monitor().count("pieces_resent", 1);
+                send(holder, batch, dispersal);
+            }
+        }
+    }
+
+    /** Whatever was sent to the holder before may have been lost. */
+    public void connected(NodeId holder) {
+        offer(List.copyOf(dispersals.values()), List.of(holder));
+        cutIfDue();
+    }
+
+    private void keepTicking() {
+        if (!ticking && (coding || !intake.isIdle() || !dispersals.isEmpty())) {
+            ticking = true;
+            Tick.CUT.schedule(periodMillis, clock, () -> {
+                ticking = false;
+                // The tick that this timer was set for has come, even if the clocks disagree by a moment.
+                nextCutMillis = Math.min(nextCutMillis, clock.steadyMillis());
+                intake.dropUnwanted();
+                cutIfDue();
+                offerOverdue();
+                keepTicking();
+            });
+        }
+    }
+
+    private void cutIfDue() {
+        forgetFinished();
+        boolean due = intake.hasFullBatch() || (intake.hasChecked() && clock.steadyMillis() >= nextCutMillis);
+        if (due && !coding && dispersals.size() < StorageMessage.MAX_OFFERED && owner.mayCut() && quorumHasRoom()) {
+            cut();
+        }
+    }
+
+    /** While our own link is the limit, waiting makes the next batch fatter and nothing later. */
+    private boolean quorumHasRoom() {
+        return holders.stream().filter(host.network()::hasRoom).count()
+                >= genesis.storage().quorum();
+    }
+
+    private void forgetFinished() {
+        dispersals.values().removeIf(dispersal -> dispersal.submissions.stream().noneMatch(Submission::isWanted));
+        var expired = new ArrayList<Dispersal>();
+        dispersals
+                .values()
+                .removeIf(dispersal ->
+                        dispersal.signed.header().expiryMillis() < owner.finalMillis() && expired.add(dispersal));
+        for (Dispersal dispersal : expired) {
+            host.monitor().count("batches_expired", 1);
+            dispersal.submissions.stream().filter(Submission::isWanted).forEach(Submission::expired);
+        }
+    }
+
+    private void cut() {
+        coding = true;
+        nextCutMillis = Tick.CUT.nextAfter(clock.steadyMillis(), periodMillis, clock);
+        List<Intake.Checked> batch = intake.takeBatch();
+        long cutMillis = nextCutTime();
+        host.workers().run(() -> code(batch, cutMillis), cut -> {
+            coding = false;
+            disperse(
+                    cut,
+                    batch.stream().map(Intake.Checked::submission).distinct().toList());
+            cutIfDue();
+            keepTicking();
+        });
+    }
+
+    /** It always rises, so the same bytes cut twice are two batches. */
+    private long nextCutTime() {
+        long backdateMillis = Math.min(BACKDATE_MILLIS, genesis.timing().batchLifetimeMillis() / 8);
+        lastCutTimeMillis = Math.max(owner.ledgerMillis() - backdateMillis, lastCutTimeMillis + 1);
+        return lastCutTimeMillis;
+    }
+
+    /** Runs as a task. */
+    private Cut code(List<Intake.Checked> batch, long cutMillis) {
+        byte[] bytes =
+                BatchBytes.join(batch.stream().map(Intake.Checked::transaction).toList());
+        BatchCode.Coded coded = code.encode(bytes);
+        int work = batch.stream().mapToInt(Intake.Checked::work).sum();
+        long expiryMillis = cutMillis + genesis.timing().batchLifetimeMillis();
+        var header = new BatchHeader(lane, bytes.length, work, coded.root(), cutMillis, expiryMillis);
+        Signature signature = signer.sign(genesis.bytesToSign(SignedHeader.cut(header.id())));
+        return new Cut(new SignedHeader(header, signature), coded.pieces());
+    }
+
+    private void disperse(Cut cut, List<Submission> submissions) {
+        var dispersal = new Dispersal(cut.signed(), cut.pieces(), submissions, clock.steadyMillis());
+        Hash batch = cut.signed().header().id();
+        dispersals.put(batch, dispersal);
+        host.monitor().count("batches_cut", 1);
+        host.monitor().count("dispersed_bytes", cut.signed().header().length());
+        holders.forEach(holder -> send(holder, batch, dispersal));
+    }
+
+    private void send(NodeId holder, Hash batch, Dispersal dispersal) {
+        if (host.network().hasRoom(holder)) {
+            Piece piece = dispersal.pieces.get(code.pieceOf(holder.index(), batch));
+            host.network().send(holder, new Store(dispersal.signed, piece));
+        }
+    }
+
+    private void offerOverdue() {
+        long nowMillis = clock.steadyMillis();
+        long deadlineMillis = genesis.timing().receiptDeadlineMillis();
+        List<Dispersal> overdue = dispersals.values().stream()
+                .filter(dispersal -> nowMillis - dispersal.sentMillis >= deadlineMillis)
+                .toList();
+        if (nowMillis >= nextOfferMillis && !overdue.isEmpty()) {
+            nextOfferMillis = nowMillis + deadlineMillis;
+            offer(overdue, holders);
+        }
+    }
+
+    private void offer(List<Dispersal> batches, List<NodeId> to) {
+        if (!batches.isEmpty()) {
+            List<NodeId> reached = to.stream().filter(host.network()::hasRoom).toList();
+            batches.forEach(dispersal -> reached.forEach(holder -> dispersal.offered.set(holder.index())));
+            host.network()
+                    .sendToAll(
+                            reached,
+                            new PiecesOffered(batches.stream()
+                                    .map(dispersal -> dispersal.signed.header())
+                                    .toList()));
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package granary.protocol.dispersal;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.verify.Fault;
+import java.util.List;
+
+/** Transactions that one member hands to a {@link Disperser} together. They may end up in several batches. */
+public interface Submission {
+    int member();
+
+    /** They have not been checked. */
+    List<Bytes> transactions();
+
+    /** Once this is false, the disperser does nothing more for the submission. It must never become true again. */
+    boolean isWanted();
+
+    /** The transaction at that index is left out. */
+    default void refused(int index, Fault fault) {}
+
+    /** The chain has passed the expiry of a batch with some of these transactions, which were still wanted. */
+    default void expired() {}
+}

@@ -1,0 +1,63 @@
+package granary.protocol.genesis;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Writer;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * How much the ledger takes in, and how the members share that. Rates are in units of a batch's weight, of which a plain
+ * transfer takes one.
+ *
+ * @param perSecond for all lanes together. The executors' need for memory follows from it
+ * @param reservations for each member, the part of that rate which its own lane gets whatever the others do
+ * @param dispersers for each member, the storage node that it hands its transactions to first, or {@link #OWN_LANE}
+ */
+public record Capacity(int perSecond, List<Integer> reservations, List<Integer> dispersers) implements Encodable {
+    /** In place of a disperser: the member always disperses for itself. */
+    public static final int OWN_LANE = -1;
+
+    /** The bursts of 40,000 a second, with room to work off a backlog beside them. */
+    public static final int STANDARD_PER_SECOND = 70_000;
+
+    /** Few enough that batches are fat, and enough that none of them needs a fatter link than an executor does. */
+    public static final int STANDARD_DISPERSERS = 9;
+
+    private static final int MAX_PER_SECOND = 1_000_000;
+
+    public Capacity {
+        reservations = List.copyOf(reservations);
+        dispersers = List.copyOf(dispersers);
+        MalformedException.require(
+                perSecond > 0 && perSecond <= MAX_PER_SECOND, "the capacity must be between 1 and a million a second");
+        MalformedException.require(
+                reservations.stream().allMatch(reservation -> reservation > 0), "every member needs a reservation");
+        MalformedException.require(
+                reservations.stream().mapToLong(Integer::longValue).sum() <= perSecond,
+                "the reservations add up to more than the capacity");
+    }
+
+    public static Capacity standard(int members, int storageNodes) {
+        return sharedEqually(STANDARD_PER_SECOND, members, STANDARD_DISPERSERS, storageNodes);
+    }
+
+    /** Nine tenths are reserved in equal parts, and the members are dealt out to dispersers that lie far apart. */
+    public static Capacity sharedEqually(int perSecond, int members, int dispersers, int storageNodes) {
+        int used = Math.min(dispersers, storageNodes);
+        return new Capacity(
+                perSecond,
+                Collections.nCopies(members, (int) (9L * perSecond / 10 / Math.max(1, members))),
+                IntStream.range(0, members)
+                        .mapToObj(member -> used == 0 ? OWN_LANE : member % used * storageNodes / used)
+                        .toList());
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.i32(perSecond);
+        reservations.forEach(out::i32);
+        dispersers.forEach(out::i32);
+    }
+}

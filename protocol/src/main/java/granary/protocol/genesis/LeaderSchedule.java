@@ -1,0 +1,36 @@
+package granary.protocol.genesis;
+
+import granary.protocol.crypto.Hash;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Who leads each view. Every orderer leads once in a lap, and nobody leads twice within f + 1 views, so no run of faulty
+ * leaders is longer than f. Even laps are plain shuffles. An odd lap is a shuffle too, but its two ends avoid the nodes
+ * at the neighbouring ends of the even laps.
+ */
+record LeaderSchedule(Committee orderers, Hash network) {
+    List<NodeId> lap(long lap) {
+        var middle = new ArrayList<>(orderers.shuffled(network, lap));
+        if (lap % 2 == 0) {
+            return List.copyOf(middle);
+        }
+        int size = orderers.size();
+        int faults = orderers.faults();
+        List<NodeId> start = takeFrom(middle, lap(lap - 1).subList(size - faults, size));
+        List<NodeId> end = takeFrom(middle, lap(lap + 1).subList(0, faults));
+        middle.addAll(0, start);
+        middle.addAll(end);
+        return List.copyOf(middle);
+    }
+
+    /** Removes f nodes that are not to be avoided. There are always enough, since the committee has over 3f. */
+    private List<NodeId> takeFrom(List<NodeId> remaining, List<NodeId> avoided) {
+        List<NodeId> taken = remaining.stream()
+                .filter(node -> !avoided.contains(node))
+                .limit(orderers.faults())
+                .toList();
+        remaining.removeAll(taken);
+        return taken;
+    }
+}

@@ -1,0 +1,21 @@
+package granary.protocol.genesis;
+
+import granary.protocol.codec.Writer;
+
+/** A member, by its place in genesis. */
+public record MemberId(int index) implements Principal {
+    @Override
+    public Peer asPeer() {
+        return new ClientId(index, 0);
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.u8(0).u16(index);
+    }
+
+    @Override
+    public String toString() {
+        return "member:" + index;
+    }
+}
