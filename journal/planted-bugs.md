@@ -91,6 +91,12 @@ means that something the storm waited for never came. Seeds shift with any chang
 | operations-take-no-room | none in 1 | `BatchVerifierTest.aTransactionOfManyOperationsVoidsABatchInWhichItTakesTooLittleRoom` |
 | parcel-forgets-its-zeros | none in 1 | `GreedyMemberTest.transactionsOfManyOperationsPayForThemInBytesAndRun` |
 
+## Against a bad release (5 storms)
+
+| Bug | First storm that fails | Named tests that fail |
+|---|---|---|
+| unverified-chain-is-damage | none in 5; storms install no releases | `BadReleaseTest.orderersThatCannotVerifyTheirChainStopAndLoseNothing` |
+
 ## What it showed
 
 - `full-batch-waits` had survived storage's own tests, and survived the first test written for it. That test spent the

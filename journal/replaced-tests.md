@@ -161,3 +161,20 @@ The target used to follow the ranking in genesis, and clients fall back on nodes
 `scripts/faults` and in the campaign, spared every node that clients turn to first. It now means the dispersers in use and then
 their fall-backs, in the clients' order. The number of victims, the times and the limits are unchanged, and the victims are worse
 for clients. `FaultFileTest` pins the order. Nobody but its author has read this change yet.
+
+## Records that change behind the checksums
+
+Four tests altered a record behind the store's checksums, and demanded that the node give up its disk by itself. That demand was
+[the bug](unreadable-data.md). Each now demands that the node stops within the same deadline and keeps its disk. It then
+empties the disk, as an operator would, and makes all its old assertions. Seeds, loads and alterations are unchanged.
+
+| Test | Was |
+|---|---|
+| `ScrubbingTest.alteredBlockThatIsWellFormedStopsTheNodeUntilItsOperatorSetsTheDiskAside` | `alteredBlockThatIsWellFormedIsFoundAndFetchedAgain` |
+| `HealingTest.scrubbingFindsAPieceThatChangedOnDiskUnnoticed` | the same name |
+| `CatchUpTest.checkpointThatDoesNotMatchItsRootStopsTheNodeUntilItsOperatorSetsTheDiskAside` | `checkpointThatDoesNotMatchItsRootCountsAsDamage` |
+| `FuzzTest.aBlockFiledUnderALowerHeightStopsTheNodeAndIsNotAnEndlessWalk` | `aBlockFiledUnderALowerHeightIsDamageAndNotAnEndlessWalk` |
+
+In the last two, the stop and the recovery each have the deadline that they used to share.
+`NodeHostTest.damageSetsTheDataAsideAndOnlyTwoCopiesAreKept` made its damage by decoding a short record, and now throws what the
+store throws. Its assertions are unchanged. **Nobody else has checked these five yet.**

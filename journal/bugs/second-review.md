@@ -42,7 +42,7 @@ be overrun, which with four liars leaves the five that a seal needs. Equal heaps
   for one member's 64 connections. It has not been tried against a real limit.
 - **An orderer's scrubber sets its disk aside if an old finalization fails to verify.** No peer can bring that about, since all
   that is stored was verified by the same code. But a release with a broken verifier would make every orderer do so, and more
-  than ten lost disks halt ordering. The old data is kept, so upgrade a few at a time.
+  than ten lost disks halt ordering. The old data is kept, so upgrade a few at a time. [Since fixed](../unreadable-data.md).
 - **A starting node on a shared machine gives way for 30 s** only if it may raise its priority again. The systemd unit grants
   no such right, and without it `GivingWayTest` passes having shown nothing.
 - **Merged records trust the nodes' clocks** to bound the skew between load machines. A node that lied about its clock could make

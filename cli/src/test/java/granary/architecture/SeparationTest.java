@@ -1,12 +1,16 @@
 package granary.architecture;
 
 import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.port.DiskDamagedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +68,17 @@ class SeparationTest {
                 .dependOnClassesThat()
                 .resideInAPackage("granary.testbed..")
                 .because("the liars live there, and a production node cannot lie")
+                .check(Codebase.CLASSES);
+    }
+
+    @Test
+    void onlyAStoreCanDeclareDamage() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("granary.runtime.disk", "granary.testbed.sim")
+                .should()
+                .callConstructorWhere(target(owner(equivalentTo(DiskDamagedException.class))))
+                .because("damaged data is given up, and one mistake in a layer would give up every node's")
                 .check(Codebase.CLASSES);
     }
 

@@ -6,13 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.client.journal.Journal;
 import granary.client.journal.KeyReusedException;
+import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Signatures;
 import granary.protocol.crypto.Signer;
+import granary.protocol.port.UnreadableDataException;
+import granary.protocol.port.Writes;
 import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import granary.runtime.SetupException;
+import granary.runtime.disk.DataFolder;
 import granary.runtime.disk.DiskFailedException;
+import granary.runtime.disk.Store;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -142,6 +147,38 @@ class JournalTest {
     }
 
     @Test
+    void aFilingThatCannotBeDecodedIsNeitherTheCallersMistakeNorSignedAgain() {
+        try (Journal journal = open(dir)) {
+            journal.signOnce("key", REQUEST, this::sign);
+        }
+        overwrite("skey", new byte[3]);
+
+        try (Journal journal = open(dir)) {
+            assertThatThrownBy(() -> journal.signOnce("key", REQUEST, this::sign))
+                    .isInstanceOf(UnreadableDataException.class);
+        }
+        assertThat(signings).hasValue(1);
+    }
+
+    @Test
+    void aJournalOfAnUnknownFormatIsRefusedAndKept() {
+        try (Journal journal = open(dir)) {
+            journal.signOnce("key", REQUEST, this::sign);
+        }
+        overwrite("v", new Writer().i32(2).toArray());
+
+        assertThatThrownBy(() -> open(dir))
+                .isInstanceOf(SetupException.class)
+                .hasCauseInstanceOf(UnreadableDataException.class)
+                .hasMessageContaining("format 2");
+
+        overwrite("v", new Writer().i32(1).toArray());
+        try (Journal journal = open(dir)) {
+            assertThat(journal.signed("key")).isPresent();
+        }
+    }
+
+    @Test
     void aJournalHasOneUserAtATimeAndSignsNothingOnceClosed() {
         Journal journal = open(dir);
         assertThatThrownBy(() -> open(dir)).hasMessageContaining("in use by another process");
@@ -150,6 +187,13 @@ class JournalTest {
 
         assertThatThrownBy(() -> journal.signOnce("key", REQUEST, this::sign)).isInstanceOf(DiskFailedException.class);
         assertThat(signings).hasValue(0);
+    }
+
+    private void overwrite(String key, byte[] value) {
+        try (DataFolder folder = DataFolder.holdForClient(dir);
+                Store store = folder.open()) {
+            store.apply(List.of(new Writes().put(key.getBytes(UTF_8), value)), true);
+        }
     }
 
     private void copyWithATornLog(Path copy) throws IOException {

@@ -8,7 +8,7 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.message.OrderingMessage.BlockRequest;
 import granary.protocol.message.OrderingMessage.CertificatesRequest;
 import granary.protocol.port.Disk;
-import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.UnreadableDataException;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,7 @@ record BlockTree(Chain chain, PendingBlocks pending, Certificates certificates) 
                 .downFrom(Long.MAX_VALUE)
                 .flatMap(certificate -> certificate.voters().entries().stream())
                 .anyMatch(voter -> !genesis.ordering().has(voter.signer()))) {
-            throw new DiskDamagedException("a stored certificate names a voter that does not exist");
+            throw new UnreadableDataException("a stored certificate names a voter that does not exist");
         }
         return new BlockTree(new Chain(genesis, disk), new PendingBlocks(disk), certificates);
     }

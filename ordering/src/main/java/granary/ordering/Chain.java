@@ -12,7 +12,7 @@ import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.port.Disk;
-import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.Verified;
 import java.util.ArrayList;
@@ -94,7 +94,7 @@ final class Chain {
     private static @Nullable Block storedBelow(Disk disk, long height) {
         Block block = Table.FINAL_BLOCKS.lastBelow(disk, height, Block::read);
         if (block != null && block.height() >= height) {
-            throw new DiskDamagedException("block " + block.height() + " is filed under another height");
+            throw new UnreadableDataException("block " + block.height() + " is filed under another height");
         }
         return block;
     }

@@ -2,15 +2,15 @@ package granary.ordering;
 
 import granary.protocol.chain.Segment;
 import granary.protocol.port.Disk;
-import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Host;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.Verifier;
 import java.util.Optional;
 
 /**
  * Reads the final chain again, slowly, and checks it as a follower would, so that rot is found while the peers still
- * have their copies. A disk that has altered one block is not trusted with the rest: the node starts again without it.
+ * have their copies. A block that passes the store's checksum and fails here may be this code's mistake, so it only stops the node.
  */
 final class Scrubber {
     /** A slice is a segment of a megabyte. That is over twice as fast as the chain grows under load. */
@@ -50,8 +50,7 @@ final class Scrubber {
     private Optional<Long> checkSlice(FinalBlocks stored, long fromHeight) {
         Optional<Segment> slice = stored.segmentFrom(fromHeight);
         if (slice.isPresent() && !verifier.ordering().segment(slice.get()).holds()) {
-            throw new DiskDamagedException(
-                    "the blocks from height " + fromHeight + " are not those that were finalized");
+            throw new UnreadableDataException("the blocks from height " + fromHeight + " do not verify as finalized");
         }
         return slice.map(segment -> segment.last().height());
     }

@@ -4,7 +4,7 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.Reader;
 import granary.protocol.codec.Writer;
 import granary.protocol.port.Disk;
-import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import java.util.List;
 import java.util.function.Function;
@@ -52,12 +52,12 @@ enum Table {
     /** Zero if none was ever put. */
     long number(Disk disk) {
         byte[] stored = disk.get(key());
-        return stored == null ? 0 : DiskDamagedException.decodeStored(stored, Reader::i64);
+        return stored == null ? 0 : UnreadableDataException.decodeStored(stored, Reader::i64);
     }
 
     <T> @Nullable T get(Disk disk, long number, Function<Reader, T> read) {
         byte[] stored = disk.get(key(number));
-        return stored == null ? null : DiskDamagedException.decodeStored(stored, read);
+        return stored == null ? null : UnreadableDataException.decodeStored(stored, read);
     }
 
     <T> @Nullable T lastBelow(Disk disk, long number, Function<Reader, T> read) {

@@ -9,6 +9,7 @@ import granary.protocol.port.FirstRecord;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
 import granary.protocol.port.NodeMachine;
+import granary.protocol.port.UnreadableDataException;
 import granary.runtime.disk.DataFolder;
 import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.GroupCommitDisk;
@@ -37,6 +38,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs one node, through as many lives as its disk makes necessary. If the disk fails, the machine is ended as in a crash
  * and another starts when the disk works again. If the data is damaged, it is set aside and the next starts with none.
+ * Data that is only unreadable is kept, and no other life starts.
  */
 public final class NodeHost implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeHost.class);
@@ -96,7 +98,8 @@ public final class NodeHost implements AutoCloseable {
     }
 
     /**
-     * Throws a {@link SetupException} if the folder or the port is not this node's to use.
+     * Throws a {@link SetupException} if the folder or the port is not this node's to use, and an {@link
+     * UnreadableDataException} if this release cannot open the data.
      *
      * @param onFailure is told if the machine or one of its tasks throws. The machine has been ended, for good
      */
@@ -123,6 +126,7 @@ public final class NodeHost implements AutoCloseable {
         DataFolder folder = hold(dataDir, identity.self());
         var host = new NodeHost(identity, folder, opener, factory, onFailure);
         try {
+            host.checkFirstRecordWithoutWriting();
             host.slot.links().listen(identity.self(), address);
             host.beginLife();
             return host;
@@ -179,21 +183,32 @@ public final class NodeHost implements AutoCloseable {
             }
             var opened = new GroupCommitDisk(opener.apply(folder), next, next::fail, figures);
             disk = opened;
-            checkOwner(opened);
+            if (!hasFirstRecord(opened::get)) {
+                LOG.warn(
+                        "{} holds no data, so {} has lost its disk and will recover it. If the disk is merely not mounted, stop the node",
+                        folder,
+                        identity.self());
+            }
             loop.execute(() -> slot.begin(next, host -> factory.apply(host, opened)));
         } catch (DiskFailedException | DiskDamagedException e) {
             mourn(e);
         }
     }
 
-    private void checkOwner(Disk opened) {
-        try {
-            if (!FirstRecord.isOn(opened, identity.genesis(), identity.self())) {
-                LOG.warn(
-                        "{} holds no data, so {} has lost its disk and will recover it. If the disk is merely not mounted, stop the node",
-                        folder,
-                        identity.self());
+    /** Opening a store to write rewrites its files, which must not happen to another release's data, or another node's. */
+    private void checkFirstRecordWithoutWriting() {
+        if (DataFolder.holdsData(folder.path())) {
+            try (Store store = folder.openToRead()) {
+                var _ = hasFirstRecord(store::get);
+            } catch (DiskFailedException | DiskDamagedException e) {
+                LOG.debug("the first life will meet this too, and deal with it: {}", e.getMessage());
             }
+        }
+    }
+
+    private boolean hasFirstRecord(FirstRecord.Lookup lookup) {
+        try {
+            return FirstRecord.isOn(lookup, identity.genesis(), identity.self());
         } catch (IllegalStateException e) {
             throw new SetupException(folder + ": " + e.getMessage(), e);
         }

@@ -6,6 +6,7 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
 import granary.protocol.port.NodeMachine;
+import granary.protocol.port.UnreadableDataException;
 import granary.runtime.disk.DataFolder;
 import granary.runtime.metrics.OperatorPort;
 import granary.runtime.monitor.DefaultLogging;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess {
     /** The exit code of a node that found one of its own invariants broken. */
     public static final int BROKEN = 70;
+
+    /** The exit code of a process that cannot read its data. Starting it again cannot help, so the units do not. */
+    public static final int UNREADABLE_DATA = 65;
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
@@ -47,8 +51,14 @@ public final class NodeProcess {
             throws InterruptedException {
         DefaultLogging.includeNews();
         NodeId self = identity.self();
-        NodeHost host =
-                NodeHost.start(identity, dataDir, address, DataFolder::open, factory, cause -> stopAtOnce(self, cause));
+        NodeHost host;
+        try {
+            host = NodeHost.start(
+                    identity, dataDir, address, DataFolder::open, factory, cause -> stopAtOnce(self, cause));
+        } catch (UnreadableDataException e) {
+            stopAtOnce(self, e);
+            return;
+        }
         Thread.setDefaultUncaughtExceptionHandler((_, cause) -> stopAtOnce(self, cause));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             host.close();
@@ -74,13 +84,24 @@ public final class NodeProcess {
 
     /** A node that cannot trust its own state must sign nothing more, and a crash is what the others are built for. */
     private static void stopAtOnce(NodeId self, Throwable cause) {
+        boolean unreadable = cause instanceof UnreadableDataException;
         try {
-            LOG.error(
-                    "{} stops, because it can no longer trust its own state. Keep this log for a report, and start it again",
-                    self,
-                    cause);
+            if (unreadable) {
+                LOG.error("where {} met data that it cannot read", self, cause);
+                LOG.error(
+                        "{} stops, because this release cannot read its data: {}. No checksum has failed, and the data is"
+                                + " kept. Do not delete it. If the release is new, go back to the last one. See 'Unreadable data'"
+                                + " in docs/operations.md",
+                        self,
+                        cause.getMessage());
+            } else {
+                LOG.error(
+                        "{} stops, because it can no longer trust its own state. Keep this log for a report, and start it again",
+                        self,
+                        cause);
+            }
         } finally {
-            Runtime.getRuntime().halt(BROKEN);
+            Runtime.getRuntime().halt(unreadable ? UNREADABLE_DATA : BROKEN);
         }
     }
 }

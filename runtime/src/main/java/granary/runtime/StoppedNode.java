@@ -4,6 +4,7 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.FirstRecord;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.runtime.disk.DataFolder;
 import granary.runtime.disk.DiskFailedException;
@@ -32,7 +33,7 @@ public record StoppedNode(Genesis genesis, NodeId node, Path dataDir) {
                 }
                 store.apply(List.of(writes), true);
             }
-        } catch (DiskFailedException | DiskDamagedException | IllegalStateException e) {
+        } catch (DiskFailedException | DiskDamagedException | UnreadableDataException | IllegalStateException e) {
             throw new SetupException("cannot change the data of " + node + ": " + e.getMessage(), e);
         }
     }

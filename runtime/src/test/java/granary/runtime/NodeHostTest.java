@@ -4,6 +4,8 @@ import static granary.runtime.Loopback.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.NodeStatus;
@@ -11,6 +13,7 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.FirstRecord;
 import granary.protocol.port.Monitor;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.Fault;
 import granary.runtime.disk.DataFolder;
@@ -19,13 +22,17 @@ import granary.runtime.disk.Store;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -108,13 +115,56 @@ class NodeHostTest {
         Probe probe = node.nextLife();
         for (int time = 0; time < 3; time++) {
             probe.sync(new Writes().put(KEY, VALUE));
-            probe.host.workers().runInBackground(() -> DiskDamagedException.decodeStored(VALUE, Hash::read), _ -> {});
+            probe.host
+                    .workers()
+                    .runInBackground(
+                            () -> {
+                                throw new DiskDamagedException("a checksum does not match");
+                            },
+                            _ -> {});
             probe = node.nextLife();
             assertThat(probe.disk.get(KEY)).isNull();
             assertThat(hasFirstRecord(probe, NODE)).isFalse();
         }
         assertThat(net.dataDir(NODE).toFile().list())
                 .containsExactlyInAnyOrder("lock", "db", "damaged-first", "damaged-latest");
+    }
+
+    @Test
+    void aRecordThatCannotBeDecodedStopsTheNodeAndIsKept() {
+        Loopback.Node node = net.start(NODE);
+        Probe probe = node.nextLife();
+        probe.sync(new Writes().put(KEY, VALUE));
+
+        probe.host.workers().runInBackground(() -> probe.disk.last(KEY, VALUE).decode(Hash::read), _ -> {});
+
+        await(() -> node.failure().isDone() || !node.lives().isEmpty());
+        assertThat(net.dataDir(NODE).toFile().list()).containsExactlyInAnyOrder("lock", "db");
+        assertThat(node.failure().join()).isInstanceOf(UnreadableDataException.class);
+        node.host().close();
+        Probe next = net.start(NODE).nextLife();
+        assertThat(next.disk.get(KEY)).isEqualTo(VALUE);
+        assertThat(hasFirstRecord(next, NODE)).isTrue();
+    }
+
+    @Test
+    void anUnknownFormatRefusesToStartAndNoByteChanges() throws IOException {
+        byte[] laterFormat = new Writer().i32(7_000).text("a layout of its own").toArray();
+        new StoppedNode(net.genesis, NODE, net.dataDir(NODE)).amend(new Writes().put(new byte[2], laterFormat));
+        Map<Path, Bytes> before = filesOf(NODE);
+
+        assertThatThrownBy(() -> net.start(NODE))
+                .isInstanceOf(UnreadableDataException.class)
+                .hasMessageContaining("format 7000");
+
+        assertThat(filesOf(NODE)).isEqualTo(before);
+    }
+
+    /** A release that looked for this record elsewhere would take every disk for lost. */
+    @Test
+    void theFirstRecordKeepsItsKeyAndBeginsWithTheFormat() {
+        assertThat(net.start(NODE).nextLife().disk.get(new byte[2]))
+                .startsWith(new Writer().i32(FirstRecord.FORMAT).toArray());
     }
 
     @Test
@@ -194,6 +244,16 @@ class NodeHostTest {
 
     private boolean hasFirstRecord(Probe probe, NodeId node) {
         return FirstRecord.isOn(probe.disk, net.genesis, node);
+    }
+
+    private Map<Path, Bytes> filesOf(NodeId node) throws IOException {
+        var contents = new TreeMap<Path, Bytes>();
+        try (Stream<Path> files = Files.walk(net.dataDir(node))) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                contents.put(file, Bytes.wrap(Files.readAllBytes(file)));
+            }
+        }
+        return contents;
     }
 
     /** The real store, on a disk that the test can fill. */

@@ -2,16 +2,16 @@ package granary.storage;
 
 import granary.protocol.batch.BatchCode;
 import granary.protocol.port.Disk;
-import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * Reads every piece again, slowly, and checks it against its batch's root, so that rot is found while the other pieces
- * are still there. A disk that has altered one piece is not trusted with the rest: the node starts again without it.
+ * are still there. A piece that passes the store's checksum and fails here may be this code's mistake, so it only stops the node.
  */
 final class Scrubber {
     /** With one slice a second, a day's 3 GB of pieces takes under two hours. */
@@ -79,7 +79,7 @@ final class Scrubber {
                 && !holding.pieces().isEmpty()
                 && holding.pieces().stream().allMatch(piece -> code.belongs(holding.header(), piece));
         if (!sound) {
-            throw new DiskDamagedException("the piece of batch " + key.batch() + " no longer matches its root");
+            throw new UnreadableDataException("the piece of batch " + key.batch() + " does not match its root");
         }
     }
 }

@@ -4,8 +4,8 @@ import granary.protocol.batch.Piece;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.port.Disk;
-import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Host;
+import granary.protocol.port.UnreadableDataException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -95,7 +95,7 @@ final class ServingLane {
         byte[] stored = disk.get(Table.PIECES.key(key));
         return stored == null
                 ? List.of()
-                : DiskDamagedException.decodeStored(stored, Holding::read).pieces();
+                : UnreadableDataException.decodeStored(stored, Holding::read).pieces();
     }
 
     private boolean refuseIfUnaffordable(Request request) {

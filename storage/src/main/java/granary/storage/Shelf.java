@@ -11,7 +11,7 @@ import granary.protocol.codec.Reader;
 import granary.protocol.codec.Writer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.port.Disk;
-import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.Verified;
 import java.util.ArrayList;
@@ -78,7 +78,7 @@ final class Shelf {
         byte[] stored = disk.get(Table.FOLLOWED.first());
         followed = stored == null
                 ? BlockHeader.first(genesis)
-                : DiskDamagedException.decodeStored(stored, BlockHeader::read);
+                : UnreadableDataException.decodeStored(stored, BlockHeader::read);
         for (Disk.Entry entry : disk.scan(Table.CURRENT.first(), Table.CURRENT.end(), Integer.MAX_VALUE)) {
             set(Table.decodeKey(entry.key(), BatchKey::read), entry.decode(Current::read));
         }

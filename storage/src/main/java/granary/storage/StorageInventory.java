@@ -2,9 +2,9 @@ package granary.storage;
 
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.port.Disk;
-import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Inventory;
 import granary.protocol.port.Inventory.Item;
+import granary.protocol.port.UnreadableDataException;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -16,7 +16,7 @@ public final class StorageInventory {
 
     public static Inventory of(Disk disk) {
         byte[] stored = disk.get(Table.FOLLOWED.first());
-        BlockHeader followed = stored == null ? null : DiskDamagedException.decodeStored(stored, BlockHeader::read);
+        BlockHeader followed = stored == null ? null : UnreadableDataException.decodeStored(stored, BlockHeader::read);
         var missing = new Missing(disk);
         return new Inventory(
                 followed == null ? 0 : followed.height(),

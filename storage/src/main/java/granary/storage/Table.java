@@ -5,7 +5,7 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.Reader;
 import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Hash;
-import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.UnreadableDataException;
 import java.util.Arrays;
 import java.util.function.Function;
 
@@ -49,6 +49,6 @@ enum Table {
     }
 
     static <T> T decodeKey(Bytes key, Function<Reader, T> read) {
-        return DiskDamagedException.decodeStored(Arrays.copyOfRange(key.array(), 1, key.length()), read);
+        return UnreadableDataException.decodeStored(Arrays.copyOfRange(key.array(), 1, key.length()), read);
     }
 }

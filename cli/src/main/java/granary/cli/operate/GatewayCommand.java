@@ -8,6 +8,8 @@ import granary.gateway.Gateway;
 import granary.gateway.GatewayConfig;
 import granary.member.ceremony.MemberFolder;
 import granary.member.node.Address;
+import granary.protocol.port.UnreadableDataException;
+import granary.runtime.NodeProcess;
 import granary.runtime.SetupException;
 import granary.testbed.local.LocalGateway;
 import granary.testbed.local.LocalNetwork;
@@ -75,6 +77,12 @@ public final class GatewayCommand {
                 common.progress("The gateway is at http://%s. Its token is in %s."
                         .formatted(config.listen(), config.tokenFile()));
                 gateway.awaitEnd();
+            } catch (SetupException e) {
+                if (!(e.getCause() instanceof UnreadableDataException)) {
+                    throw e;
+                }
+                System.err.println("granary: " + e.getMessage());
+                return NodeProcess.UNREADABLE_DATA;
             }
             return ExitCode.DONE;
         }

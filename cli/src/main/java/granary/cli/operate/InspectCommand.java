@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
         name = "inspect",
         description = {
             "Read a stopped node's folder, without changing it.",
-            "Tells whose it is, how far it came, what it holds and owes, and whether it is damaged (exit code 1)."
+            "Tells whose it is, how far it came, what it holds and owes, and whether it is damaged or unreadable (exit code 1)."
         })
 public final class InspectCommand implements Callable<Integer> {
     @Parameters(
@@ -49,7 +49,7 @@ public final class InspectCommand implements Callable<Integer> {
         try {
             var found = new Inspection(database, !quick);
             common.print(asJson(found), forPeople(found));
-            return found.damage().isEmpty() ? ExitCode.DONE : ExitCode.REFUSED;
+            return found.damage().isEmpty() && found.unreadable().isEmpty() ? ExitCode.DONE : ExitCode.REFUSED;
         } catch (DiskFailedException e) {
             throw new SetupException(String.valueOf(e.getMessage()), e);
         }
@@ -72,6 +72,7 @@ public final class InspectCommand implements Callable<Integer> {
         json.put("evidence", found.evidence());
         json.put("set_aside", found.setAside());
         json.put("damage", found.damage());
+        json.put("unreadable", found.unreadable());
         return json;
     }
 
@@ -90,8 +91,11 @@ public final class InspectCommand implements Callable<Integer> {
         found.setAside()
                 .forEach((path, bytes) -> lines.add("Set aside as damaged: %s, %,d bytes".formatted(path, bytes)));
         found.damage().forEach(problem -> lines.add("DAMAGED: " + problem));
+        found.unreadable().forEach(problem -> lines.add("UNREADABLE by this release: " + problem));
         if (!found.damage().isEmpty()) {
             lines.add("Check the disk, empty the data folder, and start the node. It will recover from its peers.");
+        } else if (!found.unreadable().isEmpty()) {
+            lines.add("No checksum has failed, so keep this data. See 'Unreadable data' in docs/operations.md.");
         } else {
             lines.add(quick ? "No damage was met, but few records were read." : "No damage was found.");
         }

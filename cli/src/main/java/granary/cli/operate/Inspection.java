@@ -9,6 +9,7 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.FirstRecord;
 import granary.protocol.port.Inventory;
+import granary.protocol.port.UnreadableDataException;
 import granary.runtime.disk.ReadOnlyDisk;
 import granary.storage.StorageInventory;
 import java.io.File;
@@ -32,6 +33,7 @@ final class Inspection {
     private final Map<String, Size> tables = new LinkedHashMap<>();
     private final List<String> evidence = new ArrayList<>();
     private final List<String> damage = new ArrayList<>();
+    private final List<String> unreadable = new ArrayList<>();
     private final Path database;
 
     record Size(long records, long bytes) {}
@@ -41,13 +43,14 @@ final class Inspection {
         this.database = database;
         try (var disk = ReadOnlyDisk.open(database)) {
             facts.put("node", null);
-            Map<Integer, String> names =
-                    FirstRecord.ownerOf(disk).map(owner -> read(disk, owner)).orElse(Map.of());
+            Map<Integer, String> names = readRecords(disk);
             if (thorough) {
                 IntStream.range(0, 0xff).forEach(tag -> readTable(disk, tag, names.getOrDefault(tag, "other")));
             }
         } catch (DiskDamagedException e) {
             damage.add(String.valueOf(e.getMessage()));
+        } catch (UnreadableDataException e) {
+            unreadable.add(String.valueOf(e.getMessage()));
         }
         facts.put("database_bytes", bytesIn(database));
         facts.put("free_bytes", database.toFile().getUsableSpace());
@@ -69,6 +72,11 @@ final class Inspection {
         return damage;
     }
 
+    /** What failed no checksum, and yet this release cannot read. */
+    List<String> unreadable() {
+        return unreadable;
+    }
+
     /** The databases that the node has found damaged in the past, with their bytes. */
     Map<String, Long> setAside() {
         var sizes = new LinkedHashMap<String, Long>();
@@ -77,6 +85,16 @@ final class Inspection {
                 .filter(aside -> aside.toFile().isDirectory() && !aside.equals(database))
                 .forEach(aside -> sizes.put(aside.toString(), bytesIn(aside)));
         return sizes;
+    }
+
+    /** Checksums can be checked even where records cannot be decoded. */
+    private Map<Integer, String> readRecords(Disk disk) {
+        try {
+            return FirstRecord.ownerOf(disk).map(owner -> read(disk, owner)).orElse(Map.of());
+        } catch (UnreadableDataException e) {
+            unreadable.add(String.valueOf(e.getMessage()));
+            return Map.of();
+        }
     }
 
     /** Returns the names of the owner's tables, by their tags. */

@@ -2,9 +2,11 @@ package granary.client.journal;
 
 import granary.client.Answer;
 import granary.protocol.codec.Bytes;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Reader;
 import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Signatures;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.ProvenBlock;
@@ -16,7 +18,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 
 /** Final answers as the journal keeps them. A seal is larger than the rest of a receipt, so it is kept only once. */
@@ -63,13 +64,16 @@ final class FiledAnswers {
     }
 
     Optional<Answer> find(TransactionKey key) {
-        return Optional.ofNullable(disk.get(place(key))).map(bytes -> read(key, new Reader(bytes)));
+        return Optional.ofNullable(disk.get(place(key)))
+                .map(bytes -> UnreadableDataException.decodeStored(bytes, in -> read(key, in)));
     }
 
     private Answer read(TransactionKey key, Reader in) {
-        if (in.u8() == EXPIRED) {
+        int kind = in.u8();
+        if (kind == EXPIRED) {
             return new Answer.Expired(key, Signatures.read(in));
         }
+        MalformedException.require(kind == SAVED, "an answer is of an unknown kind");
         Outcome outcome = Outcome.ofCode(in.u8());
         ProvenResult result = ProvenResult.read(in);
         Anchor anchor = anchorsRead.computeIfAbsent(Bytes.wrap(in.sized()), this::readAnchor);
@@ -78,8 +82,11 @@ final class FiledAnswers {
     }
 
     private Anchor readAnchor(Bytes place) {
-        var in = new Reader(Objects.requireNonNull(disk.get(place.array())));
-        return new Anchor(ProvenBlock.read(in), Seal.read(in));
+        byte[] stored = disk.get(place.array());
+        if (stored == null) {
+            throw new UnreadableDataException("the seal of a filed receipt is missing");
+        }
+        return Reader.decode(stored, in -> new Anchor(ProvenBlock.read(in), Seal.read(in)));
     }
 
     /** The id comes first, so that answers are filed in order of time and old files are left alone. */

@@ -10,6 +10,7 @@ import granary.protocol.crypto.Domain;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
@@ -31,9 +32,13 @@ import java.util.function.Supplier;
 
 /**
  * Signed transactions by their caller's key, their final answers, and the floor. Safe to share between threads. Its
- * methods block, and throw {@link DiskFailedException} once the disk has failed.
+ * methods block, and throw {@link DiskFailedException} once the disk has failed, and {@link
+ * UnreadableDataException} for a record that this release cannot decode.
  */
 public final class Journal implements AutoCloseable {
+    /** Raise it with any change that the last release would misread. */
+    private static final int FORMAT = 1;
+
     private final JournalDisk disk;
     private final Map<String, CompletableFuture<Void>> signing = new ConcurrentHashMap<>();
     private final AtomicLong durableFloor = new AtomicLong();
@@ -53,15 +58,22 @@ public final class Journal implements AutoCloseable {
 
     private Journal(JournalDisk disk, Genesis genesis) {
         this.disk = disk;
+        byte[] storedFormat = disk.get(Table.FORMAT.key().toArray());
+        // The first journals had format 1, and no record of it.
+        int format = storedFormat == null ? 1 : UnreadableDataException.decodeStored(storedFormat, Reader::i32);
         byte[] network = disk.get(Table.NETWORK.key().toArray());
-        if (network == null) {
+        if (format != FORMAT && (storedFormat != null || network != null)) {
+            throw new UnreadableDataException("it is in format " + format + ", and this release reads only format "
+                    + FORMAT + ". Keep it, and go back to the release that wrote it");
+        } else if (network == null) {
             disk.sync(new Writes()
+                    .put(Table.FORMAT.key().toArray(), new Writer().i32(FORMAT).toArray())
                     .put(Table.NETWORK.key().toArray(), genesis.network().encode()));
         } else if (!Arrays.equals(network, genesis.network().encode())) {
             throw new DiskFailedException("it belongs to another network");
         }
         byte[] floor = disk.get(Table.FLOOR.key().toArray());
-        writtenFloor = floor == null ? 0 : new Reader(floor).i64();
+        writtenFloor = floor == null ? 0 : UnreadableDataException.decodeStored(floor, Reader::i64);
         durableFloor.set(writtenFloor);
     }
 
@@ -70,13 +82,13 @@ public final class Journal implements AutoCloseable {
         return DataFolder.holdsData(folder);
     }
 
-    /** Makes an empty one if there is none. Throws a {@link SetupException} if it is in use or damaged. */
+    /** Makes an empty one if there is none. Throws a {@link SetupException} if it is in use, damaged or unreadable. */
     public static Journal open(Path folder, Genesis genesis) {
         JournalDisk disk = null;
         try {
             disk = JournalDisk.open(folder);
             return new Journal(disk, genesis);
-        } catch (DiskFailedException | DiskDamagedException e) {
+        } catch (DiskFailedException | DiskDamagedException | UnreadableDataException e) {
             if (disk != null) {
                 disk.close();
             }
@@ -172,7 +184,8 @@ public final class Journal implements AutoCloseable {
     }
 
     private Optional<Filing> find(String key) {
-        return Optional.ofNullable(disk.get(place(key))).map(bytes -> Filing.read(new Reader(bytes)));
+        return Optional.ofNullable(disk.get(place(key)))
+                .map(bytes -> UnreadableDataException.decodeStored(bytes, Filing::read));
     }
 
     private Filing file(String key, Filing filing) {

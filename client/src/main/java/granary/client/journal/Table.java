@@ -4,6 +4,8 @@ import granary.protocol.codec.Writer;
 
 /** The first byte of every key in the journal's database. */
 enum Table {
+    /** The layout of all the rest. */
+    FORMAT('v'),
     NETWORK('n'),
     FLOOR('f'),
     /** By the caller's key: the hash of its request, and what was signed for it. */

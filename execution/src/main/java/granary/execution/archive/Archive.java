@@ -10,10 +10,10 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.OpeningAccounts;
 import granary.protocol.genesis.Signed;
 import granary.protocol.port.Disk;
-import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.FirstRecord;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.register.Filed;
 import granary.protocol.state.Attestation;
@@ -45,7 +45,7 @@ public final class Archive {
         blocks = new StoredBlocks(disk);
         index = new IdIndex(disk, blocks, genesis.timing(), indexSeed());
         byte[] storedGap = disk.get(Table.GAP.key());
-        gap = storedGap == null ? Gap.NONE : DiskDamagedException.decodeStored(storedGap, Gap::read);
+        gap = storedGap == null ? Gap.NONE : UnreadableDataException.decodeStored(storedGap, Gap::read);
     }
 
     public StoredBlocks blocks() {
@@ -141,10 +141,10 @@ public final class Archive {
     private long indexSeed() {
         byte[] stored = disk.get(Table.INDEX_SEED.key());
         if (stored != null) {
-            return DiskDamagedException.decodeStored(stored, Reader::i64);
+            return UnreadableDataException.decodeStored(stored, Reader::i64);
         }
         if (disk.get(Table.CHECKPOINT.key()) != null) {
-            throw new DiskDamagedException("the seed of the id index is missing");
+            throw new UnreadableDataException("the seed of the id index is missing");
         }
         long seed = host.random().nextLong();
         disk.write(

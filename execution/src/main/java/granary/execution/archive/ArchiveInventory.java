@@ -1,9 +1,9 @@
 package granary.execution.archive;
 
 import granary.protocol.port.Disk;
-import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Inventory;
 import granary.protocol.port.Inventory.Item;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.state.BlockRecord;
 import java.util.List;
 import java.util.Locale;
@@ -18,17 +18,17 @@ public final class ArchiveInventory {
         Disk.Entry last = disk.last(Table.RECORD.key(), Table.RECORD.key(Long.MAX_VALUE));
         BlockRecord newest = last == null
                 ? null
-                : DiskDamagedException.decodeStored(last.value().array(), BlockRecord::read);
+                : UnreadableDataException.decodeStored(last.value().array(), BlockRecord::read);
         byte[] checkpoint = disk.get(Table.CHECKPOINT.key());
         long checkpointHeight = checkpoint == null
                 ? 0
-                : DiskDamagedException.decodeStored(checkpoint, Checkpoint::read)
+                : UnreadableDataException.decodeStored(checkpoint, Checkpoint::read)
                         .head()
                         .height();
         byte[] gap = disk.get(Table.GAP.key());
         long missingBlocks = gap == null
                 ? 0
-                : DiskDamagedException.decodeStored(gap, Gap::read).blocks();
+                : UnreadableDataException.decodeStored(gap, Gap::read).blocks();
         return new Inventory(
                 Math.max(checkpointHeight, newest == null ? 0 : newest.height()),
                 newest == null || newest.height() < checkpointHeight ? 0 : newest.timeMillis(),

@@ -8,7 +8,7 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Writer;
 import granary.protocol.genesis.Timing;
 import granary.protocol.port.Disk;
-import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.state.Result;
 import granary.protocol.transaction.TransactionKey;
@@ -94,7 +94,7 @@ public final class IdIndex {
             MalformedException.require(place.position() >= 0 && place.position() < results.count(), "no such position");
             return results.get(place.position());
         } catch (MalformedException e) {
-            throw new DiskDamagedException("the id index names a result that cannot be read", e);
+            throw new UnreadableDataException("the id index names a result that cannot be read", e);
         }
     }
 
@@ -106,7 +106,7 @@ public final class IdIndex {
             runs = disk.scan(from, Table.INDEX.key(bin + 1), RUNS_PER_SCAN);
             for (Disk.Entry run : runs) {
                 if (run.value().length() % (Integer.BYTES + Long.BYTES) != 0) {
-                    throw new DiskDamagedException("a run of the id index is cut short");
+                    throw new UnreadableDataException("a run of the id index is cut short");
                 }
                 for (ByteBuffer items = ByteBuffer.wrap(run.value().array()); items.hasRemaining(); ) {
                     int fingerprint = items.getInt();

@@ -11,7 +11,7 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.OpeningAccounts;
 import granary.protocol.port.Disk;
-import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Workers;
 import granary.protocol.state.BlockRecord;
 import java.util.function.Consumer;
@@ -48,7 +48,7 @@ final class Restorer {
                             new Archive.Restored(ledger, new Checkpoint(ledger.head(), null, Deltas.NONE))));
             return;
         }
-        Checkpoint checkpoint = DiskDamagedException.decodeStored(stored, Checkpoint::read);
+        Checkpoint checkpoint = UnreadableDataException.decodeStored(stored, Checkpoint::read);
         Runnable joinIfReady = () -> join(workers, checkpoint, done);
         build(workers, () -> window(checkpoint.head()), built -> window = built, joinIfReady);
         build(workers, () -> accounts(checkpoint.deltas()), built -> accounts = built, joinIfReady);
@@ -56,7 +56,7 @@ final class Restorer {
     }
 
     private static <T> void build(Workers workers, Supplier<T> part, Consumer<T> keep, Runnable then) {
-        workers.runInBackground(() -> unlessDamaged(part), keep.andThen(_ -> then.run()));
+        workers.runInBackground(() -> unlessMalformed(part), keep.andThen(_ -> then.run()));
     }
 
     private void join(Workers workers, Checkpoint checkpoint, Consumer<Archive.Restored> done) {
@@ -65,7 +65,7 @@ final class Restorer {
         IdWindow builtWindow = window;
         if (builtAccounts != null && builtRegister != null && builtWindow != null) {
             workers.runInBackground(
-                    () -> unlessDamaged(
+                    () -> unlessMalformed(
                             () -> new Ledger(genesis, checkpoint.head(), builtAccounts, builtRegister, builtWindow)),
                     ledger -> done.accept(new Archive.Restored(ledger, checkpoint)));
         }
@@ -75,8 +75,8 @@ final class Restorer {
         return new StoredRegister(deltas.generation()).load(disk);
     }
 
-    private static <T> T unlessDamaged(Supplier<T> step) {
-        return DiskDamagedException.unlessMalformed("the checkpoint does not hold together", step);
+    private static <T> T unlessMalformed(Supplier<T> step) {
+        return UnreadableDataException.unlessMalformed("the checkpoint does not hold together", step);
     }
 
     private Accounts accounts(Deltas deltas) {

@@ -6,14 +6,14 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Signed;
 import granary.protocol.port.Disk;
-import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.BlockRecord;
 import granary.protocol.state.Result;
 import java.util.List;
 
-/** Past blocks on disk. It holds no state, so tasks may use it. Asking for what should be there and is not is damage. */
+/** Past blocks on disk. It holds no state, so tasks may use it. Asking for what should be there and is not stops the node. */
 public final class StoredBlocks {
     private final Disk disk;
 
@@ -46,14 +46,14 @@ public final class StoredBlocks {
     }
 
     public BlockRecord record(long height) {
-        return DiskDamagedException.decodeStored(require(Table.RECORD.key(height)), BlockRecord::read);
+        return UnreadableDataException.decodeStored(require(Table.RECORD.key(height)), BlockRecord::read);
     }
 
     public List<BlockRecord> records(long first, long last) {
         int count = Math.toIntExact(last - first + 1);
         List<Disk.Entry> stored = disk.scan(Table.RECORD.key(first), Table.RECORD.key(last + 1), count);
         if (stored.size() != count) {
-            throw new DiskDamagedException("a record is missing between heights " + first + " and " + last);
+            throw new UnreadableDataException("a record is missing between heights " + first + " and " + last);
         }
         return stored.stream().map(entry -> entry.decode(BlockRecord::read)).toList();
     }
@@ -61,13 +61,13 @@ public final class StoredBlocks {
     public PackedResults results(BlockRecord record) {
         byte[] stored = record.results() == 0 ? new byte[0] : require(Table.RESULTS.key(record.height()));
         if (stored.length != record.results() * Result.BYTES) {
-            throw new DiskDamagedException("the results of height " + record.height() + " have the wrong length");
+            throw new UnreadableDataException("the results of height " + record.height() + " have the wrong length");
         }
         return new PackedResults(record.height(), Bytes.wrap(stored));
     }
 
     public Hash subtree(Frontier.Subtree subtree) {
-        return DiskDamagedException.decodeStored(
+        return UnreadableDataException.decodeStored(
                 require(Table.SUBTREE.key(subtree.lastHeight(), subtree.level())), Hash::read);
     }
 
@@ -88,7 +88,7 @@ public final class StoredBlocks {
     byte[] require(byte[] key) {
         byte[] stored = disk.get(key);
         if (stored == null) {
-            throw new DiskDamagedException("a stored record is missing from table " + key[0]);
+            throw new UnreadableDataException("a stored record is missing from table " + key[0]);
         }
         return stored;
     }

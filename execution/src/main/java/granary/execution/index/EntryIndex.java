@@ -7,8 +7,8 @@ import granary.execution.ledger.SealedHead;
 import granary.protocol.codec.Writer;
 import granary.protocol.message.Wanted;
 import granary.protocol.port.Disk;
-import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Host;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.state.BlockRecord;
 import java.util.ArrayDeque;
@@ -54,7 +54,7 @@ public final class EntryIndex {
         this.archive = archive;
         this.indexing = indexing;
         byte[] stored = isKept() ? disk.get(Table.HELD.key()) : null;
-        held = stored == null ? Spans.NONE : DiskDamagedException.decodeStored(stored, Spans::read);
+        held = stored == null ? Spans.NONE : UnreadableDataException.decodeStored(stored, Spans::read);
     }
 
     public boolean isKept() {
@@ -123,7 +123,7 @@ public final class EntryIndex {
 
     /** A task that makes the answer for a learner. */
     public Supplier<byte[]> teach(Wanted.Entries wanted) {
-        return () -> unlessDamaged(() -> {
+        return () -> unlessMalformed(() -> {
             var pages = new Pages(disk);
             var answer = new Writer();
             int bytes = 0;
@@ -138,7 +138,7 @@ public final class EntryIndex {
 
     <T> void search(SealedHead under, Function<Search, T> question, Consumer<T> done) {
         var search = new Search(disk, archive.blocks(), archive.gap(), under);
-        archive.consult(() -> unlessDamaged(() -> question.apply(search)), done);
+        archive.consult(() -> unlessMalformed(() -> question.apply(search)), done);
     }
 
     /** A loop, and not a chain of calls, since many steps in a row may be done at once. */
@@ -157,7 +157,7 @@ public final class EntryIndex {
         stepping = false;
     }
 
-    private static <T> T unlessDamaged(Supplier<T> read) {
-        return DiskDamagedException.unlessMalformed("the index of entries does not hold together", read);
+    private static <T> T unlessMalformed(Supplier<T> read) {
+        return UnreadableDataException.unlessMalformed("the index of entries does not hold together", read);
     }
 }

@@ -2,9 +2,9 @@ package granary.execution.index;
 
 import granary.execution.archive.ArchiveInventory;
 import granary.protocol.port.Disk;
-import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Inventory;
 import granary.protocol.port.Inventory.Item;
+import granary.protocol.port.UnreadableDataException;
 import java.util.ArrayList;
 import java.util.Locale;
 import java.util.TreeMap;
@@ -16,7 +16,7 @@ public final class ExecutionInventory {
     public static Inventory of(Disk disk) {
         Inventory archive = ArchiveInventory.of(disk);
         byte[] stored = disk.get(Table.HELD.key());
-        Spans held = stored == null ? Spans.NONE : DiskDamagedException.decodeStored(stored, Spans::read);
+        Spans held = stored == null ? Spans.NONE : UnreadableDataException.decodeStored(stored, Spans::read);
         var items = new ArrayList<>(archive.items());
         items.add(new Item("index_height", held.top()));
         items.add(new Item("index_blocks_missing", held.missing()));

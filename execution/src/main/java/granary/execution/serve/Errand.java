@@ -8,8 +8,8 @@ import granary.execution.ledger.SealedHead;
 import granary.execution.ledger.Trace;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.message.ClientMessage;
-import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Identity;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.state.Absence;
 import granary.protocol.state.BlockRecord;
 import granary.protocol.state.ProvenBlock;
@@ -75,7 +75,7 @@ record Errand(
         BlockRecord record = blocks.record(height);
         var tree = new ResultTree(blocks.results(record));
         if (!tree.root().equals(record.resultsRoot())) {
-            throw new DiskDamagedException("the results of height " + height + " do not match their root");
+            throw new UnreadableDataException("the results of height " + height + " do not match their root");
         }
         MerklePath path = sealed.head().history().path(height, blocks::subtree);
         return new ClientMessage.BlockResults(

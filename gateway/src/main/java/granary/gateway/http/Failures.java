@@ -4,6 +4,7 @@ import granary.client.journal.KeyReusedException;
 import granary.client.trade.TradeException;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.UnreadableDataException;
 import granary.runtime.disk.DiskFailedException;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.HttpResponseException;
@@ -56,7 +57,9 @@ public final class Failures {
     }
 
     private ProblemException problem(Throwable failure) {
-        boolean ofDisk = failure instanceof DiskFailedException || failure instanceof DiskDamagedException;
+        boolean ofDisk = failure instanceof DiskFailedException
+                || failure instanceof DiskDamagedException
+                || failure instanceof UnreadableDataException;
         return foreseen(failure).orElseGet(() -> logged(ofDisk ? Problem.JOURNAL_FAILED : Problem.INTERNAL, failure));
     }
 

@@ -7,7 +7,7 @@ import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OperatorMessage;
 import granary.protocol.port.Disk;
-import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.Verified;
 import java.util.ArrayList;
@@ -50,7 +50,8 @@ public final class EvidenceLocker {
         boolean listed = request.index() >= 0 && request.index() < kept.size();
         byte[] stored = listed ? disk.get(itemKey(kept.get(request.index()))) : null;
         return new OperatorMessage.EvidenceItem(
-                request.request(), stored == null ? null : DiskDamagedException.decodeStored(stored, Evidence::read));
+                request.request(),
+                stored == null ? null : UnreadableDataException.decodeStored(stored, Evidence::read));
     }
 
     private static Bytes label(NodeId accused, Class<? extends Evidence> kind) {

@@ -5,7 +5,6 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  * again only together with its own record of that loss.
  */
 public final class FirstRecord {
+    /**
+     * The layout of everything on a node's disk. Raise it with any change that the last release would misread. The key of
+     * this record, and the number's place at the start of its value, never change.
+     */
+    public static final int FORMAT = 1;
+
     private static final byte[] KEY = {0, 0};
 
     public interface Lookup {
@@ -28,7 +33,7 @@ public final class FirstRecord {
         return new Writes().put(KEY, owner(genesis, node));
     }
 
-    /** Throws if the disk is another node's, which is an operator's mistake and not a loss. */
+    /** Throws if the disk is another node's, or in another format. Neither is a loss. */
     public static boolean isOn(Disk disk, Genesis genesis, NodeId node) {
         return isOn(disk::get, genesis, node);
     }
@@ -36,20 +41,32 @@ public final class FirstRecord {
     /** The same, for whatever can look a key up. */
     public static boolean isOn(Lookup lookUp, Genesis genesis, NodeId node) {
         byte[] stored = lookUp.get(KEY);
-        if (stored != null && !Arrays.equals(stored, owner(genesis, node))) {
+        if (stored != null && !decode(stored).equals(new Owner(genesis.network(), node))) {
             throw new IllegalStateException("this data folder belongs to another node or network, not to " + node);
         }
         return stored != null;
     }
 
     public static Optional<Owner> ownerOf(Disk disk) {
-        return Optional.ofNullable(disk.get(KEY))
-                .map(stored -> DiskDamagedException.decodeStored(
-                        stored,
-                        in -> new Owner(Hash.read(in), NodeId.parse(new String(in.sized(), StandardCharsets.UTF_8)))));
+        return Optional.ofNullable(disk.get(KEY)).map(FirstRecord::decode);
+    }
+
+    private static Owner decode(byte[] stored) {
+        return UnreadableDataException.decodeStored(stored, in -> {
+            int format = in.i32();
+            if (format != FORMAT) {
+                throw new UnreadableDataException(
+                        "the data is in format " + format + ", and this release reads only format " + FORMAT);
+            }
+            return new Owner(Hash.read(in), NodeId.parse(new String(in.sized(), StandardCharsets.UTF_8)));
+        });
     }
 
     private static byte[] owner(Genesis genesis, NodeId node) {
-        return new Writer().put(genesis.network()).text(node.toString()).toArray();
+        return new Writer()
+                .i32(FORMAT)
+                .put(genesis.network())
+                .text(node.toString())
+                .toArray();
     }
 }

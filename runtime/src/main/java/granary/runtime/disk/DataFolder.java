@@ -102,6 +102,15 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
+    /** The store that {@link #holdsData} has found, opened so that no file changes. */
+    public Store openToRead() {
+        try {
+            return RocksStore.openToRead(database());
+        } catch (IOException e) {
+            throw new DiskFailedException(e.toString(), e);
+        }
+    }
+
     /**
      * Moves the closed store out of the way, and says where to. Two are kept: the first, which has the longest history,
      * and the latest.

@@ -4,6 +4,7 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.Layer;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -26,9 +28,15 @@ import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** RocksDB, with its errors sorted into failure and damage. */
+/** RocksDB, with its errors sorted into failure, damage, and data that this release cannot read. */
 final class RocksStore implements Store {
     private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
+    /** How RocksDB words a failed checksum, a file of the wrong length, and a log with a piece missing. */
+    private static final Pattern DAMAGE = Pattern.compile(
+            "checksum mismatch|CRC mismatch|file size mismatch|truncated block read|Failed to read data from blob file"
+                    + "|bad record length|error in middle of record|missing start of fragmented record"
+                    + "|partial record without end|blob log footer: Magic number mismatch",
+            Pattern.CASE_INSENSITIVE);
 
     static {
         RocksDB.loadLibrary();
@@ -216,12 +224,23 @@ final class RocksStore implements Store {
         }
     }
 
-    /** Only what is surely damage is called so, since damaged data is never used again. */
+    /**
+     * Only what is surely damage is called so, since damaged data is never used again. RocksDB also calls a format that is
+     * newer than itself corruption, so a corruption that is not known to be damage stops the node and keeps its data.
+     */
     private static RuntimeException diagnose(RocksDBException e) {
         String problem = String.valueOf(e.getMessage());
         Status status = e.getStatus();
-        boolean damaged = (status != null && status.getCode() == Status.Code.Corruption)
-                || problem.contains("No such file or directory");
-        return damaged ? new DiskDamagedException(problem, e) : new DiskFailedException(problem, e);
+        if (problem.contains("No such file or directory")) {
+            return new DiskDamagedException(problem, e);
+        }
+        return switch (status == null ? Status.Code.Undefined : status.getCode()) {
+            case Corruption ->
+                DAMAGE.matcher(problem).find()
+                        ? new DiskDamagedException(problem, e)
+                        : new UnreadableDataException(problem, e);
+            case NotSupported, InvalidArgument -> new UnreadableDataException(problem, e);
+            default -> new DiskFailedException(problem, e);
+        };
     }
 }

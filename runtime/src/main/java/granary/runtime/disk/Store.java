@@ -2,11 +2,12 @@ package granary.runtime.disk;
 
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Disk} whose writes block. Every method may throw {@link DiskFailedException} or {@link DiskDamagedException}. */
+/** A {@link Disk} whose writes block. Every method may throw {@link DiskFailedException}, {@link DiskDamagedException} or {@link UnreadableDataException}. */
 public interface Store extends AutoCloseable {
     byte @Nullable [] get(byte[] key);
 

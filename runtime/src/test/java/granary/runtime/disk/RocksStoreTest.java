@@ -8,6 +8,7 @@ import granary.protocol.codec.Writer;
 import granary.protocol.genesis.Layer;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.runtime.Loopback;
 import java.io.File;
@@ -20,6 +21,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.BuiltinComparator;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 class RocksStoreTest {
     private static final int RECORDS = 100;
@@ -112,6 +117,61 @@ class RocksStoreTest {
     }
 
     @Test
+    void aTableInANewerFormatIsNotDamageAndIsKept() throws IOException {
+        fill();
+        open().close();
+        Path table = onlyFile(".sst");
+        byte[] sound = Files.readAllBytes(table);
+        byte[] newer = sound.clone();
+        // A table ends with four bytes of format version, lowest first, and a magic number of eight.
+        newer[newer.length - 12] = 99;
+        Files.write(table, newer);
+
+        assertThatThrownBy(this::readEverything).isInstanceOf(UnreadableDataException.class);
+
+        Files.write(table, sound);
+        try (Store store = open()) {
+            assertThat(store.scan(key(0), key(255), 1000)).hasSize(RECORDS);
+        }
+    }
+
+    @Test
+    void aDatabaseMadeWithOtherOptionsIsNeitherDamageNorAFailingDisk() throws RocksDBException {
+        RocksDB.loadLibrary();
+        try (var options = new Options();
+                var _ = RocksDB.open(
+                        options.setCreateIfMissing(true).setComparator(BuiltinComparator.REVERSE_BYTEWISE_COMPARATOR),
+                        dir.resolve("db").toString())) {
+            assertThat(dir.resolve("db/CURRENT")).exists();
+        }
+        assertThatThrownBy(this::open).isInstanceOf(UnreadableDataException.class);
+    }
+
+    @Test
+    void rotInATableOrInTheListOfFilesIsDamage() throws IOException {
+        for (String name : List.of(".sst", "MANIFEST")) {
+            Folders.delete(dir.resolve("db"));
+            fill();
+            open().close();
+            flip(onlyFile(name), 0.1);
+            assertThatThrownBy(this::readEverything, name).isInstanceOf(DiskDamagedException.class);
+        }
+    }
+
+    @Test
+    void aFileThatWasCutShortIsDamage() throws IOException {
+        for (String name : List.of(".sst", ".blob")) {
+            Folders.delete(dir.resolve("db"));
+            fill();
+            open().close();
+            try (var file = new RandomAccessFile(onlyFile(name).toFile(), "rw")) {
+                file.setLength(file.length() / 2);
+            }
+            assertThatThrownBy(this::readEverything, name).isInstanceOf(DiskDamagedException.class);
+        }
+    }
+
+    @Test
     void spaceOfReplacedValuesIsWonBackThoughEveryFileHoldsSomethingKept() {
         byte[] large = new byte[1 << 20];
         try (Store store = open()) {
@@ -159,10 +219,11 @@ class RocksStoreTest {
         }
     }
 
-    private Path onlyFile(String suffix) throws IOException {
+    private Path onlyFile(String part) throws IOException {
         try (Stream<Path> files = Files.list(dir.resolve("db"))) {
-            List<Path> found =
-                    files.filter(file -> file.toString().endsWith(suffix)).toList();
+            List<Path> found = files.filter(
+                            file -> file.getFileName().toString().contains(part))
+                    .toList();
             assertThat(found).hasSize(1);
             return found.getFirst();
         }

@@ -8,6 +8,7 @@ import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
 import granary.protocol.port.Network;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Workers;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -87,6 +88,8 @@ final class Life implements Clock, Network, Workers {
             event.run();
         } catch (DiskDamagedException damage) {
             process.onDiskDamage(damage);
+        } catch (UnreadableDataException problem) {
+            process.onUnreadableData(problem);
         } catch (RuntimeException e) {
             if (process.isHonest()) {
                 throw new Violation(process + " threw " + e + " at " + world.elapsedMillis() + " ms", e);

@@ -5,6 +5,7 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
+import granary.protocol.port.UnreadableDataException;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -49,5 +50,10 @@ public final class SimClient<M extends Machine> extends SimProcess {
     @Override
     void onDiskDamage(DiskDamagedException damage) {
         throw new Violation(this + " has no disk, yet found it damaged", damage);
+    }
+
+    @Override
+    void onUnreadableData(UnreadableDataException problem) {
+        throw new Violation(this + " has no disk, yet could not read it", problem);
     }
 }

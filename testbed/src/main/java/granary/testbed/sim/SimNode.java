@@ -11,9 +11,11 @@ import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
 import granary.protocol.port.Machine;
 import granary.protocol.port.NodeMachine;
+import granary.protocol.port.UnreadableDataException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** A node's process. It plays the host's part when the disk fails, as {@link Disk} describes it. */
 public final class SimNode extends SimProcess {
@@ -22,7 +24,9 @@ public final class SimNode extends SimProcess {
     private final Identity identity;
     private final SimDisk disk;
     private Program program;
+    private @Nullable Program badRelease;
     private boolean waitingForDisk;
+    private boolean stoppedOnUnreadableData;
 
     SimNode(World world, int number, Identity identity, Program program) {
         super(world, number);
@@ -69,6 +73,22 @@ public final class SimNode extends SimProcess {
         program = wrapper.apply(program);
     }
 
+    /** Restarts the node on a release that may fail to read a sound disk. The checkers still take it for honest. */
+    public void installBadRelease(UnaryOperator<Program> flaw) {
+        badRelease = flaw.apply(program);
+        restart();
+    }
+
+    public void rollBackRelease() {
+        badRelease = null;
+        restart();
+    }
+
+    /** Such a node stays down until it is started, as under its systemd unit. */
+    public boolean hasStoppedOnUnreadableData() {
+        return stoppedOnUnreadableData;
+    }
+
     /** Starts a second process with the same key and a copy of the disk. Peers take both for this node. */
     public SimNode startTwin() {
         SimNode twin = world.create(id(), program);
@@ -79,6 +99,7 @@ public final class SimNode extends SimProcess {
     @Override
     public void start() {
         waitingForDisk = false;
+        stoppedOnUnreadableData = false;
         super.start();
     }
 
@@ -122,7 +143,7 @@ public final class SimNode extends SimProcess {
 
     @Override
     Machine createMachine(Life life, Host host) {
-        return program.create(identity, host, disk.openFor(life));
+        return Objects.requireNonNullElse(badRelease, program).create(identity, host, disk.openFor(life));
     }
 
     @Override
@@ -153,6 +174,16 @@ public final class SimNode extends SimProcess {
         replaceDisk(SimDisk.Copy.EMPTY);
         waitingForDisk = true;
         world.after(RESTART_MILLIS, this::onDiskWorking);
+    }
+
+    @Override
+    void onUnreadableData(UnreadableDataException problem) {
+        if (isHonest() && badRelease == null) {
+            throw new Violation(this + " cannot read what it wrote", problem);
+        }
+        world.note(this + " stops, because " + problem.getMessage());
+        crash();
+        stoppedOnUnreadableData = true;
     }
 
     void onWriteFailed() {

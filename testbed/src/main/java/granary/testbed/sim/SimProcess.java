@@ -7,6 +7,7 @@ import granary.protocol.message.Message;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
+import granary.protocol.port.UnreadableDataException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -146,6 +147,8 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
     abstract Peer nameOn(long connection);
 
     abstract void onDiskDamage(DiskDamagedException damage);
+
+    abstract void onUnreadableData(UnreadableDataException problem);
 
     void deliver(Life life, Peer sender, Message message) {
         life.machine().receive(sender, message);

@@ -53,7 +53,7 @@ class FuzzTest {
 
     @Test
     @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void aBlockFiledUnderALowerHeightIsDamageAndNotAnEndlessWalk() {
+    void aBlockFiledUnderALowerHeightStopsTheNodeAndIsNotAnEndlessWalk() {
         Simulation ledger = Simulation.small(1);
         ledger.world().runFor(5_000);
         SimNode orderer = ledger.ordering().getFirst();
@@ -71,6 +71,9 @@ class FuzzTest {
 
         orderer.start();
 
+        ledger.world().runUntil(orderer::hasStoppedOnUnreadableData, Simulation.PATIENCE_MILLIS);
+        assertThat(orderer.disk().isEmpty()).isFalse();
+        orderer.wipe();
         ledger.awaitReady(List.of(orderer));
         assertThat(orderer.monitor().figure("disk_losses")).isOne();
     }

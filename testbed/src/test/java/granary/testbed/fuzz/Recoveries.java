@@ -103,7 +103,7 @@ final class Recoveries {
     }
 
     /**
-     * The record changes behind the store's checksums. The node may find its disk damaged, or stop on a broken invariant,
+     * The record changes behind the store's checksums. The node may find its data unreadable, or stop on a broken invariant,
      * or notice nothing and be one of the faulty. It may not throw anything else.
      */
     private static void spoilDisk(ByteBuffer input) {

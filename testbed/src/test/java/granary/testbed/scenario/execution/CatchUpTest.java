@@ -284,7 +284,7 @@ class CatchUpTest {
     }
 
     @Test
-    void checkpointThatDoesNotMatchItsRootCountsAsDamage() {
+    void checkpointThatDoesNotMatchItsRootStopsTheNodeUntilItsOperatorSetsTheDiskAside() {
         runUnderLoad(5000);
         learner.crash();
         Disk.Entry delta = learner.disk().copy().entries().stream()
@@ -294,10 +294,13 @@ class CatchUpTest {
         byte[] changed = delta.value().array().clone();
         changed[changed.length - 1] ^= 1;
         learner.disk().tamper(new Writes().put(delta.key().array(), changed));
-        // The simulator lets only a faulty node find damage that the simulator did not put there itself.
+        // The simulator lets only a faulty node, or a bad release, fail to read its disk.
         learner.markFaulty();
 
         learner.start();
+        world.runUntil(learner::hasStoppedOnUnreadableData, ExecutionLayer.DEADLINE_MILLIS);
+        assertThat(learner.disk().durableValue(delta.key().array())).isEqualTo(changed);
+        learner.wipe();
         layer.awaitState(learner, NodeStatus.State.READY);
 
         assertThat(learner.monitor().figure("snapshot.adopted")).isEqualTo(1);

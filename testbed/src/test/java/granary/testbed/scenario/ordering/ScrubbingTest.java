@@ -31,7 +31,7 @@ class ScrubbingTest {
     }
 
     @Test
-    void alteredBlockThatIsWellFormedIsFoundAndFetchedAgain() {
+    void alteredBlockThatIsWellFormedStopsTheNodeUntilItsOperatorSetsTheDiskAside() {
         int index = cluster.chain().size() - 100;
         Block real = cluster.chain().get(index);
         Block altered = Block.after(
@@ -42,11 +42,20 @@ class ScrubbingTest {
         node.markFaulty();
         node.disk().tamper(new Writes().put(keyOf(real), altered.encode()));
 
-        assertStartsAgainAndRefills();
+        cluster.world.runUntil(node::hasStoppedOnUnreadableData, 2 * restMillis);
+        assertThat(node.disk().durableValue(keyOf(altered))).isEqualTo(altered.encode());
+        node.wipe();
+
+        assertRefills();
+        assertThat(node.monitor().figure("disk_losses")).isPositive();
     }
 
     private void assertStartsAgainAndRefills() {
         cluster.world.runUntil(() -> node.monitor().figure("disk_losses") > 0, 2 * restMillis);
+        assertRefills();
+    }
+
+    private void assertRefills() {
         cluster.awaitReady(List.of(node));
         cluster.assertHoldsWholeChain(node);
         assertThat(cluster.orderers().subList(1, 4))

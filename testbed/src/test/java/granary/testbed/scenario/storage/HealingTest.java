@@ -177,7 +177,9 @@ class HealingTest {
         node.disk().tamper(new Writes().put(largest.key().array(), altered));
         assertThat(layer.hasOnDisk(node, batch.pieceOf(node))).isFalse();
 
-        layer.world.runUntil(() -> !node.isReady(), 20 * layer.lifetimeMillis());
+        layer.world.runUntil(node::hasStoppedOnUnreadableData, 20 * layer.lifetimeMillis());
+        assertThat(node.disk().durableValue(largest.key().array())).isEqualTo(altered);
+        node.wipe();
         layer.await(node::isReady);
 
         assertThat(layer.hasOnDisk(node, batch.pieceOf(node))).isTrue();

@@ -1,0 +1,139 @@
+package granary.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.cli.terminal.ExitCode;
+import granary.protocol.codec.Writer;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Writes;
+import granary.runtime.NodeProcess;
+import granary.runtime.disk.DataFolder;
+import granary.runtime.disk.Store;
+import granary.testbed.local.LocalGateway;
+import granary.testbed.local.LocalNetwork;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows the runbook for unreadable data, with real processes and stores. A changed record stands for a changed release. */
+@Timeout(600)
+class UnreadableDataIT {
+    private static final Duration PATIENCE = Duration.ofSeconds(120);
+    private static final int FIRST_RECORD_TAG = 0;
+    private static final int FINAL_BLOCKS_TAG = 7;
+    private static final int JOURNAL_FORMAT_TAG = 'v';
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void everyOrdererStopsAndTheLedgerGoesOnOnceItsDataCanBeReadAgain() throws Exception {
+        var granary = new Terminal(dir);
+        granary.offline("up --accounts 100").done();
+        try (LocalNetwork network = LocalNetwork.open(dir)) {
+            granary.run("transfer --from 1 --to 2 --amount 5").done();
+            List<NodeId> orderers = network.genesis().ordering().nodes();
+            network.kill(orderers);
+
+            for (NodeId node : orderers) {
+                Path data = network.dataDir(node);
+                boolean ofFormat = node.index() % 2 == 0;
+                Writes undo = spoilLastRecord(data, ofFormat ? FIRST_RECORD_TAG : FINAL_BLOCKS_TAG);
+                assertThat(runUntilItStops(
+                                "node",
+                                "run",
+                                "--genesis=" + network.genesisFile(),
+                                "--key=" + data.resolveSibling("key"),
+                                "--data=" + data))
+                        .contains("this release cannot read its data", ofFormat ? "format 2" : "cannot be decoded");
+                assertThat(data.toFile().list()).noneMatch(name -> name.startsWith("damaged"));
+                assertThat(granary.offline("inspect %s", node)
+                                .json(ExitCode.REFUSED)
+                                .get("unreadable"))
+                        .isNotEmpty();
+                write(data, undo);
+            }
+            startAndAwait(network, orderers);
+            granary.run("transfer --from 1 --to 2 --amount 5").done();
+
+            List<NodeId> one = orderers.subList(0, 1);
+            network.kill(one);
+            Path data = network.dataDir(one.getFirst());
+            Files.move(data.resolve("db"), data.resolve("unreadable"));
+            startAndAwait(network, one);
+            assertThat(granary.run("balance 2").out()).contains("1000010");
+
+            new LocalGateway(dir).kill();
+            var _ = spoilLastRecord(dir.resolve("gateway/journal"), JOURNAL_FORMAT_TAG);
+            assertThat(runUntilItStops("gateway", "run", "--dir", dir.toString()))
+                    .contains("format 2");
+        } finally {
+            granary.offline("down").done();
+        }
+    }
+
+    @Test
+    void theUnitsDoNotRestartWhatCannotReadItsData() {
+        for (String unit : List.of("granary@.service", "granary-gateway.service")) {
+            assertThat(Path.of(System.getProperty("granary.root"), "deploy", unit))
+                    .content()
+                    .containsPattern("(?m)^RestartPreventExitStatus=" + NodeProcess.UNREADABLE_DATA + "$");
+        }
+    }
+
+    private static void startAndAwait(LocalNetwork network, List<NodeId> nodes) {
+        network.start(nodes, network.launcher());
+        assertThat(network.awaitReady(nodes, PATIENCE)).isEmpty();
+    }
+
+    /** Puts the number 2 in place of the table's last record, and returns the write that undoes that. */
+    private static Writes spoilLastRecord(Path data, int tag) {
+        Disk.Entry last;
+        try (DataFolder folder = DataFolder.hold(data, Layer.ORDERING);
+                Store store = folder.openToRead()) {
+            last = store.last(new byte[] {(byte) tag}, new byte[] {(byte) (tag + 1)});
+        }
+        write(data, new Writes().put(last.key().array(), new Writer().i32(2).toArray()));
+        return new Writes().put(last.key().array(), last.value().array());
+    }
+
+    private static void write(Path data, Writes writes) {
+        try (DataFolder folder = DataFolder.hold(data, Layer.ORDERING);
+                Store store = folder.open()) {
+            store.apply(List.of(writes), true);
+        }
+    }
+
+    /** Returns what the command printed. */
+    private String runUntilItStops(String... words) throws IOException, InterruptedException {
+        var command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Granary.class.getName()));
+        command.addAll(List.of(words));
+        Path printed = dir.resolve("printed");
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(printed.toFile())
+                .start();
+        try {
+            assertThat(process.waitFor(PATIENCE.toSeconds(), TimeUnit.SECONDS)).isTrue();
+            String output = Files.readString(printed, StandardCharsets.UTF_8);
+            assertThat(process.exitValue()).as(output).isEqualTo(NodeProcess.UNREADABLE_DATA);
+            return output;
+        } finally {
+            process.destroyForcibly().waitFor();
+        }
+    }
+}
