@@ -1,5 +1,8 @@
 package granary.client;
 
+import granary.protocol.message.StorageMessage.PiecesWanted;
+import granary.protocol.crypto.Signer;
+
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
@@ -30,20 +33,14 @@ public final class ClientMachine implements Machine {
     /** Keeps sums of times far from overflow. */
     private static final long MAX_TIMEOUT_MILLIS = 1L << 40;
 
-    /** Complaints of anything else, such as an id's time, cannot be checked. The timers will offer it again. */
-    private static final Set<Fault> FAULTS_OF_THE_BYTES =
-            Set.of(Fault.MALFORMED, Fault.OVERSIZED, Fault.WRONG_NETWORK, Fault.BAD_SIGNATURE);
-
     private final Host host;
     private final int networkTag;
     private final Floor floor = new Floor();
     private final Links links;
-    private final DisperserChoice dispersers;
-    private final Dispersal dispersal;
+    private final Sending sending;
     private final Watching watching;
     private final Outbox outbox;
     private final Judge<Pending> judge;
-    private final Complaints complaints;
     private final LedgerClock ledger;
     private final Postponed postponed;
     private final Lookout lookout;
@@ -54,7 +51,8 @@ public final class ClientMachine implements Machine {
     private final Statements statements;
     private final Reads reads;
 
-    public ClientMachine(Verifier verifier, int member, Host host) {
+    /** @param memberKey the one that genesis names for the member. It signs the headers of the member's own batches */
+    public ClientMachine(Verifier verifier, int member, Signer memberKey, Host host) {
         Genesis genesis = verifier.genesis();
         long now = host.clock().steadyMillis();
         this.host = host;
@@ -62,13 +60,11 @@ public final class ClientMachine implements Machine {
         links = new Links(host);
         ledger = new LedgerClock(host.clock());
         var checks = new Checks(verifier, host, links, ledger);
-        dispersers = new DisperserChoice(genesis, member, host.clock(), links);
-        dispersal = new Dispersal(genesis, host, ledger, dispersers);
-        watching = new Watching(host, new ExecutorChoice(genesis, member, links, now));
-        var oversight = new Oversight(genesis, host.clock(), ledger, dispersers, dispersal, watching);
-        outbox = new Outbox(host.clock(), dispersal, watching, oversight);
+        sending = new Sending(verifier, member, memberKey, host, links, ledger, this::onInvalid);
+        watching = new Watching(host, genesis.timing(), new ExecutorChoice(genesis, member, links, now));
+        var window = new Window(genesis, member, host.clock());
+        outbox = new Outbox(genesis.timing(), host.clock(), window, sending, watching);
         judge = new Judge<>(verifier, checks, links, ledger, floor, outbox);
-        complaints = new Complaints(verifier, checks, outbox);
         postponed = new Postponed(host.clock(), ledger, genesis.timing());
         lookout = new Lookout(
                 host, genesis.timing(), new ExecutorChoice(genesis, member, links, now), postponed::nowMillis);
@@ -160,7 +156,7 @@ public final class ClientMachine implements Machine {
             return;
         }
         switch (node.layer()) {
-            case STORAGE -> fromDisperser(node, message);
+            case STORAGE -> fromHolder(node, message);
             case EXECUTION -> fromExecutor(node, message);
             case ORDERING -> links.caught(node, Fault.UNEXPECTED_MESSAGE);
         }
@@ -169,8 +165,7 @@ public final class ClientMachine implements Machine {
     @Override
     public void connected(Peer peer) {
         if (peer instanceof NodeId node && node.layer() == Layer.STORAGE) {
-            dispersers.connected(node);
-            offerAgain(node);
+            sending.connected(node, outbox.launched());
         } else if (peer instanceof NodeId node && node.layer() == Layer.EXECUTION) {
             outbox.launched().forEach(parcel -> watching.connected(parcel, node));
             lookout.connected(node);
@@ -184,8 +179,7 @@ public final class ClientMachine implements Machine {
         if (peer instanceof NodeId node) {
             links.disconnected(node);
             if (node.layer() == Layer.STORAGE) {
-                dispersers.lost(node);
-                offerAgain(node);
+                sending.disconnected(node, outbox.launched());
             } else {
                 outbox.launched().forEach(parcel -> watching.disconnected(parcel, node));
                 reads.disconnected(node);
@@ -194,14 +188,16 @@ public final class ClientMachine implements Machine {
         }
     }
 
-    private void fromDisperser(NodeId disperser, Message message) {
-        switch (message) {
-            case ClientMessage.Dispersed(long request) -> dispersal.dispersed(disperser, request);
-            case ClientMessage.Busy busy -> dispersal.busy(disperser, busy);
-            case ClientMessage.Invalid invalid -> complaint(disperser, invalid);
-            default -> links.caught(disperser, Fault.UNEXPECTED_MESSAGE);
+    private void fromHolder(NodeId holder, Message message) {
+        if (message instanceof PiecesWanted wanted) {
+            sending.onWanted(holder, wanted);
+        } else {
+            links.caught(holder, Fault.UNEXPECTED_MESSAGE);
         }
-        outbox.send();
+    }
+
+    private void onInvalid(Pending pending, Fault fault) {
+        outbox.invalid(pending, fault);
     }
 
     private void fromExecutor(NodeId executor, Message message) {
@@ -236,22 +232,6 @@ public final class ClientMachine implements Machine {
 
     private long deadlineAfter(long timeoutMillis) {
         return host.clock().steadyMillis() + bounded(timeoutMillis);
-    }
-
-    private void complaint(NodeId disperser, ClientMessage.Invalid invalid) {
-        Pending pending = dispersal.accused(disperser, invalid);
-        if (pending != null && FAULTS_OF_THE_BYTES.contains(invalid.fault())) {
-            complaints.examine(disperser, pending, () -> {
-                links.caught(disperser, Fault.UNEXPECTED_MESSAGE);
-                dispersers.lost(disperser);
-                offerAgain(disperser);
-            });
-        }
-    }
-
-    private void offerAgain(NodeId disperser) {
-        outbox.launched().forEach(parcel -> dispersal.lost(parcel, disperser));
-        outbox.send();
     }
 
     private static long bounded(long timeoutMillis) {

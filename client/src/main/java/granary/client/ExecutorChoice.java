@@ -90,10 +90,11 @@ final class ExecutorChoice {
         }
     }
 
-    /** For one that wins races, but answers only when it has rivals. */
-    void leave(NodeId executor) {
-        if (order.get(current).equals(executor)) {
-            current = (current + 1) % order.size();
-        }
+    void prefer(NodeId executor) {
+        current = order.indexOf(executor);
+    }
+
+    void preferOwn() {
+        current = 0;
     }
 }

@@ -1,5 +1,7 @@
 package granary.client;
 
+import java.util.List;
+
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
@@ -54,7 +56,7 @@ public final class GranaryClient implements AutoCloseable {
         this.hosted = hosted;
     }
 
-    /** Returns at once, and keeps links to all dispersers and executors. Many clients may share one runtime. */
+    /** Returns at once, and keeps links to all storage nodes and executors. Many clients may share one runtime. */
     public static GranaryClient connect(ClientRuntime runtime, Verifier verifier, int member, Signer clientKey) {
         return connect(runtime, verifier, member, clientKey, node -> node.layer() != Layer.ORDERING);
     }
@@ -63,15 +65,15 @@ public final class GranaryClient implements AutoCloseable {
     public static GranaryClient connect(
             ClientRuntime runtime, Verifier verifier, int member, Signer clientKey, Predicate<NodeId> dialed) {
         var client = new GranaryClient(
-                runtime.host(verifier.genesis(), clientKey, dialed, host -> new ClientMachine(verifier, member, host)));
+                runtime.host(verifier.genesis(), clientKey, dialed, host -> new ClientMachine(verifier, member, clientKey, host)));
         var _ = client.hosted.ended().whenComplete((_, _) -> client.endings.forEach(client::end));
         return client;
     }
 
-    /** The two dispersers and two executors that a member would ask first: all it needs while nothing is wrong. */
+    /** The disperser and the two executors that a member would ask first: all it needs while nothing is wrong. */
     public static Set<NodeId> firstChoices(Genesis genesis, int member) {
-        var nodes = new TreeSet<>(DisperserChoice.order(genesis, member).subList(0, 2));
-        nodes.addAll(ExecutorChoice.order(genesis, member).subList(0, 2));
+        var nodes = new TreeSet<>(ExecutorChoice.order(genesis, member).subList(0, 2));
+        nodes.addAll(genesis.disperserOf(member).map(List::of).orElse(genesis.storage().nodes()));
         return nodes;
     }
 

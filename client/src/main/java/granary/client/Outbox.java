@@ -1,32 +1,37 @@
 package granary.client;
 
 import granary.client.Pending.Caller;
-import granary.protocol.batch.BatchBytes;
-import granary.protocol.genesis.NodeId;
+
+import java.util.ArrayList;
 import granary.protocol.port.Clock;
-import granary.protocol.transaction.Transaction;
-import granary.protocol.transaction.TransactionId;
-import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Fault;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import granary.protocol.genesis.NodeId;
+import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import granary.protocol.genesis.Timing;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import granary.protocol.transaction.TransactionKey;
+import java.util.TreeMap;
 
 /**
- * Every transaction that has no answer yet. It packs them into parcels, lets a window of those out at a time, and keeps
- * the deadlines. A backlog waits here, not in the network.
+ * Every transaction that has no answer yet. It packs them into parcels, lets a window of those out at a time, and keeps the
+ * deadlines. A backlog waits here, not in the network.
+ *
+ * <p>It has one rule against faults. Parcels take the <b>shortcut</b>, one disperser and one executor, until one of them
+ * misses the receipt deadline. That parcel, and every later one, then goes the way that depends on no single node, until
+ * nothing has been late for a while. The client never works out who was at fault.
  */
 final class Outbox implements Docket<Pending> {
     private static final long LINGER_MILLIS = 20;
-    private static final long TICK_MILLIS = 50;
-    private static final long OVERSLEPT_MILLIS = 200;
+    private static final long REVIEW_MILLIS = 25;
 
-    /** The pace at which a member's own backlog is expected to drain, for stretching the timers of what is behind it. */
-    private static final int BYTES_PER_MILLI = 8 << 10;
+    /** Each return to a shortcut that is still broken costs the transfers of one deadline that deadline. */
+    private static final long CALM_MILLIS = 30_000;
 
     private record UseOfId(long origin, TransactionId id) {
         UseOfId(TransactionKey key) {
@@ -35,23 +40,26 @@ final class Outbox implements Docket<Pending> {
     }
 
     private final Clock clock;
-    private final Dispersal dispersal;
+    private final long receiptDeadlineMillis;
+    private final Sending sending;
     private final Watching watching;
-    private final Oversight oversight;
-    private final Window window = new Window();
+    private final Window window;
     private final Map<UseOfId, List<Pending>> byId = new HashMap<>();
     private final TreeMap<Long, Parcel> parcels = new TreeMap<>();
     private @Nullable Parcel filling;
     private long nextParcel;
+    private long nextToLaunch;
     private long sentMillis = LedgerClock.NEVER;
+    private long lateMillis = LedgerClock.NEVER;
     private boolean lingering;
-    private boolean ticking;
+    private boolean reviewing;
 
-    Outbox(Clock clock, Dispersal dispersal, Watching watching, Oversight oversight) {
+    Outbox(Timing timing, Clock clock, Window window, Sending sending, Watching watching) {
         this.clock = clock;
-        this.dispersal = dispersal;
+        this.window = window;
+        this.sending = sending;
         this.watching = watching;
-        this.oversight = oversight;
+        receiptDeadlineMillis = timing.receiptDeadlineMillis();
     }
 
     void submit(Caller caller) {
@@ -68,7 +76,7 @@ final class Outbox implements Docket<Pending> {
                 send();
             });
         }
-        keepTicking();
+        keepReviewing();
     }
 
     @Override
@@ -83,26 +91,18 @@ final class Outbox implements Docket<Pending> {
 
     @Override
     public void saved(Pending pending, Answer.Saved answer, NodeId executor) {
-        Parcel parcel = pending.parcel;
-        watching.delivered(parcel, executor);
-        if (parcel.openCount() == 1 && parcel.isLaunched()) {
-            dispersal.saved(parcel);
-            watching.saved(parcel, executor);
-            if (parcel.journey.failures == 0 && parcel.journey.trial == null) {
-                window.saved(parcel.size(), parcel.ahead(), clock.steadyMillis() - parcel.launchedMillis());
-            }
-        }
-        answer(pending, answer);
+        watching.saved(pending.parcel, executor);
+        dismiss(pending, _ -> true, true).forEach(caller -> caller.answer().accept(answer));
     }
 
     @Override
     public void answer(Pending pending, Answer answer) {
-        dismiss(pending, _ -> true).forEach(caller -> caller.answer().accept(answer));
+        dismiss(pending, _ -> true, false).forEach(caller -> caller.answer().accept(answer));
     }
 
     /** Those who signed the same body in another way get their own turn. */
     void invalid(Pending pending, Fault fault) {
-        for (Caller caller : dismiss(pending, _ -> true)) {
+        for (Caller caller : dismiss(pending, _ -> true, false)) {
             if (caller.transaction().equals(pending.transaction)) {
                 caller.answer().accept(new Answer.Invalid(pending.key(), fault));
             } else {
@@ -112,54 +112,38 @@ final class Outbox implements Docket<Pending> {
     }
 
     List<Parcel> launched() {
-        return parcels.values().stream().takeWhile(Parcel::isLaunched).toList();
+        return List.copyOf(parcels.headMap(nextToLaunch).values());
     }
 
     /** Sends what waits, oldest first, for as long as there is room. */
     @Override
     public void send() {
-        for (Parcel parcel = dispersal.next(); parcel != null; parcel = dispersal.next()) {
-            boolean isNew = !parcel.isLaunched();
-            if (isNew && (window.isFull() || (lingering && parcel.equals(filling)))) {
-                return;
-            }
-            long queueMillis = window.bytes() / BYTES_PER_MILLI;
-            if (!dispersal.send(parcel, queueMillis)) {
-                return;
-            }
-            if (isNew) {
-                launch(parcel, queueMillis);
-            }
+        for (Map.Entry<Long, Parcel> next = parcels.ceilingEntry(nextToLaunch);
+                next != null && !window.isFull() && !(lingering && next.getValue().equals(filling));
+                next = parcels.ceilingEntry(nextToLaunch)) {
+            launch(next.getValue());
         }
     }
 
-    /** The answer to a retry needs no disperser, so while none can be reached, parcels are watched all the same. */
-    private void watchUnsent() {
-        for (Parcel parcel : parcels.values()) {
-            if (!parcel.isLaunched() && !window.isFull()) {
-                launch(parcel, 0);
-            }
-        }
-    }
-
-    private void launch(Parcel parcel, long queueMillis) {
+    private void launch(Parcel parcel) {
         if (parcel.equals(filling)) {
             filling = null;
         }
+        nextToLaunch = parcel.number + 1;
         sentMillis = clock.steadyMillis();
-        parcel.launch(sentMillis, window.transactions());
-        window.add(parcel.openCount(), parcel.openBytes());
-        watching.begin(parcel, dispersal.isSlow(), queueMillis);
+        parcel.overdueMillis = sentMillis + receiptDeadlineMillis;
+        parcel.open().forEach(pending -> window.add(pending.transaction));
+        boolean byShortcut = sentMillis - lateMillis >= CALM_MILLIS;
+        sending.send(parcel, byShortcut);
+        watching.begin(parcel, byShortcut);
     }
 
     private Pending pack(Transaction transaction) {
-        Standing trial = dispersal.trial();
         Parcel parcel = filling;
-        if (trial != null || parcel == null || parcel.isFull()) {
+        if (parcel == null || parcel.isFull()) {
             parcel = new Parcel(nextParcel++);
             parcels.put(parcel.number, parcel);
-            dispersal.enqueue(parcel, trial);
-            filling = trial == null ? parcel : null;
+            filling = parcel;
         }
         var pending = new Pending(transaction, parcel);
         parcel.add(pending);
@@ -171,67 +155,65 @@ final class Outbox implements Docket<Pending> {
     }
 
     /** Takes callers off a body, and forgets it with the last. They are answered afterwards, so they may submit again. */
-    private List<Caller> dismiss(Pending pending, Predicate<Caller> which) {
+    private List<Caller> dismiss(Pending pending, Predicate<Caller> which, boolean saved) {
         List<Caller> dismissed = pending.callers.stream().filter(which).toList();
         if (pending.callers.removeIf(which) && !pending.isOpen()) {
-            forget(pending);
+            forget(pending, saved);
         }
         return dismissed;
     }
 
-    private void forget(Pending pending) {
+    private void forget(Pending pending, boolean saved) {
         byId.computeIfPresent(
                 new UseOfId(pending.key()),
                 (_, bodies) -> bodies.size() == 1
                         ? null
                         : bodies.stream().filter(Pending::isOpen).toList());
         Parcel parcel = pending.parcel;
-        parcel.answered(pending);
+        parcel.answered();
         if (parcel.isLaunched()) {
-            window.removeOne(BatchBytes.roomFor(pending.transaction.bytes()));
+            window.remove(pending.transaction, saved);
         }
         if (parcel.openCount() == 0) {
             parcels.remove(parcel.number);
-            dispersal.forget(parcel);
             if (parcel.equals(filling)) {
                 filling = null;
             }
         }
     }
 
-    private void keepTicking() {
-        if (!ticking && !parcels.isEmpty()) {
-            ticking = true;
-            long dueMillis = clock.steadyMillis() + TICK_MILLIS;
-            clock.after(TICK_MILLIS, () -> {
-                // After a pause of our own, answers may be waiting unread. They get a moment before anybody is blamed.
-                if (clock.steadyMillis() - dueMillis > OVERSLEPT_MILLIS) {
-                    clock.after(TICK_MILLIS, this::tick);
-                } else {
-                    tick();
-                }
-            });
+    private void keepReviewing() {
+        if (!reviewing && !parcels.isEmpty()) {
+            reviewing = true;
+            clock.after(REVIEW_MILLIS, this::review);
         }
     }
 
-    private void tick() {
-        List.copyOf(parcels.values()).forEach(this::keepDeadlines);
-        List<Parcel> launched = launched();
-        watching.review(launched);
-        oversight.review(launched);
+    private void review() {
+        List.copyOf(parcels.values()).forEach(this::keepCallersDeadlines);
+        long nowMillis = clock.steadyMillis();
+        var overdue = new ArrayList<Parcel>();
+        for (Parcel parcel : launched()) {
+            if (nowMillis >= parcel.overdueMillis) {
+                parcel.overdueMillis = nowMillis + receiptDeadlineMillis;
+                parcel.late = true;
+                lateMillis = nowMillis;
+                sending.sendInOwnLane(parcel);
+                overdue.add(parcel);
+            }
+            watching.widenIfHidden(parcel);
+        }
+        watching.onOverdue(overdue);
         send();
-        if (dispersal.isCutOff()) {
-            watchUnsent();
-        }
-        ticking = false;
-        keepTicking();
+        reviewing = false;
+        keepReviewing();
     }
 
-    private void keepDeadlines(Parcel parcel) {
+    private void keepCallersDeadlines(Parcel parcel) {
         long now = clock.steadyMillis();
         if (parcel.takeDeadline(now)) {
             for (Pending pending : parcel.open()) {
-                List<Caller> late = dismiss(pending, caller -> caller.deadlineMillis() <= now);
+                List<Caller> late = dismiss(pending, caller -> caller.deadlineMillis() <= now, false);
                 pending.callers.forEach(caller -> parcel.dueBy(caller.deadlineMillis()));
                 late.forEach(caller -> caller.answer().accept(new Answer.Unknown(pending.key())));
             }

@@ -1,28 +1,32 @@
 package granary.client;
 
-import granary.protocol.batch.BatchBytes;
+import java.util.ArrayList;
 import granary.protocol.message.ClientMessage;
+import java.util.List;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Transactions that are submitted, watched and timed together, so that messages and timers are few. */
 final class Parcel {
     private static final int FULL_BYTES = (256 << 10) - Transaction.MAX_BYTES;
 
-    /** Its place in the queue, which it keeps when it has to be sent again. */
+    /** Its place in the queue. */
     final long number;
 
-    final Journey journey = new Journey();
+    /** Whether a copy in the member's own lane may still be ordered. */
+    boolean inOwnLane;
+
+    /** When its receipts are next overdue, and whether they have been. */
+    long overdueMillis = Long.MAX_VALUE;
+
+    boolean late;
+
     final Watching.Progress watching = new Watching.Progress();
 
     private final List<Pending> contents = new ArrayList<>();
     private int openCount;
-    private int openBytes;
-    private int ahead;
-    private long deadlineMillis = Long.MAX_VALUE;
-    private long launchedMillis = LedgerClock.NEVER;
+    private int bytes;
+    private long callerDeadlineMillis = Long.MAX_VALUE;
 
     Parcel(long number) {
         this.number = number;
@@ -31,16 +35,15 @@ final class Parcel {
     void add(Pending pending) {
         contents.add(pending);
         openCount++;
-        openBytes += BatchBytes.roomFor(pending.transaction.bytes());
+        bytes += pending.transaction.bytes().length();
     }
 
-    void answered(Pending pending) {
+    void answered() {
         openCount--;
-        openBytes -= BatchBytes.roomFor(pending.transaction.bytes());
     }
 
     boolean isFull() {
-        return contents.size() == ClientMessage.MAX_ITEMS || openBytes > FULL_BYTES;
+        return contents.size() == ClientMessage.MAX_ITEMS || bytes > FULL_BYTES;
     }
 
     List<Pending> open() {
@@ -51,46 +54,27 @@ final class Parcel {
         return contents.stream().filter(Pending::isOpen).map(Pending::key).toList();
     }
 
+    TransactionKey firstOpenKey() {
+        return contents.stream().filter(Pending::isOpen).findFirst().orElseThrow().key();
+    }
+
     int openCount() {
         return openCount;
     }
 
-    int openBytes() {
-        return openBytes;
-    }
-
-    void launch(long nowMillis, int transactionsOut) {
-        launchedMillis = nowMillis;
-        ahead = transactionsOut;
-    }
-
-    /** How many transactions were out when it was first sent. */
-    int ahead() {
-        return ahead;
-    }
-
-    int size() {
-        return contents.size();
-    }
-
     boolean isLaunched() {
-        return launchedMillis != LedgerClock.NEVER;
+        return overdueMillis != Long.MAX_VALUE;
     }
 
-    /** When it was first sent. */
-    long launchedMillis() {
-        return launchedMillis;
-    }
-
-    void dueBy(long callerDeadlineMillis) {
-        deadlineMillis = Math.min(deadlineMillis, callerDeadlineMillis);
+    void dueBy(long deadlineMillis) {
+        callerDeadlineMillis = Math.min(callerDeadlineMillis, deadlineMillis);
     }
 
     /** Whether some caller's deadline may have come. If so, those that remain must be given to {@link #dueBy} again. */
     boolean takeDeadline(long nowMillis) {
-        boolean due = nowMillis >= deadlineMillis;
+        boolean due = nowMillis >= callerDeadlineMillis;
         if (due) {
-            deadlineMillis = Long.MAX_VALUE;
+            callerDeadlineMillis = Long.MAX_VALUE;
         }
         return due;
     }

@@ -15,9 +15,6 @@ final class Pending extends Inquiry {
     final Parcel parcel;
     final List<Caller> callers = new ArrayList<>(1);
 
-    /** Whether a disperser's complaint has made us check the signatures, and they held. */
-    boolean knownValid;
-
     Pending(Transaction transaction, Parcel parcel) {
         this.transaction = transaction;
         this.parcel = parcel;

@@ -5,8 +5,8 @@ import granary.protocol.port.Clock;
 import granary.protocol.transaction.TransactionId;
 
 /**
- * Keeps back what concerns a transaction whose window has not opened. Sent early, it would be turned away, count against
- * honest dispersers, and stand at the head of the queue as the oldest thing unanswered.
+ * Keeps back what concerns a transaction whose window has not opened. Sent early, it would be dropped, and its
+ * lateness would cost the member the shortcut.
  *
  * <p>It goes by our own clock or the ledger's, whichever is later. A liar can show us old seals, and must not be able to
  * hold our transactions back with them.

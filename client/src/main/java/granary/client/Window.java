@@ -1,45 +1,62 @@
 package granary.client;
 
+import granary.protocol.batch.BatchBytes;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockBudget;
+import granary.protocol.port.Clock;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.transaction.Transaction;
+
 /**
- * How many transactions may be out at once. While saves are prompt it is wide open. When they are slow it holds what
- * this member gets saved in a prompt wait, and a fixed allowance. So under overload the backlog waits in the clients,
- * where it costs the ledger nothing, and since each member then has the same allowance queued, each is served alike.
+ * How much may be under way at once, in units of weight. It is what the member's reservation holds, so a member within
+ * that is never held back here, and as much again as was answered in the last deadline. Under overload or in an outage the
+ * backlog thus waits at home, where it costs the ledger nothing and cannot expire.
  */
 final class Window {
-    static final int MAX_TRANSACTIONS = 16_384;
+    /** One block's worth. More could not be ordered any sooner. */
+    static final int MAX_WEIGHT = Block.MAX_WEIGHT;
 
-    private static final int MAX_BYTES = 8 << 20;
-    private static final int ALLOWANCE = 1024;
-    private static final long PROMPT_MILLIS = 750;
+    private final Clock clock;
+    private final long reserved;
+    private final long periodMillis;
+    private long weight;
+    private long period;
+    private long answeredInPeriod;
+    private long answeredBefore;
 
-    private long limit = MAX_TRANSACTIONS;
-    private int transactions;
-    private int bytes;
+    Window(Genesis genesis, int member, Clock clock) {
+        this.clock = clock;
+        reserved = BlockBudget.depthOf(genesis.capacity().reservations().get(member));
+        periodMillis = genesis.timing().receiptDeadlineMillis();
+    }
 
     boolean isFull() {
-        return transactions >= limit || bytes >= MAX_BYTES;
+        turnPeriod();
+        return weight >= Math.min(MAX_WEIGHT, reserved + Math.max(answeredBefore, answeredInPeriod));
     }
 
-    int transactions() {
-        return transactions;
+    void add(Transaction transaction) {
+        weight += weightOf(transaction);
     }
 
-    int bytes() {
-        return bytes;
+    void remove(Transaction transaction, boolean saved) {
+        turnPeriod();
+        weight -= weightOf(transaction);
+        answeredInPeriod += saved ? weightOf(transaction) : 0;
     }
 
-    void add(int moreTransactions, int moreBytes) {
-        transactions += moreTransactions;
-        bytes += moreBytes;
+    private void turnPeriod() {
+        long current = Math.floorDiv(clock.steadyMillis(), periodMillis);
+        if (current != period) {
+            answeredBefore = current == period + 1 ? answeredInPeriod : 0;
+            answeredInPeriod = 0;
+            period = current;
+        }
     }
 
-    void removeOne(int itsBytes) {
-        add(-1, -itsBytes);
-    }
-
-    /** A parcel of that size, which left with {@code ahead} transactions out, was saved at its first try. */
-    void saved(int size, int ahead, long tookMillis) {
-        long fitting = (ahead + size) * PROMPT_MILLIS / Math.max(1, tookMillis) + ALLOWANCE;
-        limit = Math.min(MAX_TRANSACTIONS, tookMillis > PROMPT_MILLIS ? fitting : Math.max(fitting, limit + size));
+    private static int weightOf(Transaction transaction) {
+        int byLength = Math.ceilDiv(BatchBytes.lengthOf(transaction.bytes()), BatchHeader.BYTES_PER_UNIT);
+        return Math.max(byLength, BatchBytes.workOf(transaction));
     }
 }

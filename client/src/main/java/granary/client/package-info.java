@@ -2,19 +2,20 @@
  * The verifying client. {@link granary.client.GranaryClient} is what applications call, and {@link
  * granary.client.ClientMachine} is its logic, which the simulator runs too.
  *
- * <p>Transactions leave in parcels. Each parcel is submitted to one disperser and watched at one executor, and is taken
- * to more of either only when something is overdue. Sending twice is harmless, because an id runs at most once.
+ * <p>Transactions leave in parcels. Each parcel is submitted to one disperser and watched at one executor. If its
+ * receipts are late, the client disperses it itself and asks five executors. Sending twice is harmless, because an id runs
+ * at most once.
  *
  * <ul>
- *   <li><b>Sending:</b> the {@code Outbox} packs parcels, {@code Dispersal} submits them, and {@code Watching} asks
- *       what became of them. {@code Oversight} decides when a disperser has failed, and {@code DisperserChoice} where
- *       to go then. What may not run yet waits in {@code Postponed}; what others send is watched by the {@code Lookout}.
+ *   <li><b>Sending:</b> the {@code Outbox} packs parcels and keeps the one deadline, {@code Sending} gets them into
+ *       batches, and {@code Watching} asks what became of them.
+ *       What may not run yet waits in {@code Postponed}; what others send is watched by the {@code Lookout}.
  *   <li><b>Reading:</b> {@code Reads} puts a {@code Question} to executors. {@code Feeds} and {@code Statements} get
  *       their pages through {@code Keepers}.
  *   <li><b>Believing:</b> {@code Checks} verifies all that comes, and only the {@code Judge} makes an outcome of it.
  * </ul>
  *
- * <p>The client believes nobody. What a disperser says, and how promptly an executor speaks, only decide whom to ask
+ * <p>The client believes nobody. How promptly a receipt comes decides only whom to ask
  * next. Its invariants:
  *
  * <ul>

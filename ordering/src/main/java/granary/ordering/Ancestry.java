@@ -1,8 +1,11 @@
 package granary.ordering;
 
 import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockBudget;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Reservations;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.message.OrderingMessage;
 import java.util.HashSet;
 import java.util.List;
@@ -13,15 +16,25 @@ sealed interface Ancestry {
     /**
      * Everything down to the head is here.
      *
+     * @param reservations as the parent leaves them
      * @param unfinalized the ancestors above the chain's head, oldest first
      * @param batches all that those name
      */
-    record Known(BlockHeader parent, List<Block> unfinalized, Set<Hash> batches) implements Ancestry {
-        static Known above(BlockHeader head, List<Block> unfinalized) {
+    record Known(BlockHeader parent, Reservations reservations, List<Block> unfinalized, Set<Hash> batches)
+            implements Ancestry {
+        static Known above(Chain chain, List<Block> unfinalized) {
+            if (unfinalized.isEmpty()) {
+                return new Known(chain.head(), chain.headReservations(), unfinalized, Set.of());
+            }
             var batches = new HashSet<Hash>();
-            unfinalized.forEach(block -> block.certificates().forEach(certificate -> batches.add(certificate.batch())));
-            return new Known(
-                    unfinalized.isEmpty() ? head : unfinalized.getLast().header(), unfinalized, batches);
+            unfinalized.forEach(block -> block.batches().forEach(batch -> batches.add(batch.id())));
+            Block parent = unfinalized.getLast();
+            return new Known(parent.header(), parent.reservations(), unfinalized, batches);
+        }
+
+        /** What a child of that time may order. */
+        BlockBudget budgetAt(long timeMillis, Capacity capacity) {
+            return new BlockBudget(capacity, reservations, timeMillis - parent.timeMillis());
         }
     }
 

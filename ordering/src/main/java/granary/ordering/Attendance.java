@@ -7,17 +7,14 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 
-/**
- * Who has been voting. Most votes go only to a collector, but votes to nullify go to all, so a nullified view is a roll
- * call. A quorum answers it, so at most f orderers can be absent from one.
- */
+/** Who has been voting. Every vote goes to all, and a quorum votes in every view, so at most f can have missed one. */
 final class Attendance {
-    private static final int KEPT_ROLL_CALLS = 64;
+    private static final int KEPT_VIEWS = 64;
 
     private final long[] lastViews;
 
-    /** When each recent view was nullified, in steady time. */
-    private final NavigableMap<Long, Long> rollCalls = new TreeMap<>();
+    /** When each recent view ended, in steady time. */
+    private final NavigableMap<Long, Long> endedMillis = new TreeMap<>();
 
     private long currentView;
 
@@ -25,15 +22,14 @@ final class Attendance {
         lastViews = new long[orderers.size()];
     }
 
-    void enter(long view) {
-        currentView = view;
-    }
-
-    void onRollCall(long view, long nowMillis) {
-        rollCalls.putIfAbsent(view, nowMillis);
-        if (rollCalls.size() > KEPT_ROLL_CALLS) {
-            rollCalls.pollFirstEntry();
+    void enter(long view, long nowMillis) {
+        if (currentView > 0) {
+            endedMillis.put(view - 1, nowMillis);
         }
+        if (endedMillis.size() > KEPT_VIEWS) {
+            endedMillis.pollFirstEntry();
+        }
+        currentView = view;
     }
 
     /** A vote far ahead buys no more than one in the next view. */
@@ -41,9 +37,9 @@ final class Attendance {
         lastViews[voter] = Math.max(lastViews[voter], Math.min(view, currentView + 1));
     }
 
-    /** When a quorum first nullified a view without this node, if one has since its last vote. */
+    /** When a view first ended without this node's vote, if one has since its last. */
     OptionalLong absentSince(NodeId node) {
-        Map.Entry<Long, Long> entry = rollCalls.higherEntry(lastViews[node.index()]);
+        Map.Entry<Long, Long> entry = endedMillis.higherEntry(lastViews[node.index()]);
         return entry == null ? OptionalLong.empty() : OptionalLong.of(entry.getValue());
     }
 }

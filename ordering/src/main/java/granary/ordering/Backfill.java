@@ -12,10 +12,11 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
- * Asks peers for what this node lacks. Certificates are not relayed to everybody: a node that had none from the
- * collector, and could not make its own from the votes, asks here. The rules say afresh each time what they want, so a request ends as
+ * Asks peers for what this node lacks. Certificates are not relayed to everybody: a node that
+ * could not make its own from the votes, asks here. The rules say afresh each time what they want, so a request ends as
  * soon as anything at all has made it needless.
  */
 final class Backfill {
@@ -24,13 +25,16 @@ final class Backfill {
     /** History comes a megabyte at a time, so few are asked and they get longer. */
     private static final int MAX_ASKED_FOR_HISTORY = 2;
 
+    private static final int HISTORY_DELAYS = 8;
+
     private final Host host;
     private final Alarm alarm;
-    private final Timeouts timeouts;
+    private final ViewDeadline deadline;
     private final List<NodeId> peers;
     private final BitSet owesHistory = new BitSet();
     private Map<OrderingMessage, Attempts> pursued = new LinkedHashMap<>();
     private Map<OrderingMessage, Attempts> wanted = new LinkedHashMap<>();
+    private Optional<OrderingMessage> askedOfAll = Optional.empty();
 
     private static final class Attempts {
         int made;
@@ -41,20 +45,30 @@ final class Backfill {
         }
     }
 
-    Backfill(Identity identity, Host host, Alarm alarm, Timeouts timeouts) {
+    Backfill(Identity identity, Host host, Alarm alarm, ViewDeadline deadline) {
         this.host = host;
         this.alarm = alarm;
-        this.timeouts = timeouts;
+        this.deadline = deadline;
         peers = identity.genesis().ordering().nodesExcept(identity.self());
     }
 
     /** Waits a little first, since what is missing is usually on its way. */
     void want(OrderingMessage request, Collection<NodeId> likelyHolders) {
-        pursue(request, likelyHolders, timeouts.retryMillis() / 2);
+        pursue(request, likelyHolders, deadline.delayMillis() / 2);
     }
 
     void wantNow(OrderingMessage request, Collection<NodeId> likelyHolders) {
         pursue(request, likelyHolders, 0);
+    }
+
+    /** For a leader, whose deadline leaves it one round trip: it asks so many at once that one of them must answer. */
+    void wantFromAll(OrderingMessage request, Collection<NodeId> holders) {
+        if (!askedOfAll.equals(Optional.of(request))) {
+            askedOfAll = Optional.of(request);
+            host.network().sendToAll(holders, request);
+            host.monitor().count("backfill.requests", holders.size());
+        }
+        want(request, holders);
     }
 
     /** Drops every request that was not wanted since the last call. */
@@ -91,7 +105,7 @@ final class Backfill {
         host.network().sendToAll(asked, request);
         host.monitor().count("backfill.requests", asked.size());
         attempts.made++;
-        attempts.nextMillis = alarm.nowMillis() + (history ? timeouts.fullMillis() : timeouts.retryMillis());
+        attempts.nextMillis = alarm.nowMillis() + (history ? HISTORY_DELAYS : 2) * deadline.delayMillis();
         alarm.wakeBy(attempts.nextMillis);
     }
 

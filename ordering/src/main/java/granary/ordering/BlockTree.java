@@ -102,7 +102,7 @@ record BlockTree(Chain chain, PendingBlocks pending, Certificates certificates) 
             digest = block.header().parent();
         }
         return digest.equals(chain.headDigest())
-                ? Ancestry.Known.above(chain.head(), blocks.reversed())
+                ? Ancestry.Known.above(chain, blocks.reversed())
                 : new Ancestry.Impossible();
     }
 }

@@ -1,9 +1,9 @@
 package granary.ordering;
 
-import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Segment;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.codec.Encodable;
@@ -49,6 +49,7 @@ final class Chain {
             new PriorityQueue<>(Comparator.comparingLong(BatchHeader::expiryMillis));
     private BlockHeader head;
     private Hash headDigest;
+    private Reservations headReservations;
     private @Nullable VoteCertificate headFinalization;
     private long writtenHeight;
 
@@ -83,6 +84,7 @@ final class Chain {
         Block block = Table.FINAL_BLOCKS.lastBelow(disk, Long.MAX_VALUE, Block::read);
         head = block == null ? BlockHeader.first(genesis) : block.header();
         headDigest = head.digest();
+        headReservations = block == null ? Reservations.FULL : block.reservations();
         headFinalization = onDisk().finalization(head.height());
         writtenHeight = head.height();
         while (block != null && block.header().timeMillis() > head.timeMillis() - batchLifetimeMillis) {
@@ -110,6 +112,10 @@ final class Chain {
     @Nullable
     VoteCertificate headFinalization() {
         return headFinalization;
+    }
+
+    Reservations headReservations() {
+        return headReservations;
     }
 
     RecentBlocks recent() {
@@ -155,6 +161,7 @@ final class Chain {
         }
         head = blocks.getLast().header();
         headDigest = head.digest();
+        headReservations = blocks.getLast().reservations();
         headFinalization = finalization;
         recent.add(blocks, finalization);
         long height = head.height();
@@ -239,9 +246,9 @@ final class Chain {
     }
 
     private void rememberBatches(Block block) {
-        for (AvailabilityCertificate certificate : block.certificates()) {
-            if (certificate.header().expiryMillis() > head.timeMillis() && ordered.add(certificate.batch())) {
-                orderedByExpiry.add(certificate.header());
+        for (BatchHeader batch : block.batches()) {
+            if (batch.expiryMillis() > head.timeMillis() && ordered.add(batch.id())) {
+                orderedByExpiry.add(batch);
             }
         }
     }

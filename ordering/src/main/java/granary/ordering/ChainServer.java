@@ -1,5 +1,6 @@
 package granary.ordering;
 
+import granary.protocol.chain.Block;
 import granary.protocol.chain.Segment;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
@@ -112,7 +113,7 @@ final class ChainServer {
         long bytes = 0;
         if (found.isPresent()) {
             Segment segment = found.get();
-            bytes = segment.blocks().stream().mapToLong(FinalBlocks::bytesOf).sum()
+            bytes = segment.blocks().stream().mapToLong(Block::bytes).sum()
                     + 128L * segment.bridge().size();
             host.network().send(peer, request.history() ? new History(segment) : new Blocks(segment));
         }

@@ -1,6 +1,5 @@
 package granary.ordering;
 
-import granary.protocol.chain.Block;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Workers;
 import java.util.ArrayDeque;
@@ -19,8 +18,8 @@ import java.util.function.Supplier;
  * first valid copy makes the rest needless.
  */
 final class Checks {
-    /** Room for a full block, and as many certificates again. */
-    private static final int MAX_QUEUED = 2 * Block.MAX_CERTIFICATES;
+    /** Room for several full answers to a request for certificates. */
+    private static final int MAX_QUEUED = 128;
 
     private final Workers workers;
     private final Map<NodeId, Queue<Check<?>>> queues = new HashMap<>();

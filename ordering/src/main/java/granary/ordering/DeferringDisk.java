@@ -3,6 +3,7 @@ package granary.ordering;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Writes;
+import granary.protocol.state.Entry;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,9 @@
 package granary.ordering;
 
-import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Segment;
 import granary.protocol.chain.VoteCertificate;
-import granary.protocol.crypto.Signature;
 import granary.protocol.port.Disk;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,15 +53,6 @@ interface FinalBlocks {
         return proven(run(throughHeight, -1, throughHeight - fromHeight + 1).reversed());
     }
 
-    /** Close to the encoded size, without encoding. */
-    static int bytesOf(Block block) {
-        int bytes = 128;
-        for (AvailabilityCertificate certificate : block.certificates()) {
-            bytes += 128 + certificate.holders().count() * (2 + Signature.BYTES);
-        }
-        return bytes;
-    }
-
     private List<Block> run(long firstHeight, int step, long maxCount) {
         var blocks = new ArrayList<Block>();
         int bytes = 0;
@@ -73,7 +62,7 @@ interface FinalBlocks {
                 break;
             }
             blocks.add(block);
-            bytes += bytesOf(block);
+            bytes += block.bytes();
         }
         return blocks;
     }

@@ -51,7 +51,7 @@ final class Helpdesk {
             Optional<Block> found = Optional.ofNullable(pending.get(request.digest()))
                     .or(() -> chain.recent().find(request.digest()));
             found.ifPresent(block -> host.network().send(peer, new BlockBody(block)));
-            budget.charge(peer, found.map(FinalBlocks::bytesOf).orElse(0));
+            budget.charge(peer, found.map(Block::bytes).orElse(0));
         }
     }
 

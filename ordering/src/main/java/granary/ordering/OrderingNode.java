@@ -2,7 +2,6 @@ package granary.ordering;
 
 import granary.protocol.chain.Block;
 import granary.protocol.chain.VoteCertificate;
-import granary.protocol.follow.ExecutionLag;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
@@ -15,7 +14,7 @@ import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
 import granary.protocol.message.OrderingMessage;
-import granary.protocol.message.StorageMessage.Available;
+import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
@@ -26,7 +25,6 @@ import granary.protocol.verify.Fault;
 /** An orderer: the layer's entry point, which hands each message to the part that it is for. */
 public final class OrderingNode implements NodeMachine {
     private final Host host;
-    private final ExecutionLag lag;
     private final EvidenceLocker locker;
     private final ChainServer server;
     private final Simplex simplex;
@@ -36,10 +34,9 @@ public final class OrderingNode implements NodeMachine {
         this.host = host;
         var deferring = new DeferringDisk(disk, host.clock());
         var tree = BlockTree.on(deferring, identity.genesis());
-        lag = new ExecutionLag(identity.genesis());
         locker = new EvidenceLocker(disk);
         server = new ChainServer(host, tree.chain());
-        simplex = new Simplex(identity, host, deferring, tree, lag, locker, server);
+        simplex = new Simplex(identity, host, deferring, tree, locker, server);
         scrubber = new Scrubber(identity.verifier(), host, deferring, tree.chain());
     }
 
@@ -79,11 +76,10 @@ public final class OrderingNode implements NodeMachine {
         switch (message) {
             case OrderingMessage ordering
             when sender instanceof NodeId node && node.layer() == Layer.ORDERING -> simplex.receive(node, ordering);
-            case Available(var certificate)
-            when sender instanceof NodeId node && node.layer() != Layer.EXECUTION ->
-                simplex.onAvailable(node, certificate);
+            case Acknowledged(var acknowledgement)
+            when sender.equals(NodeId.storage(acknowledgement.holder())) -> simplex.onAcknowledged(acknowledgement);
             case Progress progress
-            when sender instanceof NodeId node && node.layer() == Layer.EXECUTION -> lag.report(node, progress);
+            when sender instanceof NodeId node && node.layer() == Layer.EXECUTION -> simplex.onProgress(node, progress);
             case BlocksRequest request -> server.onBlocksRequest(sender, request);
             case TipRequest request -> {
                 if (simplex.hasCaughtUp()) {

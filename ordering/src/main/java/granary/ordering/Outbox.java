@@ -8,17 +8,15 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.OrderingMessage.Cast;
-import granary.protocol.message.OrderingMessage.CertificatesRequest;
 import granary.protocol.message.OrderingMessage.Certified;
 import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.port.Identity;
 import granary.protocol.port.Network;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Sends votes that are on disk, to where {@link Routes} says and to this node's own count. It cannot sign. */
+/** Sends votes that are on disk, to every peer and to this node's own count. It cannot sign. */
 final class Outbox {
     private static final int RESENT_VIEWS = 3;
 
@@ -26,7 +24,6 @@ final class Outbox {
     private final Guard guard;
     private final BlockTree tree;
     private final Rounds rounds;
-    private final Routes routes;
     private final NodeId self;
     private final List<NodeId> peers;
     private final Consumer<OrderingMessage> toSelf;
@@ -37,13 +34,11 @@ final class Outbox {
             Guard guard,
             BlockTree tree,
             Rounds rounds,
-            Routes routes,
             Consumer<OrderingMessage> toSelf) {
         this.network = network;
         this.guard = guard;
         this.tree = tree;
         this.rounds = rounds;
-        this.routes = routes;
         this.toSelf = toSelf;
         self = identity.self();
         peers = identity.genesis().ordering().nodesExcept(self);
@@ -51,29 +46,15 @@ final class Outbox {
 
     void release(Signed<Vote> vote) {
         OrderingMessage message = messageFor(vote);
-        Optional<NodeId> collector = routes.entrust(vote, message instanceof Proposal);
-        if (collector.isEmpty()) {
-            network.sendToAll(peers, message);
-        } else if (!collector.get().equals(self)) {
-            network.send(collector.get(), message);
-        }
+        network.sendToAll(peers, message);
         toSelf.accept(message);
     }
 
-    /** The collector may have given the certificate to some, and those will never send us their votes. So we ask too. */
-    boolean bypassLateCollectors() {
-        List<Signed<Vote>> overdue = routes.takeOverdue();
-        for (Signed<Vote> vote : overdue) {
-            long view = vote.statement().view();
-            network.sendToAll(peers, new Cast(vote));
-            network.sendToAll(peers, new CertificatesRequest(view - 1, view));
+    /** Liars may have voted to us and not to the next leader, whose deadline starts now. */
+    void showLeader(Round next, VoteCertificate opening) {
+        if (!next.leader.equals(self)) {
+            network.send(next.leader, new Certified(opening));
         }
-        return !overdue.isEmpty();
-    }
-
-    /** A collector's duty. */
-    void publish(VoteCertificate certificate) {
-        network.sendToAll(peers, new Certified(certificate));
     }
 
     /** Our own count gets the votes again too: after a restart it has forgotten them, and may need every one. */
@@ -84,11 +65,6 @@ final class Outbox {
                 network.send(self, message);
             }
         }
-    }
-
-    /** Far cheaper than {@link #resendToAll}, and enough if a vote or the proposal was merely lost on the way. */
-    void repeatVotesFrom(long view) {
-        guard.storedFrom(view).forEach(vote -> network.sendToAll(peers, messageFor(vote)));
     }
 
     void resendTo(NodeId peer) {

@@ -32,6 +32,13 @@ final class RecentBlocks implements FinalBlocks {
         return byHeight.containsKey(height) && byHeight.tailMap(height).size() == byHeight.lastKey() - height + 1;
     }
 
+    /** Those above this height that it has, lowest first. */
+    List<Block> above(long height) {
+        return byHeight.tailMap(height, false).values().stream()
+                .map(Entry::block)
+                .toList();
+    }
+
     Optional<Block> find(Hash digest) {
         return byHeight.values().stream()
                 .filter(entry -> entry.digest().equals(digest))

@@ -1,5 +1,7 @@
 package granary.ordering;
 
+import granary.protocol.chain.Block;
+
 import granary.protocol.chain.Segment;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.genesis.NodeId;
@@ -90,7 +92,7 @@ final class Refill {
 
     private void take(NodeId sender, Verified<Segment> verified) {
         Segment segment = verified.value();
-        long bytes = segment.blocks().stream().mapToLong(FinalBlocks::bytesOf).sum();
+        long bytes = segment.blocks().stream().mapToLong(Block::bytes).sum();
         boolean again = bytes >= GENEROUS_BYTES && host.random().nextInt(TURNS_PER_PEER) != 0;
         generous = again ? List.of(sender) : List.of();
         if (raisesHead(segment)) {

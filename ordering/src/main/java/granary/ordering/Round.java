@@ -1,11 +1,8 @@
 package granary.ordering;
 
-import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OrderingMessage.Proposal;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,33 +19,17 @@ final class Round {
 
     long proposedMillis = NEVER;
 
-    /** Those of the proposal's availability certificates that had to be checked for it, and passed. */
-    final Set<AvailabilityCertificate> checked = new HashSet<>();
+    /** Whether the proposal's availability certificate has been checked, and holds. */
+    boolean certified;
 
     boolean proposalIsBad;
 
-    /** When this node began to wait for the leader, and when it expected the proposal. */
+    /** When this node began to wait for the leader, and when the leader's deadline began to run. */
     long watchedMillis = NEVER;
 
     long dueMillis = NEVER;
 
-    /** Whether a batch was waiting here before the proposal came. */
-    boolean batchWaited;
-
-    /** When the leader was shown what is waiting, and what that was. */
-    long forwardedMillis = NEVER;
-
-    List<AvailabilityCertificate> forwarded = List.of();
-
-    /** A view counts for or against its leader only once. */
-    boolean judged;
-
-    /** Whether this node gave up before the leader had had its full time. */
-    boolean cutShort;
-
-    /** When this node's latest vote in the view is to be repeated, and when everything is. */
-    long repeatMillis = NEVER;
-
+    /** When this node is next to repeat its votes, if the view goes on so long. */
     long resendMillis = NEVER;
 
     /** Peers whose votes say that they have left this view. */

@@ -1,14 +1,14 @@
 package granary.ordering;
 
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.Vote.Choice;
 import granary.protocol.chain.VoteCertificate;
-import granary.protocol.follow.ExecutionLag;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.locker.EvidenceLocker;
+import granary.protocol.message.ExecutionMessage.Progress;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.OrderingMessage.BlockBody;
@@ -43,7 +43,10 @@ final class Simplex {
     private final Helpdesk helpdesk;
     private final Checks checks;
     private final Rounds rounds;
-    private final Pool pool;
+    private final AcknowledgementPool pool;
+    private final BackPressure pressure;
+    private final Pace pace;
+    private final BlockBuilder builder;
     private final Admission admission;
     private final Tally tally;
     private final Attendance attendance;
@@ -51,22 +54,15 @@ final class Simplex {
     private final LeaderWatch watch;
     private final Backfill backfill;
     private final Refill refill;
-    private final Routes routes;
     private final Outbox outbox;
     private final Voter voter;
     private final StartCheck startCheck;
     private final Readiness readiness;
     private long enteredView;
     private long settledView;
+    private long settledHeight;
 
-    Simplex(
-            Identity identity,
-            Host host,
-            Disk disk,
-            BlockTree tree,
-            ExecutionLag lag,
-            EvidenceLocker locker,
-            ChainServer server) {
+    Simplex(Identity identity, Host host, Disk disk, BlockTree tree, EvidenceLocker locker, ChainServer server) {
         this.identity = identity;
         this.host = host;
         this.tree = tree;
@@ -74,25 +70,26 @@ final class Simplex {
         certificates = tree.certificates();
         Verifier verifier = identity.verifier();
         alarm = new Alarm(host.clock(), this::step);
-        var timeouts = new Timeouts(identity.genesis().ordering());
+        var deadline = new ViewDeadline(identity.genesis());
         guard = new Guard(identity, disk, certificates);
         checks = new Checks(host.workers());
         rounds = new Rounds(identity.genesis(), certificates);
-        pool = new Pool(identity.genesis(), host, tree.chain());
-        var pace = new Pace(host.clock(), tree.chain(), pool, lag, timeouts);
-        admission = new Admission(verifier, host, checks, tree, pool, pace, alarm, this::step);
+        pool = new AcknowledgementPool(identity.genesis(), host, tree.chain());
+        pressure = new BackPressure(identity.genesis());
+        pace = new Pace(identity.genesis().timing(), host.clock(), pool);
+        builder = new BlockBuilder(verifier, host, pool, pressure);
+        admission = new Admission(verifier, host, checks, tree, pressure, alarm, this::step);
         tally = new Tally(verifier, host, checks, certificates, this::onGathered, evidence -> {
             locker.keep(evidence);
             step();
         });
         attendance = new Attendance(identity.genesis().ordering());
-        watch = new LeaderWatch(identity, host, alarm, pace, timeouts, attendance, tally);
-        backfill = new Backfill(identity, host, alarm, timeouts);
+        watch = new LeaderWatch(identity.self(), host, alarm, pace, deadline, attendance, tally);
+        backfill = new Backfill(identity, host, alarm, deadline);
         refill = new Refill(verifier, host, tree, backfill, this::adopt, this::step);
-        routes = new Routes(identity, host, alarm, certificates, rounds, timeouts);
-        outbox = new Outbox(
-                identity, host.network(), guard, tree, rounds, routes, message -> receive(identity.self(), message));
-        voter = new Voter(identity.self(), alarm, guard, tree, admission, pace, watch, backfill, outbox, timeouts);
+        outbox =
+                new Outbox(identity, host.network(), guard, tree, rounds, message -> receive(identity.self(), message));
+        voter = new Voter(identity.self(), alarm, guard, tree, admission, pace, watch, backfill, outbox, builder);
         startCheck = new StartCheck(identity, host, guard, certificates, this::adopt, this::step);
         readiness = new Readiness(host.clock(), disk, startCheck, guard, tree);
         helpdesk = new Helpdesk(host, tree);
@@ -115,8 +112,19 @@ final class Simplex {
         return guard.isOpen();
     }
 
-    void onAvailable(NodeId sender, AvailabilityCertificate certificate) {
-        admission.onAvailable(sender, certificate, rounds.current().leader.equals(identity.self()));
+    void onAcknowledged(Acknowledgement acknowledgement) {
+        if (pool.add(acknowledgement)) {
+            step();
+        }
+    }
+
+    /** A proposal may be waiting for this. */
+    void onProgress(NodeId executor, Progress progress) {
+        pressure.report(executor, progress);
+        Round round = rounds.current();
+        if (round.certified && !guard.hasCast(Choice.NOTARIZE, round.view)) {
+            step();
+        }
     }
 
     void receive(NodeId sender, OrderingMessage message) {
@@ -129,7 +137,7 @@ final class Simplex {
             case CertificatesRequest request -> helpdesk.onCertificatesRequest(sender, request);
             case BlockRequest request -> helpdesk.onBlockRequest(sender, request);
             case HistoryRequest request -> server.onHistoryRequest(sender, request);
-            case StartRequest request -> onStartRequest(sender, request);
+            case StartRequest request -> startCheck.onRequest(sender, request, latestVotes.of(sender));
             case StartAnswer answer -> startCheck.onAnswer(sender, answer);
         }
     }
@@ -155,11 +163,6 @@ final class Simplex {
         Ancestry tip = tree.tip();
         voter.step(round, tip);
         askForWhatIsMissing(round, tip);
-    }
-
-    private void onStartRequest(NodeId sender, StartRequest request) {
-        watch.onStarting(sender);
-        startCheck.onRequest(sender, request, latestVotes.of(sender));
     }
 
     private void onProposal(NodeId sender, Proposal proposal) {
@@ -218,7 +221,7 @@ final class Simplex {
                             switch (verdict) {
                                 case Verified<VoteCertificate> verified -> {
                                     LatestVotes.in(certificate).forEach(vote -> tally.compare(sender, vote));
-                                    adopt(verified, routes.collects(sender, certificate.vote()));
+                                    adopt(verified);
                                 }
                                 case Rejected<VoteCertificate>(Fault fault) ->
                                     host.monitor().blame(sender, fault);
@@ -235,36 +238,30 @@ final class Simplex {
     }
 
     private void onGathered(Verified<VoteCertificate> verified) {
-        boolean collecting = routes.collects(identity.self(), verified.value().vote());
-        if (collecting) {
-            outbox.publish(verified.value());
+        boolean opensView = verified.value().view() >= certificates.currentView();
+        adopt(verified);
+        if (opensView) {
+            outbox.showLeader(rounds.current(), verified.value());
         }
-        adopt(verified, collecting);
     }
 
     private void adopt(Verified<VoteCertificate> verified) {
-        adopt(verified, false);
-    }
-
-    private void adopt(Verified<VoteCertificate> verified, boolean fromCollector) {
         Vote vote = verified.value().vote();
         if (certificates.lacks(vote)) {
-            boolean firstForItsBlock = vote.choice() != Choice.NULLIFY && certificates.notarized(vote.view()) == null;
+            if (vote.view() == certificates.currentView()) {
+                watch.onEnded(rounds.current());
+            }
             certificates.add(verified);
-            routes.onCertificate(vote, fromCollector);
             enterCurrentView();
             noteVoters(verified.value());
-            if (firstForItsBlock) {
-                rounds.near(vote.view()).ifPresent(round -> watch.onNotarized(round, vote.block()));
+            if (vote.choice() != Choice.NULLIFY) {
+                rounds.near(vote.view()).ifPresent(pace::onNotarized);
             }
             step();
         }
     }
 
     private void noteVoters(VoteCertificate certificate) {
-        if (certificate.vote().choice() == Choice.NULLIFY) {
-            attendance.onRollCall(certificate.view(), host.clock().steadyMillis());
-        }
         for (Signed<Vote> vote : LatestVotes.in(certificate)) {
             attendance.heard(vote.signer(), certificate.view());
             latestVotes.note(vote);
@@ -275,12 +272,9 @@ final class Simplex {
         Round round = rounds.current();
         if (round.view > enteredView) {
             enteredView = round.view;
-            attendance.enter(round.view);
+            attendance.enter(round.view, host.clock().steadyMillis());
             rounds.prune();
             tally.prune();
-            if (round.leader.equals(identity.self())) {
-                admission.onLeading();
-            }
             host.monitor().gauge("view", round.view);
             host.monitor().gauge("leader", round.leader.index());
         }
@@ -295,7 +289,11 @@ final class Simplex {
             tree.prune();
             guard.pruneThrough(view);
             pool.prune();
-            watch.onFinalization();
+            for (Block block : tree.chain().recent().above(settledHeight)) {
+                pressure.onFinal(block);
+                builder.onFinal(block);
+            }
+            settledHeight = tree.chain().head().height();
             host.monitor().gauge("pool", pool.size());
         }
     }
@@ -305,9 +303,23 @@ final class Simplex {
             backfill.want(new CertificatesRequest(round.view - 1, Long.MAX_VALUE), round.peersAhead);
         }
         if (tip instanceof Ancestry.Missing(var request)) {
-            backfill.want(request, List.of());
+            if (round.leader.equals(identity.self())) {
+                backfill.wantFromAll(request, likelyHoldersOfTheTip());
+            } else {
+                backfill.want(request, List.of());
+            }
         }
         refill.askForWhatIsMissing();
         backfill.forgetTheRest();
+    }
+
+    /** More than f of those who notarized the highest block. Unless all is final, an honest one of them holds what we lack. */
+    private List<NodeId> likelyHoldersOfTheTip() {
+        return certificates.highestOpenNotarization().stream()
+                .flatMap(notarization -> notarization.voters().entries().stream())
+                .map(voter -> NodeId.ordering(voter.signer()))
+                .filter(voter -> !voter.equals(identity.self()))
+                .limit(identity.genesis().ordering().faults() + 1L)
+                .toList();
     }
 }

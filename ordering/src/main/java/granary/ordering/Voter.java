@@ -22,7 +22,7 @@ final class Voter {
     private final LeaderWatch watch;
     private final Backfill backfill;
     private final Outbox outbox;
-    private final Timeouts timeouts;
+    private final BlockBuilder builder;
 
     Voter(
             NodeId self,
@@ -34,7 +34,7 @@ final class Voter {
             LeaderWatch watch,
             Backfill backfill,
             Outbox outbox,
-            Timeouts timeouts) {
+            BlockBuilder builder) {
         this.self = self;
         this.alarm = alarm;
         this.guard = guard;
@@ -44,14 +44,11 @@ final class Voter {
         this.watch = watch;
         this.backfill = backfill;
         this.outbox = outbox;
-        this.timeouts = timeouts;
+        this.builder = builder;
     }
 
     void step(Round round, Ancestry tip) {
         finalizeWhatIsNotarized();
-        if (outbox.bypassLateCollectors()) {
-            round.repeatMillis = alarm.nowMillis() + timeouts.retryMillis();
-        }
         if (guard.maySignIn(round.view)) {
             if (!guard.hasCast(Choice.NOTARIZE, round.view)) {
                 proposeIfDue(round, tip);
@@ -76,9 +73,9 @@ final class Voter {
                 && tree.chain().knowsLiveBatches()
                 && tip instanceof Ancestry.Known known
                 && alarm.hasCome(pace.dueFromUs(known))) {
-            Block block = pace.nextBlock(known, round.view);
+            Block block = builder.next(known, round.view);
             tree.pending().hold(block);
-            castIn(round, Vote.toNotarize(round.view, block.digest()));
+            cast(Vote.toNotarize(round.view, block.digest()));
         }
     }
 
@@ -91,7 +88,7 @@ final class Voter {
         switch (tree.under(proposal.block().header())) {
             case Ancestry.Known ancestry -> {
                 if (admission.approves(round, proposal.block(), ancestry)) {
-                    castIn(round, proposal.vote().statement());
+                    cast(proposal.vote().statement());
                 }
             }
             case Ancestry.Missing(var request) -> backfill.want(request, List.of(round.leader));
@@ -102,16 +99,12 @@ final class Voter {
     private void nullifyIfHopeless(Round round, Ancestry tip) {
         Vote nullify = Vote.toNullify(round.view);
         if (guard.allows(nullify) && watch.givesUpOn(round, tip)) {
-            castIn(round, nullify);
+            cast(nullify);
         }
     }
 
-    /** With f orderers down every vote is needed, so one lost message must not cost the whole view. */
+    /** With f orderers down every vote is needed, so a lost message must be sent again. */
     private void resendIfStuck(Round round) {
-        if (alarm.hasCome(round.repeatMillis)) {
-            round.repeatMillis = Round.NEVER;
-            outbox.repeatVotesFrom(round.view - 1);
-        }
         if (round.resendMillis == Round.NEVER && guard.hasCast(Choice.NULLIFY, round.view)) {
             round.resendMillis = alarm.nowMillis() + RESEND_MILLIS;
         } else if (alarm.hasCome(round.resendMillis)) {
@@ -119,11 +112,6 @@ final class Voter {
             outbox.resendToAll();
         }
         alarm.wakeBy(round.resendMillis);
-    }
-
-    private void castIn(Round round, Vote vote) {
-        round.repeatMillis = alarm.nowMillis() + timeouts.retryMillis();
-        cast(vote);
     }
 
     private void cast(Vote vote) {

@@ -6,28 +6,29 @@
  * Each view has a leader and three kinds of vote, and n-f votes of one kind make a certificate.
  *
  * <ol>
- *   <li>The leader proposes a block on the highest notarized one, when {@code Pace} says that it is due.
+ *   <li>The leader proposes a block on the highest notarized one, when {@code Pace} says that it is due. Its
+ *       {@code BlockBuilder} certifies batches from the {@code AcknowledgementPool}, within the reservations and the
+ *       {@code BackPressure}.
  *   <li>A node votes to <b>notarize</b> the leader's first proposal, if its parent is notarized, every view between is
  *       nullified ({@code BlockTree}), and its contents pass ({@code Admission}).
- *   <li>It votes to <b>nullify</b> the view when {@code LeaderWatch} gives up on it. It may still notarize after that.
+ *   <li>It votes to <b>nullify</b> the view when {@code LeaderWatch} gives up on it, mostly at the {@code ViewDeadline}.
+ *       It may still notarize after that.
  *   <li>Any certificate opens the next view. On a notarization it votes to <b>finalize</b>, unless it nullified.
  *   <li>A finalization commits the block and all its ancestors ({@code Chain}).
  * </ol>
  *
- * Read {@code Voter} for those rules, and {@code Simplex} for how messages reach them. Votes to notarize and
- * finalize go to the view's leader, which collects them and sends everybody the certificate; if it is late, they go to
- * all, as votes to nullify always do, and each node makes its own ({@code Routes}). Nobody else relays a certificate: a
+ * Read {@code Voter} for those rules, and {@code Simplex} for how messages reach them. Every vote goes to all,
+ * and each node makes its own certificates. It shows the one that opens a view to that view's leader, and relays no other: a
  * node that lacks one asks for it ({@code Backfill}), and one that is stuck repeats its votes and the certificate that
  * opened its view ({@code Outbox}). A node far behind jumps to the tip and fills in history below it ({@code Refill}).
  *
  * <h2>Whom it distrusts</h2>
  *
  * <ul>
- *   <li><b>Storage and the leader:</b> it checks every availability certificate itself before it votes.
- *   <li><b>The collector:</b> its certificate is checked like any other, and it is not waited for long.
+ *   <li><b>Storage and the leader:</b> it checks the availability certificate and the reservations itself before it votes.
  *   <li><b>Other orderers:</b> a vote counts only from the voter's own link and once its signature is checked. A fetched
  *       block counts only under a checked certificate. Conflicting votes are kept as evidence.
- *   <li><b>Executors:</b> their word on their progress can hold back batches only if an honest one agrees.
+ *   <li><b>Executors:</b> their word on their progress can hold back a reservation only if an honest one agrees.
  *   <li><b>Followers and clients:</b> they get one parked request each, and a budget ({@code ChainServer}).
  *   <li><b>Its own clock:</b> it decides when to vote, never whether a block is valid.
  *   <li><b>Its own disk:</b> on every start it asks its peers whether that is old or empty ({@code StartCheck}), and
@@ -43,6 +44,7 @@
  *   <li>It signs nothing until it has caught up after a start, and nothing ever at or below its fence or its watermark.
  *   <li>A final block names only certified batches, each at a block time between its cut and its expiry, and none that
  *       an earlier block names.
+ *   <li>No final block overdraws a reservation or the spare, so the chain grows no faster than genesis allows.
  *   <li>Final blocks are kept for ever, and a node that lacks any is not ready.
  * </ul>
  *

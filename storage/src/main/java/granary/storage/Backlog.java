@@ -1,6 +1,6 @@
 package granary.storage;
 
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.codec.Reader;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Writes;
@@ -13,7 +13,7 @@ final class Backlog {
     private static final int PAGE = 32;
 
     /** It stays on disk until it is {@linkplain #remove removed}, so a crash only means taking it again. */
-    record Item(long number, AvailabilityCertificate certificate) {}
+    record Item(long number, CertifiedBatch batch) {}
 
     private final Disk disk;
     private final Table table;
@@ -44,9 +44,9 @@ final class Backlog {
         return added;
     }
 
-    void add(AvailabilityCertificate certificate, Writes writes) {
+    void add(CertifiedBatch batch, Writes writes) {
         added++;
-        writes.put(key(nextToAdd++), certificate.encode());
+        writes.put(key(nextToAdd++), batch.encode());
     }
 
     /** The oldest item not yet taken, or null if there is none, or it has not reached the disk. */
@@ -54,8 +54,8 @@ final class Backlog {
     Item take() {
         if (page.isEmpty() && nextToRead < nextToAdd) {
             for (Disk.Entry entry : disk.scan(key(nextToRead), key(nextToAdd), PAGE)) {
-                var certificate = entry.decode(AvailabilityCertificate::read);
-                page.add(new Item(numberOf(entry), certificate));
+                var batch = entry.decode(CertifiedBatch::read);
+                page.add(new Item(numberOf(entry), batch));
                 nextToRead = numberOf(entry) + 1;
                 open++;
             }

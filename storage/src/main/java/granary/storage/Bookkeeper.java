@@ -1,6 +1,6 @@
 package granary.storage;
 
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.Segment;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.NodeId;
@@ -79,7 +79,7 @@ final class Bookkeeper {
 
     private void onSegment(Verified<Segment> segment) {
         var writes = new Writes();
-        for (AvailabilityCertificate lacking : shelf.follow(segment, writes)) {
+        for (Shelf.Lacking lacking : shelf.follow(segment, writes)) {
             noteMissing(lacking, writes);
         }
         unwrittenSegments++;
@@ -91,17 +91,18 @@ final class Bookkeeper {
         review();
     }
 
-    /** Ordering's word is not enough to declare a loss. Once there is one, a certificate only sets the order of healing. */
-    private void noteMissing(AvailabilityCertificate certificate, Writes writes) {
-        if (!certificate.holders().includes(identity.self().index())) {
-            missing.gaps().add(certificate, writes);
-        } else if (standing.isLost()) {
-            missing.owed().add(certificate, writes);
-        } else if (identity.verifier().storage().certificate(certificate).holds()) {
-            standing.recordLoss(writes);
-            missing.owed().add(certificate, writes);
-        } else {
+    /** Ordering's word is not enough to declare a loss, or to wait for pieces that nobody may have. */
+    private void noteMissing(Shelf.Lacking lacking, Writes writes) {
+        if (!identity.verifier().storage().certificate(lacking.certificate()).holds()) {
             host.monitor().count("false_certificates", 1);
+            return;
+        }
+        for (CertifiedBatch batch : lacking.batches()) {
+            boolean owed = batch.holders().contains(identity.self().index());
+            if (owed && !standing.isLost()) {
+                standing.recordLoss(writes);
+            }
+            (owed ? missing.owed() : missing.gaps()).add(batch, writes);
         }
     }
 }

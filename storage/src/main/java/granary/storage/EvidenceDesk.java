@@ -2,6 +2,7 @@ package granary.storage;
 
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.ClientId;
+import granary.protocol.limit.FairQueue;
 import granary.protocol.locker.EvidenceLocker;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;

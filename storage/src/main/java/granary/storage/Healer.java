@@ -2,8 +2,8 @@ package granary.storage;
 
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
-import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.Evidence;
@@ -12,7 +12,6 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.locker.EvidenceLocker;
 import granary.protocol.message.StorageMessage.Healing;
 import granary.protocol.message.StorageMessage.Pieces;
-import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
 import granary.protocol.port.Writes;
@@ -30,8 +29,6 @@ final class Healer {
     private static final int MAX_BATCHES = 256;
     private static final int BULK_PIECES = 64;
     private static final long MAX_BYTES = 16 << 20;
-    /** A certificate costs more to check than most batches do to heal, so it is checked only if its pieces do not come. */
-    private static final long DOUBT_MILLIS = 5000;
 
     private record Rebuilt(Holding holding, @Nullable Verified<Evidence> evidence) {}
 
@@ -116,7 +113,7 @@ final class Healer {
     private boolean repairNextOf(Backlog backlog) {
         Backlog.Item item = backlog.take();
         if (item != null) {
-            pace.charge(item.certificate().header().length());
+            pace.charge(item.batch().header().length());
             announce();
             new Repair(backlog, item).start();
         }
@@ -151,50 +148,39 @@ final class Healer {
     private final class Repair {
         private final Backlog backlog;
         private final Backlog.Item item;
-        private final AvailabilityCertificate certificate;
-        private Clock.Timer doubt = Clock.Timer.NONE;
+        private final CertifiedBatch batch;
 
         Repair(Backlog backlog, Backlog.Item item) {
             this.backlog = backlog;
             this.item = item;
-            this.certificate = item.certificate();
+            this.batch = item.batch();
         }
 
         void start() {
-            if (repairs.putIfAbsent(certificate.batch(), this) != null) {
+            if (repairs.putIfAbsent(batch.id(), this) != null) {
                 // Ordering named the batch twice, and the other repair will do for both.
                 backlog.remove(item, new Writes(), healed);
                 return;
             }
-            bytesInRepair += certificate.header().length();
-            doubt = host.clock().after(DOUBT_MILLIS, this::giveUpIfFalse);
-            fetcher.fetch(certificate, pieces -> {
-                doubt.cancel();
-                host.workers().runInBackground(() -> rebuild(certificate.signedHeader(), pieces), this::keep);
+            bytesInRepair += batch.header().length();
+            fetcher.fetch(batch, pieces -> {
+                host.workers().runInBackground(() -> rebuild(batch.signedHeader(), pieces), this::keep);
             });
         }
 
         private void keep(Rebuilt rebuilt) {
             if (rebuilt.evidence() != null) {
-                host.monitor().blame(rebuilt.evidence().value().accused(), Fault.BAD_CODING);
+                host.monitor().blame(rebuilt.evidence().value().accused().asPeer(), Fault.BAD_CODING);
                 locker.keep(rebuilt.evidence());
             }
             host.monitor().count("pieces_healed", 1);
             finish(rebuilt.holding().putIn(new Writes()));
         }
 
-        private void giveUpIfFalse() {
-            if (!identity.verifier().storage().certificate(certificate).holds()) {
-                host.monitor().count("false_certificates", 1);
-                fetcher.cancel(certificate.batch());
-                finish(new Writes());
-            }
-        }
-
         private void finish(Writes writes) {
             backlog.remove(item, writes, () -> {
-                repairs.remove(certificate.batch());
-                bytesInRepair -= certificate.header().length();
+                repairs.remove(batch.id());
+                bytesInRepair -= batch.header().length();
                 healed.run();
                 healMore();
             });

@@ -1,82 +1,141 @@
 package granary.storage;
 
-import granary.protocol.certificate.AvailabilityCertificate;
-import granary.protocol.crypto.Signature;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.SignedHeader;
+import granary.protocol.crypto.Hash;
+import granary.protocol.dispersal.Tick;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.message.StorageMessage.Deferred;
-import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.StorageMessage.Forwarded;
+import granary.protocol.message.StorageMessage.PiecesOffered;
+import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.message.StorageMessage.Store;
-import granary.protocol.message.StorageMessage.Stored;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
+import granary.protocol.port.Network;
 import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verdict;
+import granary.protocol.verify.Verified;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
-/** Keeps the pieces that dispersers send. */
+/**
+ * Keeps the pieces that dispersers send. Once a tick it checks their headers' signatures together, syncs them in one write,
+ * and only then has them acknowledged: that signature is a promise to serve each piece after any crash.
+ */
 final class Holder {
-    private static final int RECOVERY_WAIT_MILLIS = 1000;
+    /**
+     * Executors are sent a lane's plain pieces unasked only while it has no more than this unordered. So batches that are
+     * never ordered, or that wait behind their lane's reservation, take little of the executors' links.
+     */
+    private static final int MAX_FORWARDED_WEIGHT = 6 * BatchHeader.MAX_WEIGHT;
+
+    private record Arrival(Peer sender, BatchKey key, Store store, boolean forwarded) {}
 
     private final Identity identity;
     private final Host host;
     private final Admission admission;
-    private final Standing standing;
+    private final LaneQuotas quotas;
     private final Shelf shelf;
     private final PieceCache cache;
+    private final Acknowledger acknowledger;
+    private final List<Arrival> arrivals = new ArrayList<>();
 
-    Holder(Identity identity, Host host, Admission admission, Standing standing, Shelf shelf, PieceCache cache) {
+    Holder(Identity identity, Host host, LaneQuotas quotas, Shelf shelf, PieceCache cache, Acknowledger acknowledger) {
         this.identity = identity;
         this.host = host;
-        this.admission = admission;
-        this.standing = standing;
+        this.quotas = quotas;
         this.shelf = shelf;
         this.cache = cache;
+        this.acknowledger = acknowledger;
+        admission = new Admission(identity, shelf, quotas);
     }
 
-    /** Signs only what is on disk: the signature is a promise to serve this piece after any crash. */
-    void onPiece(NodeId sender, Store store) {
+    void onPiece(Peer sender, Store store) {
         BatchKey key = BatchKey.of(store.signedHeader().header());
         switch (admission.judge(sender, key, store)) {
-            case Admission.Accept(Holding holding) -> keep(holding, () -> acknowledge(sender, key));
-            case Admission.Repeat _ -> acknowledge(sender, key);
-            case Admission.Defer(int waitMillis) -> {
-                host.monitor().count("pieces_deferred", 1);
-                host.network().send(sender, new Deferred(key.batch(), waitMillis));
-            }
-            case Admission.TooLate _ -> host.monitor().count("pieces_late", 1);
+            case Admission.Accept _ -> take(sender, key, store);
+            case Admission.Needless _ -> host.monitor().count("pieces_late", 1);
+            case Admission.Defer _ -> host.monitor().count("pieces_deferred", 1);
             case Admission.Reject(Fault fault) -> host.monitor().blame(sender, fault);
         }
     }
 
-    private void keep(Holding holding, Runnable durable) {
-        long startedMillis = host.clock().steadyMillis();
-        cache.put(holding);
-        forwardIfPlain(holding);
-        shelf.put(holding, () -> {
-            host.monitor().count("pieces_kept", 1);
-            host.monitor().time("piece_sync", host.clock().steadyMillis() - startedMillis);
-            durable.run();
-        });
-    }
-
-    /**
-     * Every executor would ask for a plain piece as soon as its batch is certified. Sending it now saves this node waking
-     * for each of them, and them a round trip. It promises nothing, so it need not wait for the disk.
-     */
-    private void forwardIfPlain(Holding holding) {
-        if (holding.pieces().getFirst().index() < identity.genesis().piecesNeeded()) {
-            List<NodeId> executors = identity.genesis().execution().nodes().stream()
-                    .filter(host.network()::hasRoom)
-                    .toList();
-            host.network().sendToAll(executors, new Pieces(holding.key().batch(), holding.pieces()));
+    void onOffer(Peer sender, PiecesOffered offer) {
+        var wanted = new ArrayList<Hash>();
+        for (BatchHeader header : offer.batches()) {
+            BatchKey key = BatchKey.of(header);
+            if (admission.judge(sender, key, header) instanceof Admission.Accept) {
+                wanted.add(key.batch());
+            }
+        }
+        if (!wanted.isEmpty()) {
+            host.network().send(sender, new PiecesWanted(wanted));
         }
     }
 
-    private void acknowledge(NodeId disperser, BatchKey key) {
-        if (!standing.maySign()) {
-            host.network().send(disperser, new Deferred(key.batch(), RECOVERY_WAIT_MILLIS));
-        } else if (shelf.stateOf(key) == Shelf.State.HELD) {
-            Signature promise = identity.sign(AvailabilityCertificate.held(key.batch()));
-            host.network().send(disperser, new Stored(key.batch(), promise));
+    private void take(Peer sender, BatchKey key, Store store) {
+        if (arrivals.isEmpty()) {
+            Tick.ACKNOWLEDGE.schedule(identity.genesis().timing().tickMillis(), host.clock(), this::onTick);
+        }
+        BatchHeader header = store.signedHeader().header();
+        quotas.charge(key, header);
+        boolean forwarded = store.piece().index() < identity.genesis().piecesNeeded()
+                && quotas.unorderedWeight(header.disperser()) <= MAX_FORWARDED_WEIGHT;
+        arrivals.add(new Arrival(sender, key, store, forwarded));
+    }
+
+    private void onTick() {
+        List<Arrival> signed = takeTrulySigned();
+        List<Store> stores = signed.stream().map(Arrival::store).toList();
+        long startedMillis = host.clock().steadyMillis();
+        shelf.put(stores, () -> {
+            host.monitor().count("pieces_kept", stores.size());
+            host.monitor().time("piece_sync", host.clock().steadyMillis() - startedMillis);
+            acknowledger.onDurable(stores.stream().map(Store::signedHeader).toList());
+        });
+        stores.forEach(store -> cache.put(Holding.of(store)));
+        forward(signed.stream().filter(Arrival::forwarded).map(Arrival::store).toList());
+    }
+
+    /** The chain may have ordered or passed a batch since its piece came. */
+    private List<Arrival> takeTrulySigned() {
+        List<Arrival> fresh =
+                arrivals.stream().filter(arrival -> shelf.isNew(arrival.key())).toList();
+        arrivals.clear();
+        Iterator<Verdict<SignedHeader>> verdicts = identity.verifier()
+                .storage()
+                .headers(fresh.stream()
+                        .map(arrival -> arrival.store().signedHeader())
+                        .toList())
+                .iterator();
+        var signed = new ArrayList<Arrival>();
+        for (Arrival arrival : fresh) {
+            switch (verdicts.next()) {
+                case Verified<SignedHeader> _ -> signed.add(arrival);
+                case Rejected<SignedHeader>(Fault fault) -> host.monitor().blame(arrival.sender(), fault);
+            }
+        }
+        return signed;
+    }
+
+    /** Every executor would ask for a plain piece once its batch is ordered. This saves them that round trip. */
+    private void forward(List<Store> plain) {
+        var message = new ArrayList<Store>();
+        int bytes = 0;
+        for (Store store : plain) {
+            bytes += store.piece().data().length();
+            if (message.size() < Forwarded.MAX_PIECES && bytes <= Network.MAX_MESSAGE_BYTES / 2) {
+                message.add(store);
+            }
+        }
+        if (!message.isEmpty()) {
+            List<NodeId> executors = identity.genesis().execution().nodes().stream()
+                    .filter(host.network()::hasRoom)
+                    .toList();
+            host.network().sendToAll(executors, new Forwarded(message));
         }
     }
 }

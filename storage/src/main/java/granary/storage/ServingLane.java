@@ -2,6 +2,7 @@ package granary.storage;
 
 import granary.protocol.batch.Piece;
 import granary.protocol.genesis.Peer;
+import granary.protocol.limit.FairQueue;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;

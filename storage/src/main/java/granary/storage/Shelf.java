@@ -1,7 +1,8 @@
 package granary.storage;
 
 import granary.protocol.certificate.AvailabilityCertificate;
-import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.CertifiedBatch;
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Segment;
@@ -10,12 +11,13 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Reader;
 import granary.protocol.codec.Writer;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.Verified;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * segment changes is written together with the record of having followed it, so a crash can undo both but never one.
  */
 final class Shelf {
-    enum State {
+    private enum State {
         /** On its way to the disk. */
         SYNCING,
         /** On disk, and not yet in the chain. */
@@ -39,18 +41,12 @@ final class Shelf {
         ORDERED
     }
 
-    /** What one disperser has here that is not yet ordered. */
-    record Unordered(int batches, long bytes) {
-        static final Unordered NONE = new Unordered(0, 0);
-    }
+    /** Some of the batches that a block's certificate names. Nobody here has checked the certificate. */
+    record Lacking(AvailabilityCertificate certificate, List<CertifiedBatch> batches) {}
 
-    private record Current(int disperser, int length, State state) implements Encodable {
-        static Current of(BatchHeader header, State state) {
-            return new Current(header.disperser(), header.length(), state);
-        }
-
+    private record Current(SignedHeader signed, State state) implements Encodable {
         static Current read(Reader in) {
-            return new Current(in.u16(), in.i32(), readState(in));
+            return new Current(SignedHeader.read(in), readState(in));
         }
 
         /** To guess that a batch is not ordered would be to delete its piece. */
@@ -64,13 +60,12 @@ final class Shelf {
 
         @Override
         public void write(Writer out) {
-            out.u16(disperser).i32(length).u8(state == State.ORDERED ? 1 : 0);
+            out.put(signed).u8(state == State.ORDERED ? 1 : 0);
         }
     }
 
     private final Disk disk;
     private final NavigableMap<BatchKey, Current> current = new TreeMap<>();
-    private final Map<Integer, Unordered> unordered = new HashMap<>();
     private BlockHeader followed;
 
     Shelf(Genesis genesis, Disk disk) {
@@ -80,7 +75,7 @@ final class Shelf {
                 ? BlockHeader.first(genesis)
                 : UnreadableDataException.decodeStored(stored, BlockHeader::read);
         for (Disk.Entry entry : disk.scan(Table.CURRENT.first(), Table.CURRENT.end(), Integer.MAX_VALUE)) {
-            set(Table.decodeKey(entry.key(), BatchKey::read), entry.decode(Current::read));
+            current.put(Table.decodeKey(entry.key(), BatchKey::read), entry.decode(Current::read));
         }
     }
 
@@ -89,48 +84,74 @@ final class Shelf {
         return followed;
     }
 
-    /** Null for a batch that is new to this node, or that the chain has passed. */
-    @Nullable
-    State stateOf(BatchKey key) {
-        Current known = current.get(key);
-        return known == null ? null : known.state();
+    /** Whether this node knows nothing of the batch, and the chain has not passed it. */
+    boolean isNew(BatchKey key) {
+        return key.expiryMillis() >= followed.timeMillis() && !current.containsKey(key);
     }
 
-    Unordered unorderedOf(int disperser) {
-        return unordered.getOrDefault(disperser, Unordered.NONE);
+    /** Whether the batch's piece is on disk, and the batch may yet be ordered. */
+    boolean isHeld(BatchKey key) {
+        return stateOf(key) == State.HELD;
     }
 
-    /** Keeps the piece of a new batch that the chain has not passed. */
-    void put(Holding holding, Runnable durable) {
-        BatchKey key = holding.key();
-        Current held = Current.of(holding.header(), State.HELD);
-        set(key, Current.of(holding.header(), State.SYNCING));
-        disk.sync(holding.putIn(new Writes()).put(Table.CURRENT.key(key), held.encode()), () -> {
-            if (stateOf(key) == State.SYNCING) {
-                set(key, held);
-            }
+    List<SignedHeader> unordered() {
+        return current.values().stream()
+                .filter(batch -> batch.state() == State.HELD)
+                .map(Current::signed)
+                .toList();
+    }
+
+    /** Keeps the pieces of {@linkplain #isNew new} batches, in one sync. */
+    void put(List<Store> stores, Runnable durable) {
+        var writes = new Writes();
+        var held = new TreeMap<BatchKey, Current>();
+        for (Store store : stores) {
+            Holding holding = Holding.of(store);
+            BatchKey key = holding.key();
+            var batch = new Current(store.signedHeader(), State.HELD);
+            held.put(key, batch);
+            current.put(key, new Current(store.signedHeader(), State.SYNCING));
+            holding.putIn(writes).put(Table.CURRENT.key(key), batch.encode());
+        }
+        disk.sync(writes, () -> {
+            held.forEach((key, batch) -> {
+                if (stateOf(key) == State.SYNCING) {
+                    current.put(key, batch);
+                }
+            });
             durable.run();
         });
+    }
+
+    private @Nullable State stateOf(BatchKey key) {
+        Current known = current.get(key);
+        return known == null ? null : known.state();
     }
 
     /**
      * Moves on by one segment, adding the changes to the writes.
      *
-     * @return the certificates in it whose pieces are not here
+     * @return the batches in it whose pieces are not here, for each block that has any
      */
-    List<AvailabilityCertificate> follow(Verified<Segment> verified, Writes writes) {
+    List<Lacking> follow(Verified<Segment> verified, Writes writes) {
         Segment segment = verified.value();
         if (!segment.blocks().getFirst().header().follows(followed)) {
             throw new IllegalStateException("a gap in the chain after height " + followed.height());
         }
         followed = segment.last();
-        var lacking = new ArrayList<AvailabilityCertificate>();
+        var lacking = new ArrayList<Lacking>();
         for (Block block : segment.blocks()) {
-            for (AvailabilityCertificate certificate : block.certificates()) {
-                BatchHeader header = certificate.header();
-                if (header.mayBeOrderedAt(block.header().timeMillis()) && !markOrdered(header, writes)) {
-                    lacking.add(certificate);
-                }
+            var unknown = new BitSet();
+            List<SignedHeader> batches = block.certificate().batches();
+            for (int i = 0; i < batches.size(); i++) {
+                boolean isLive =
+                        batches.get(i).header().mayBeOrderedAt(block.header().timeMillis());
+                unknown.set(i, isLive && !markOrdered(batches.get(i), writes));
+            }
+            if (!unknown.isEmpty()) {
+                List<CertifiedBatch> all = block.certificate().certified();
+                lacking.add(new Lacking(
+                        block.certificate(), unknown.stream().mapToObj(all::get).toList()));
             }
         }
         forgetPassed(writes);
@@ -139,13 +160,13 @@ final class Shelf {
     }
 
     /** Returns whether the batch was known. */
-    private boolean markOrdered(BatchHeader header, Writes writes) {
-        BatchKey key = BatchKey.of(header);
+    private boolean markOrdered(SignedHeader signed, Writes writes) {
+        BatchKey key = BatchKey.of(signed.header());
         boolean known = current.containsKey(key);
         // The mark stops a late piece from being filed as unordered. One that the chain has passed is refused anyway.
         if (known || key.expiryMillis() >= followed.timeMillis()) {
-            Current ordered = Current.of(header, State.ORDERED);
-            set(key, ordered);
+            var ordered = new Current(signed, State.ORDERED);
+            current.put(key, ordered);
             writes.put(Table.CURRENT.key(key), ordered.encode());
         }
         return known;
@@ -154,28 +175,10 @@ final class Shelf {
     private void forgetPassed(Writes writes) {
         while (!current.isEmpty() && current.firstKey().expiryMillis() < followed.timeMillis()) {
             Map.Entry<BatchKey, Current> passed = current.pollFirstEntry();
-            tally(passed.getValue(), -1);
             writes.delete(Table.CURRENT.key(passed.getKey()));
             if (passed.getValue().state() != State.ORDERED) {
                 writes.delete(Table.PIECES.key(passed.getKey()));
             }
-        }
-    }
-
-    private void set(BatchKey key, Current batch) {
-        Current before = current.put(key, batch);
-        if (before != null) {
-            tally(before, -1);
-        }
-        tally(batch, 1);
-    }
-
-    private void tally(Current batch, int sign) {
-        if (batch.state() != State.ORDERED) {
-            Unordered before = unorderedOf(batch.disperser());
-            unordered.put(
-                    batch.disperser(),
-                    new Unordered(before.batches() + sign, before.bytes() + (long) sign * batch.length()));
         }
     }
 }

@@ -1,7 +1,6 @@
 package granary.storage;
 
 import granary.protocol.follow.ChainFollower;
-import granary.protocol.genesis.Genesis;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.port.Disk;
 import granary.protocol.port.FirstRecord;
@@ -18,9 +17,6 @@ import granary.protocol.port.Writes;
 final class Standing {
     /** A few pieces are often on their way. More than this is a hole in the history. */
     private static final int MAX_GAPS_WHILE_READY = 256;
-
-    /** Two minutes of batches: more than a restart, or a spell of lying dispersers, leaves. */
-    private static final int MAX_MISSING_WHILE_PREFERRED = 4096;
 
     private enum Stock {
         INCOMPLETE,
@@ -76,16 +72,6 @@ final class Standing {
         return reachedTip && !behind && missing.owed().size() == 0;
     }
 
-    /**
-     * Healing in bulk keeps a node busy for many minutes, and its members would wait the longer. Only the preferred
-     * dispersers step aside, so no amount of healing can leave members without one.
-     */
-    boolean shouldLeaveMembersToOthers() {
-        Genesis genesis = identity.genesis();
-        return missing.size() > MAX_MISSING_WHILE_PREFERRED
-                && genesis.disperserRanking().indexOf(identity.self()) < genesis.preferredDispersers();
-    }
-
     void recordLoss(Writes writes) {
         host.monitor().count("losses", 1);
         lost = true;
@@ -133,7 +119,7 @@ final class Standing {
         return new NodeStatus(NodeStatus.State.REFILLING, height, detail);
     }
 
-    /** A disperser may be holding back a certificate with this node's signature from before the loss. */
+    /** Any orderer may be holding an acknowledgement that this node signed before the loss. */
     private boolean mayOweMore() {
         return lost && shelf.followed().timeMillis() <= oldPromisesEndMillis();
     }

@@ -4,14 +4,13 @@
  * <h2>The protocol</h2>
  *
  * <ol>
- *   <li>Any node may disperse. Its {@code Intake} checks members' transactions, members taking turns. Its
- *       {@code Disperser} cuts a batch, codes it into 60 pieces of which any 20 rebuild it, and signs the header.
- *   <li>Each node's {@code Holder} takes its piece if {@code Admission} and the {@code Quotas} allow, puts it on the
- *       {@code Shelf}, and signs once it is synced.
- *   <li>With 40 signatures the {@code Dispersal} has a certificate. It sends that to the orderers and executors, and
- *       reminds the orderers until the batch is ordered or has expired.
- *   <li>The {@code PieceServer} hands pieces to executors, healers and members. Never to an orderer. A plain piece
- *       goes to the executors unasked, as soon as it arrives.
+ *   <li>A batch travels in a lane: a member's own, or that of the {@code SharedDisperser} which genesis gives the member.
+ *       Its disperser checks the transactions, codes them into 60 pieces of which any 20 rebuild them, and signs the header.
+ *   <li>Each node's {@code Holder} takes its piece if {@code Admission} and the {@code LaneQuotas} allow. Once a tick it
+ *       syncs all that it took to the {@code Shelf}, and sends the plain pieces on to the executors.
+ *   <li>The {@code Acknowledger} then signs once for all those pieces, and sends that to every orderer. Forty
+ *       acknowledgements that name a batch certify it. The disperser has no further part.
+ *   <li>The {@code PieceServer} hands pieces to executors, healers and members. Never to an orderer.
  *   <li>The {@code Bookkeeper} follows the finalized chain. A piece that the chain names stays for good, and one whose
  *       expiry it passes is deleted. The {@code Healer} rebuilds those that are {@code Missing}, and the
  *       {@code Scrubber} reads them all again.
@@ -26,12 +25,10 @@
  *   <li><b>Dispersers:</b> the link, the header's signature, this node's own index, the piece against the root, the
  *       times, the quotas. One piece cannot show that a batch is well coded, so a certificate promises only that every
  *       reader gets the same thing, which may be the verdict "void".
- *   <li><b>Holders:</b> each signature is checked before it enters a certificate, and each piece before it is used. One
- *       holder's "deferred" delays only that holder's piece.
+ *   <li><b>Holders:</b> each piece is checked before it is used, and a holder gets one piece again for one offer.
  *   <li><b>Ordering:</b> nothing is deleted or healed without a finalization and an unbroken chain of hashes, and a
  *       certificate is checked again before the node believes that it has lost something.
- *   <li><b>Execution:</b> lag is read at ranks that the faulty cannot reach alone, and a report of a void batch counts
- *       only from five.
+ *   <li><b>Execution:</b> a report of a void batch counts only from five.
  *   <li><b>Its own clock and disk:</b> only the chain's time decides what is kept, and an empty disk is always a loss.
  * </ul>
  *

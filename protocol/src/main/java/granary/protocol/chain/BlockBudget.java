@@ -4,6 +4,7 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.MemberId;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * What one block may order. Each member has a shallow token bucket, its reservation, and all lanes share one more, the
@@ -46,7 +47,7 @@ public final class BlockBudget {
     /** The most that the blocks of any period so long can weigh together. */
     public static long maxWeightWithin(Capacity capacity, long millis) {
         long depths = SPARE_DEPTH
-                + capacity.reservations().stream()
+                + 1000 * capacity.reservations().stream()
                         .mapToLong(BlockBudget::depthOf)
                         .sum();
         return Math.ceilDiv(capacity.perSecond() * millis + depths, 1000);
@@ -70,6 +71,17 @@ public final class BlockBudget {
         spareDeficit += fromSpare;
         drewOnSpare = drewOnSpare || fromSpare > 0;
         weight += batch.weight();
+    }
+
+    /** Says whether it allows them all. If not, it is of no further use. */
+    public boolean chargeAll(List<BatchHeader> batches) {
+        for (BatchHeader batch : batches) {
+            if (!allows(batch)) {
+                return false;
+            }
+            charge(batch);
+        }
+        return true;
     }
 
     public int weight() {
@@ -96,13 +108,13 @@ public final class BlockBudget {
 
     private long fromSpare(BatchHeader batch) {
         long reserved = batch.disperser() instanceof MemberId(int member) && member < deficits.length
-                ? depthOf(capacity.reservations().get(member)) - deficits[member]
+                ? 1000 * depthOf(capacity.reservations().get(member)) - deficits[member]
                 : 0;
         return Math.max(0, 1000L * batch.weight() - reserved);
     }
 
-    /** However small a reservation is, it can hold one batch of any size. */
-    private static long depthOf(int perSecond) {
-        return 1000L * Math.max(BatchHeader.MAX_WEIGHT, DEPTH_SECONDS * perSecond);
+    /** What a reservation of that rate holds, in whole units. However small, it can hold one batch of any size. */
+    public static long depthOf(int perSecond) {
+        return Math.max(BatchHeader.MAX_WEIGHT, DEPTH_SECONDS * perSecond);
     }
 }

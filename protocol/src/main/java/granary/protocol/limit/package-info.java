@@ -1,4 +1,7 @@
-/** The means by which a node shares out its work among peers that may be greedy. */
+/**
+ * Limits on the work that peers can ask of a node. Work is charged after it is done, by what it really cost, and each kind
+ * has one rate that its askers share evenly. {@code SECURITY.md} lists which limit covers which message.
+ */
 @NullMarked
 package granary.protocol.limit;
 

@@ -1,0 +1,150 @@
+package granary.client;
+
+import java.util.function.BiConsumer;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.message.ClientMessage;
+import granary.protocol.dispersal.Disperser;
+import granary.protocol.verify.Fault;
+import granary.protocol.port.Host;
+import java.util.List;
+import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.NodeId;
+import java.util.Optional;
+import granary.protocol.message.StorageMessage.PiecesWanted;
+import granary.protocol.crypto.Signer;
+import granary.protocol.dispersal.Submission;
+import granary.protocol.verify.Verifier;
+
+/**
+ * Gets parcels into batches. A parcel goes to the member's disperser while that shortcut is in use. If its receipts are then
+ * late, or the link breaks, the client disperses it in the member's own lane, which depends on no single node. It makes no
+ * further copy until the chain has passed the last one's expiry.
+ */
+final class Sending implements Disperser.Owner {
+    /** All members may be in their own lanes at once, and each batch has a cost for every holder and executor. */
+    private static final int TICKS_PER_BATCH = 2;
+
+    /** One copy of a parcel's open transactions. */
+    private final class Copy implements Submission {
+        private final Parcel parcel;
+        private final List<Pending> contents;
+        private final List<Bytes> transactions;
+
+        Copy(Parcel parcel) {
+            this.parcel = parcel;
+            contents = parcel.open();
+            transactions = bytesOf(contents);
+        }
+
+        @Override
+        public int member() {
+            return member;
+        }
+
+        @Override
+        public List<Bytes> transactions() {
+            return transactions;
+        }
+
+        @Override
+        public boolean isWanted() {
+            return parcel.openCount() > 0;
+        }
+
+        /** What is too early is tried again at the parcel's next deadline. What is too late is for the executors to say. */
+        @Override
+        public void refused(int index, Fault fault) {
+            if (fault == Fault.TOO_EARLY) {
+                parcel.inOwnLane = false;
+            } else if (fault != Fault.TOO_LATE && contents.get(index).isOpen()) {
+                invalid.accept(contents.get(index), fault);
+            }
+        }
+
+        @Override
+        public void expired() {
+            parcel.inOwnLane = false;
+        }
+    }
+
+    private final int member;
+    private final Host host;
+    private final Links links;
+    private final LedgerClock ledger;
+    private final Optional<NodeId> shared;
+    private final Disperser own;
+    private final BiConsumer<Pending, Fault> invalid;
+
+    Sending(
+            Verifier verifier,
+            int member,
+            Signer memberKey,
+            Host host,
+            Links links,
+            LedgerClock ledger,
+            BiConsumer<Pending, Fault> invalid) {
+        this.member = member;
+        this.host = host;
+        this.links = links;
+        this.ledger = ledger;
+        this.invalid = invalid;
+        shared = verifier.genesis().disperserOf(member);
+        own = new Disperser(new MemberId(member), memberKey, verifier, host, TICKS_PER_BATCH, this);
+    }
+
+    void send(Parcel parcel, boolean byShortcut) {
+        shared.filter(disperser -> byShortcut && links.isUsable(disperser))
+                .ifPresentOrElse(disperser -> submit(parcel, disperser), () -> sendInOwnLane(parcel));
+    }
+
+    void sendInOwnLane(Parcel parcel) {
+        if (!parcel.inOwnLane) {
+            parcel.inOwnLane = true;
+            host.monitor().count("client.in_own_lane", parcel.openCount());
+            own.submit(new Copy(parcel));
+        }
+    }
+
+    void onWanted(NodeId holder, PiecesWanted wanted) {
+        own.onWanted(holder, wanted);
+    }
+
+    /** A new client submits before its links are up. */
+    void connected(NodeId storageNode, List<Parcel> launched) {
+        own.connected(storageNode);
+        if (shared.equals(Optional.of(storageNode))) {
+            launched.stream().filter(parcel -> !parcel.inOwnLane).forEach(parcel -> submit(parcel, storageNode));
+        }
+    }
+
+    void disconnected(NodeId storageNode, List<Parcel> launched) {
+        if (shared.equals(Optional.of(storageNode))) {
+            launched.forEach(this::sendInOwnLane);
+        }
+    }
+
+    /** Our own clock may be wrong by any amount, so a batch is dated by the seals. Every watch brings one. */
+    @Override
+    public boolean mayCut() {
+        return ledger.height() >= 0;
+    }
+
+    @Override
+    public long finalMillis() {
+        return ledger.sealedMillis();
+    }
+
+    @Override
+    public long ledgerMillis() {
+        return ledger.estimateMillis();
+    }
+
+    private void submit(Parcel parcel, NodeId disperser) {
+        host.network().send(disperser, new ClientMessage.Submit(bytesOf(parcel.open())));
+    }
+
+    private static List<Bytes> bytesOf(List<Pending> contents) {
+        return contents.stream().map(pending -> pending.transaction.bytes()).toList();
+    }
+}

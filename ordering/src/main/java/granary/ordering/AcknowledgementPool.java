@@ -1,0 +1,178 @@
+package granary.ordering;
+
+import granary.protocol.certificate.Acknowledgement;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.CertificateBuilder.Part;
+import granary.protocol.certificate.SignedHeader;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Principal;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.port.Host;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The batches that holders have acknowledged, and that are neither ordered nor expired. An acknowledgement comes over its
+ * holder's own link, which is enough to tell when a block is due. Its signature is checked only by a leader that uses it.
+ */
+final class AcknowledgementPool {
+    /** As many batches of one lane as an honest holder keeps unordered. */
+    private static final int MAX_PER_HOLDER_AND_LANE = 2 * StorageMessage.MAX_OFFERED;
+
+    /** No honest holder takes a batch that expires later than this after the chain's time and one lifetime. */
+    private static final long MAX_LEAD_MILLIS = 30_000;
+
+    /** A batch, and who has acknowledged it. Times are steady. */
+    static final class Entry {
+        final SignedHeader signed;
+        final Hash id;
+        final List<Part> parts = new ArrayList<>(1);
+        final long namedMillis;
+
+        /** When more than f holders had named it, so that an honest one has told every leader. */
+        long vouchedMillis = Round.NEVER;
+
+        private Entry(SignedHeader signed, Hash id, long namedMillis) {
+            this.signed = signed;
+            this.id = id;
+            this.namedMillis = namedMillis;
+        }
+
+        BatchHeader header() {
+            return signed.header();
+        }
+
+        private boolean isNamedBy(int holder) {
+            for (Part part : parts) {
+                if (part.holder() == holder) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    private final Genesis genesis;
+    private final Host host;
+    private final Chain chain;
+
+    /** By signed header, since a liar can pair a true header with a false signature. The oldest is first. */
+    private final Map<SignedHeader, Entry> entries = new LinkedHashMap<>();
+
+    private final Set<Entry> vouched = new LinkedHashSet<>();
+
+    /** For each lane, how many of its batches each holder has here. */
+    private final Map<Principal, int[]> counts = new HashMap<>();
+
+    AcknowledgementPool(Genesis genesis, Host host, Chain chain) {
+        this.genesis = genesis;
+        this.host = host;
+        this.chain = chain;
+        genesis.lanes()
+                .forEach(lane -> counts.put(lane, new int[genesis.storage().size()]));
+    }
+
+    /** Says whether a block may now be due sooner. */
+    boolean add(Acknowledgement acknowledgement) {
+        long nowMillis = host.clock().steadyMillis();
+        var named = new ArrayList<Entry>();
+        for (SignedHeader signed : acknowledgement.batches()) {
+            Entry known = entries.get(signed);
+            named.add(known != null ? known : new Entry(signed, signed.header().id(), nowMillis));
+        }
+        var part = new Part(
+                named.stream().map(entry -> entry.id).toList(), acknowledgement.holder(), acknowledgement.signature());
+        boolean news = false;
+        for (Entry entry : named) {
+            int[] ofLane = counts.get(entry.header().disperser());
+            if (ofLane == null
+                    || ofLane[part.holder()] >= MAX_PER_HOLDER_AND_LANE
+                    || entry.isNamedBy(part.holder())
+                    || (entry.parts.isEmpty()
+                            && (!mayBeOrdered(entry) || entries.putIfAbsent(entry.signed, entry) != null))) {
+                continue;
+            }
+            ofLane[part.holder()]++;
+            entry.parts.add(part);
+            boolean isVouched = entry.parts.size() > genesis.storage().faults() && vouched.add(entry);
+            if (isVouched) {
+                entry.vouchedMillis = nowMillis;
+            }
+            news = news || isVouched || entry.parts.size() == 1;
+        }
+        return news;
+    }
+
+    /** Since when any holder has named a batch that is not in the tip. */
+    OptionalLong namedSince(Set<Hash> inTip) {
+        return oldest(entries.values(), inTip)
+                .mapToLong(entry -> entry.namedMillis)
+                .findFirst();
+    }
+
+    /** Since when an honest holder must have named one. */
+    OptionalLong vouchedSince(Set<Hash> inTip) {
+        return oldest(vouched, inTip).mapToLong(entry -> entry.vouchedMillis).findFirst();
+    }
+
+    /** The batches that a quorum has named and that are not in the tip, oldest first. */
+    List<Entry> certified(Set<Hash> inTip) {
+        return oldest(vouched, inTip)
+                .filter(entry -> entry.parts.size() >= genesis.storage().quorum())
+                .toList();
+    }
+
+    /** Forgets all that a holder has said, since some of it was forged. */
+    void forget(int holder) {
+        for (Entry entry : List.copyOf(entries.values())) {
+            if (entry.parts.removeIf(part -> part.holder() == holder)) {
+                Objects.requireNonNull(counts.get(entry.header().disperser()))[holder]--;
+                if (entry.parts.isEmpty()) {
+                    entries.remove(entry.signed);
+                    vouched.remove(entry);
+                }
+            }
+        }
+    }
+
+    /** Forgets what was ordered or has expired. */
+    void prune() {
+        for (Iterator<Entry> each = entries.values().iterator(); each.hasNext(); ) {
+            Entry entry = each.next();
+            if (!mayBeOrdered(entry)) {
+                each.remove();
+                if (vouched.remove(entry) && chain.hasOrdered(entry.id)) {
+                    host.monitor().time("ordering", host.clock().steadyMillis() - entry.vouchedMillis);
+                }
+                int[] ofLane = Objects.requireNonNull(counts.get(entry.header().disperser()));
+                entry.parts.forEach(part -> ofLane[part.holder()]--);
+            }
+        }
+    }
+
+    int size() {
+        return entries.size();
+    }
+
+    private boolean mayBeOrdered(Entry entry) {
+        long leftMillis = entry.header().expiryMillis() - chain.head().timeMillis();
+        return leftMillis > 0
+                && leftMillis <= genesis.timing().batchLifetimeMillis() + MAX_LEAD_MILLIS
+                && !chain.hasOrdered(entry.id);
+    }
+
+    private static Stream<Entry> oldest(Collection<Entry> entries, Set<Hash> inTip) {
+        return entries.stream().filter(entry -> !inTip.contains(entry.id));
+    }
+}

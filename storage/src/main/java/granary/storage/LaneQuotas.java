@@ -1,0 +1,147 @@
+package granary.storage;
+
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.Segment;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Principal;
+import granary.protocol.limit.TokenBucket;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.port.Clock;
+import granary.protocol.transaction.Body;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * What each lane may add here. Reservations bind only when a block is voted on, so a holder has to protect itself from
+ * batches that are never ordered. No lane shares anything with another, and so none can use up another's quota.
+ */
+final class LaneQuotas {
+    /** Twice what a disperser has under way, since a holder hears of blocks later than a client does. */
+    static final int MAX_UNORDERED = 2 * StorageMessage.MAX_OFFERED;
+
+    /**
+     * Void batches may cost each healer twenty times their pieces. With a suspension this long, a lane can fill disks no
+     * faster in that way than with valid junk.
+     */
+    private static final int SUSPENSION_LIFETIMES = 20;
+
+    /** A batch that counts against its lane until it is ordered, or the chain has passed that time. */
+    private record Unordered(int weight, long untilMillis) {}
+
+    private static final class Quota {
+        final Map<BatchKey, Unordered> unordered = new HashMap<>();
+        final TokenBucket thinBatches;
+
+        /** By executor: until when its report of a void batch counts. */
+        final long[] accusedUntilMillis;
+
+        long suspendedUntilMillis = Long.MIN_VALUE;
+        int unorderedWeight;
+
+        Quota(Genesis genesis, long nowMillis) {
+            // One a tick, and a fifth more so that those which were held up on the way can be made good.
+            long perSecond = Math.ceilDiv(1200, genesis.timing().tickMillis());
+            thinBatches = new TokenBucket(perSecond, StorageMessage.MAX_OFFERED, nowMillis);
+            accusedUntilMillis = new long[genesis.execution().size()];
+            Arrays.fill(accusedUntilMillis, Long.MIN_VALUE);
+        }
+
+        void release(BatchKey key) {
+            Unordered released = unordered.remove(key);
+            unorderedWeight -= released == null ? 0 : released.weight();
+        }
+    }
+
+    private final Genesis genesis;
+    private final Clock clock;
+    private final Shelf shelf;
+    private final Map<Principal, Quota> byLane = new LinkedHashMap<>();
+
+    LaneQuotas(Genesis genesis, Clock clock, Shelf shelf) {
+        this.genesis = genesis;
+        this.clock = clock;
+        this.shelf = shelf;
+        genesis.lanes().forEach(lane -> byLane.put(lane, new Quota(genesis, clock.steadyMillis())));
+        shelf.unordered().forEach(signed -> count(BatchKey.of(signed.header()), signed.header()));
+    }
+
+    boolean admits(BatchHeader header) {
+        Quota quota = of(header.disperser());
+        long nowMillis = clock.steadyMillis();
+        return quota.unordered.size() < MAX_UNORDERED
+                && nowMillis >= quota.suspendedUntilMillis
+                && (!isThin(header) || quota.thinBatches.waitMillis(nowMillis) == 0);
+    }
+
+    void charge(BatchKey key, BatchHeader header) {
+        count(key, header);
+        if (isThin(header)) {
+            of(header.disperser()).thinBatches.spend(1, clock.steadyMillis());
+        }
+    }
+
+    boolean counts(BatchKey key, BatchHeader header) {
+        return of(header.disperser()).unordered.containsKey(key);
+    }
+
+    int unorderedBatches(Principal lane) {
+        return of(lane).unordered.size();
+    }
+
+    int unorderedWeight(Principal lane) {
+        return of(lane).unorderedWeight;
+    }
+
+    void onFollowed(Segment segment) {
+        for (Block block : segment.blocks()) {
+            for (BatchHeader header : block.batches()) {
+                if (byLane.containsKey(header.disperser())) {
+                    of(header.disperser()).release(BatchKey.of(header));
+                }
+            }
+        }
+        long chainMillis = segment.last().timeMillis();
+        for (Quota quota : byLane.values()) {
+            quota.unordered.entrySet().stream()
+                    .filter(batch -> batch.getValue().untilMillis() < chainMillis)
+                    .map(Map.Entry::getKey)
+                    .toList()
+                    .forEach(quota::release);
+        }
+    }
+
+    /** A holder cannot tell a void batch from one piece. It believes a quorum of executors, because one is honest. */
+    void onVoided(NodeId executor, Principal lane) {
+        Quota quota = byLane.get(lane);
+        if (quota != null) {
+            quota.accusedUntilMillis[executor.index()] = clock.steadyMillis()
+                    + SUSPENSION_LIFETIMES * genesis.timing().batchLifetimeMillis();
+            long[] rising = Arrays.stream(quota.accusedUntilMillis).sorted().toArray();
+            quota.suspendedUntilMillis =
+                    rising[rising.length - genesis.execution().quorum()];
+        }
+    }
+
+    /** A batch that is never ordered counts for a whole lifetime, however soon it says that it expires. */
+    private void count(BatchKey key, BatchHeader header) {
+        long lifetimeEndMillis =
+                shelf.followed().timeMillis() + genesis.timing().batchLifetimeMillis();
+        Quota quota = of(header.disperser());
+        quota.unordered.put(key, new Unordered(header.weight(), Math.max(header.expiryMillis(), lifetimeEndMillis)));
+        quota.unorderedWeight += header.weight();
+    }
+
+    private Quota of(Principal lane) {
+        return Objects.requireNonNull(byLane.get(lane));
+    }
+
+    /** A batch that was cut because it was full weighs more than this, even if its transactions are the largest. */
+    private static boolean isThin(BatchHeader header) {
+        return header.weight() < BatchHeader.MAX_WEIGHT - Body.MAX_OPERATIONS;
+    }
+}
