@@ -9,12 +9,16 @@ import granary.testbed.sim.chaos.RunReport;
 import granary.testbed.sim.chaos.Sizes;
 import granary.testbed.sim.chaos.Sweep;
 import granary.testbed.sim.chaos.Watchdog;
+import granary.testbed.sim.load.LoadPlan;
+import granary.testbed.sim.load.LoadRun;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,8 +31,12 @@ public final class SimCommand implements Callable<Integer> {
     @Mixin
     CommonOptions common;
 
-    @Option(names = "--seed", required = true, paramLabel = "S", description = "The first seed.")
-    long seed;
+    @Option(
+            names = "--seed",
+            paramLabel = "S",
+            description = "The first seed. With --load it may be left out, and is then 1.")
+    @Nullable
+    Long seed;
 
     @Option(names = "--runs", paramLabel = "N", description = "How many consecutive seeds to run (default: 1).")
     long runs = 1;
@@ -42,12 +50,24 @@ public final class SimCommand implements Callable<Integer> {
     @Option(names = "--trace", description = "Print every message and fault of one run to standard error.")
     boolean trace;
 
+    @ArgGroup(
+            exclusive = false,
+            heading = "%nTo measure waits, with links that have a rate and work that takes time:%n")
+    @Nullable
+    SimLoadOptions load;
+
     private long finished;
     private long failed;
     private long lastProgressNanos = System.nanoTime();
 
     @Override
     public Integer call() {
+        if (load != null) {
+            return measure(load.plan(seed == null ? 1 : seed));
+        }
+        if (seed == null) {
+            throw new SetupException("give --seed, or --load");
+        }
         if (runs < 1 || threads < 1 || (trace && runs > 1)) {
             throw new SetupException("--runs and --threads must be at least 1, and --trace is for a single run");
         }
@@ -57,6 +77,23 @@ public final class SimCommand implements Callable<Integer> {
         }
         common.print(asJson(summary), forPeople(summary));
         return summary.failures().isEmpty() ? ExitCode.DONE : ExitCode.REFUSED;
+    }
+
+    private int measure(LoadPlan plan) {
+        if (runs != 1 || sizes != Sizes.MIXED) {
+            throw new SetupException("--load is for a single run at full size, so it takes neither --runs nor --size");
+        }
+        var run = new LoadRun(plan);
+        if (trace) {
+            run.world().observe(new TracePrinter(run.world(), common::progress));
+        }
+        for (long second = 10; second < plan.seconds() + plan.drainSeconds(); second += 10) {
+            long reached = second;
+            run.at(second * 1000, () -> common.progress("%d s: %,d saved".formatted(reached, run.savedSoFar())));
+        }
+        var output = new SimLoadOutput(run.run());
+        common.print(output.json(), output.forPeople());
+        return ExitCode.DONE;
     }
 
     private RunReport run(long runSeed) {

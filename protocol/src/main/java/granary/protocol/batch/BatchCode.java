@@ -15,8 +15,11 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Turns a batch into one piece for each storage node, and back. Safe to share between threads. */
-public final class BatchCode {
+/**
+ * Turns a batch into one piece for each storage node, and back. Safe to share between threads. Only the simulator extends
+ * it, to make this work take time.
+ */
+public class BatchCode {
     private final int needed;
     private final int total;
     private final ReedSolomon code;

@@ -41,10 +41,10 @@ public final class BatchVerifier {
         }
     }
 
-    BatchVerifier(Genesis genesis, SignatureScheme scheme) {
+    BatchVerifier(Genesis genesis, SignatureScheme scheme, BatchCode code) {
         this.genesis = genesis;
         this.scheme = scheme;
-        this.code = new BatchCode(genesis);
+        this.code = code;
     }
 
     public BatchCode code() {

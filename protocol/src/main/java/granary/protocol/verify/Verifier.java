@@ -1,5 +1,6 @@
 package granary.protocol.verify;
 
+import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.crypto.SignatureScheme;
@@ -19,13 +20,17 @@ public final class Verifier {
     private final BatchVerifier batches;
 
     public Verifier(Genesis genesis, SignatureScheme scheme) {
+        this(genesis, scheme, new BatchCode(genesis));
+    }
+
+    public Verifier(Genesis genesis, SignatureScheme scheme, BatchCode code) {
         this.genesis = genesis;
         storage = new StorageVerifier(genesis, scheme);
         ordering = new OrderingVerifier(genesis, scheme);
         execution = new ExecutionVerifier(genesis, scheme, ordering);
         register = new RegisterVerifier(execution);
         statements = new StatementVerifier(execution, register);
-        batches = new BatchVerifier(genesis, scheme);
+        batches = new BatchVerifier(genesis, scheme, code);
     }
 
     public Genesis genesis() {

@@ -16,4 +16,9 @@ public record Vigour(
 
     /** Still over the quota, but fewer bytes: in the simulator one thread does the work of every node. */
     public static final Vigour SIMULATED = new Vigour(80, 5, 5, 5000, 8000);
+
+    public Vigour withTransactionBytes(int bytes) {
+        return new Vigour(
+                thinBatchesPerSecond, forgedCertificatesPerSecond, junkPiecesPerSecond, fullBatchMillis, bytes);
+    }
 }

@@ -1,5 +1,6 @@
 package granary.testbed.sim;
 
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
@@ -10,6 +11,10 @@ import granary.protocol.port.Machine;
 import granary.protocol.port.Network;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Workers;
+import granary.protocol.port.Writes;
+import granary.testbed.sim.cost.ProcessThreads;
+import granary.testbed.sim.cost.SimThreads;
+import granary.testbed.sim.cost.TcpStream;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -22,12 +27,19 @@ import org.jspecify.annotations.Nullable;
 /** One run of a process, from its start to its crash: the machine, its thread, and the ports that it was given. */
 final class Life implements Clock, Network, Workers {
     private static final int BACKGROUND_SLOWDOWN = 5;
+    private static final long UPKEEP_PERIOD_MILLIS = 50;
+    private static final int WORKERS = 4;
+    private static final int EXECUTOR_WORKERS = 8;
     private static final long LONGEST_DELAY_MILLIS = 1L << 40;
 
     private final SimProcess process;
     private final World world;
     private final long steadyOffsetMillis;
     private final Deque<Runnable> backlog = new ArrayDeque<>();
+
+    /** Null where work takes no time. */
+    private final @Nullable ProcessThreads threads;
+
     private @Nullable Machine machine;
     private boolean paused;
     private boolean ended;
@@ -36,11 +48,16 @@ final class Life implements Clock, Network, Workers {
         this.process = process;
         this.world = process.world;
         this.steadyOffsetMillis = world.random().nextLong(1_000_000) - world.elapsedMillis();
+        int workers = process.isIn(Layer.EXECUTION) ? EXECUTOR_WORKERS : WORKERS;
+        threads = world.resources() == null ? null : process.host().newThreads(workers);
     }
 
     void begin() {
         var host = new Host(this, this, this, process.monitor(), world.freshRandom());
-        run(() -> {
+        if (process instanceof SimNode) {
+            keepUp();
+        }
+        execute(() -> {
             machine = process.createMachine(this, host);
             machine.start();
         });
@@ -49,14 +66,23 @@ final class Life implements Clock, Network, Workers {
     void end() {
         ended = true;
         backlog.clear();
+        if (threads != null) {
+            threads.end();
+        }
     }
 
     void pause() {
         paused = true;
+        if (threads != null) {
+            threads.setPaused(true);
+        }
     }
 
     void resume() {
         paused = false;
+        if (threads != null) {
+            threads.setPaused(false);
+        }
         while (!paused && !backlog.isEmpty()) {
             run(backlog.remove());
         }
@@ -74,8 +100,32 @@ final class Life implements Clock, Network, Workers {
         return Objects.requireNonNull(machine);
     }
 
-    /** Every event of the machine passes through here. */
+    /** Runs the event on the machine's thread, when that is free. */
     void run(Runnable event) {
+        if (threads == null) {
+            execute(event);
+        } else {
+            threads.main().submit(() -> execute(event));
+        }
+    }
+
+    /** A new stream of frames from the sender to this life, or null where links have no rate. */
+    @Nullable
+    TcpStream streamFrom(SimProcess sender) {
+        return threads == null ? null : sender.host().connectTo(process.host(), threads.main());
+    }
+
+    /** Goes on once the disk's thread has dealt with the writes. */
+    void write(Writes writes, Runnable handedToDevice) {
+        if (threads == null) {
+            handedToDevice.run();
+        } else {
+            threads.write(writes, handedToDevice);
+        }
+    }
+
+    /** Every event of the machine passes through here. */
+    void execute(Runnable event) {
         if (ended) {
             return;
         }
@@ -117,7 +167,13 @@ final class Life implements Clock, Network, Workers {
     public Timer after(long delayMillis, Runnable event) {
         var timer = new MachineTimer(event);
         long lateMicros = world.random().nextInt(1, 500);
-        runAfter(Math.clamp(delayMillis, 0, LONGEST_DELAY_MILLIS) * 1000 + lateMicros, timer);
+        long delayMicros = Math.clamp(delayMillis, 0, LONGEST_DELAY_MILLIS) * 1000 + lateMicros;
+        world.scheduler().after(delayMicros, () -> {
+            // The runtime forgets a cancelled timer, so one must not cost the thread anything.
+            if (threads == null || timer.event != null) {
+                run(timer);
+            }
+        });
         return timer;
     }
 
@@ -150,12 +206,20 @@ final class Life implements Clock, Network, Workers {
 
     @Override
     public <T> void run(Supplier<T> task, Consumer<T> done) {
-        work(world.weather().taskMicros(), task, done);
+        if (threads == null) {
+            work(world.weather().taskMicros(), task, done);
+        } else {
+            work(threads.workers(), task, done);
+        }
     }
 
     @Override
     public <T> void runInBackground(Supplier<T> task, Consumer<T> done) {
-        work(world.weather().taskMicros() * BACKGROUND_SLOWDOWN, task, done);
+        if (threads == null) {
+            work(world.weather().taskMicros() * BACKGROUND_SLOWDOWN, task, done);
+        } else {
+            work(threads.background(), task, done);
+        }
     }
 
     /** The task runs well before its event, so that what it read from the disk may have changed by then. */
@@ -164,6 +228,22 @@ final class Life implements Clock, Network, Workers {
             T result = task.get();
             runAfter(process.delayOfWorkMicros(usualMicros / 2), () -> done.accept(result));
         });
+    }
+
+    private <T> void work(SimThreads pool, Supplier<T> task, Consumer<T> done) {
+        world.afterWork(() -> pool.submit(() -> execute(() -> {
+            T result = task.get();
+            world.afterWork(() -> run(() -> done.accept(result)));
+        })));
+    }
+
+    private void keepUp() {
+        if (threads != null && !ended) {
+            if (!paused) {
+                threads.keepUp(UPKEEP_PERIOD_MILLIS);
+            }
+            world.after(world.random().nextLong(2 * UPKEEP_PERIOD_MILLIS + 1), this::keepUp);
+        }
     }
 
     private boolean isSelf(Peer peer) {

@@ -3,6 +3,7 @@ package granary.testbed.sim;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.protocol.port.Clock;
+import granary.testbed.sim.cost.TcpStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +20,9 @@ final class LinkEnd {
     private static final int QUEUE = 4096;
     private static final int LONGEST_SILENCE_MILLIS = 4_000;
 
+    /** When the runtime's keep-alive probes give up on a peer. */
+    private static final int DEAD_AFTER_MILLIS = 10_000;
+
     private final SimProcess owner;
     private final World world;
     private LinkEnd far = this;
@@ -31,9 +35,11 @@ final class LinkEnd {
     private static final class Connection {
         final Life receiver;
         final Peer senderName;
+        final @Nullable TcpStream stream;
         int unread;
 
-        Connection(Life receiver, Peer senderName) {
+        Connection(Life receiver, Peer senderName, @Nullable TcpStream stream) {
+            this.stream = stream;
             this.receiver = receiver;
             this.senderName = senderName;
         }
@@ -56,13 +62,17 @@ final class LinkEnd {
     }
 
     boolean hasRoom() {
-        return connection != null && connection.unread < ROOM;
+        return connection != null
+                && (connection.stream == null ? connection.unread < ROOM : connection.stream.hasRoom());
     }
 
     /** Cuts add up, so that overlapping partitions heal one by one. Only what this end sends is lost. */
     void changeCuts(int change) {
         boolean wasCut = cuts > 0;
         cuts += change;
+        if (cuts > 0) {
+            closeStream();
+        }
         if (wasCut != cuts > 0) {
             reconsider();
         }
@@ -82,8 +92,13 @@ final class LinkEnd {
         }
     }
 
-    void carry(Message message) {
+    /** The size of the frame matters only where links have a rate. */
+    void carry(Message message, int frameBytes) {
         Connection used = connection;
+        if (used != null && used.stream != null) {
+            used.stream.offer(frameBytes, () -> used.receiver.execute(() -> deliver(used, message)));
+            return;
+        }
         if (used == null || used.unread >= QUEUE) {
             return;
         }
@@ -93,13 +108,26 @@ final class LinkEnd {
         }
         used.receiver.runAfter(world.delayMicros(world.weather().linkMicros()), () -> {
             used.unread--;
-            if (used.senderName.equals(far.announced)) {
-                world.links().deliver(new Envelope(owner, far.owner, message), used.receiver, used.senderName);
-            }
+            deliver(used, message);
         });
     }
 
+    private void deliver(Connection used, Message message) {
+        if (used.senderName.equals(far.announced)) {
+            world.links().deliver(new Envelope(owner, far.owner, message), used.receiver, used.senderName);
+        }
+    }
+
+    private void closeStream() {
+        if (connection != null && connection.stream != null) {
+            connection.stream.close();
+        }
+    }
+
     private long delayOfChangeMicros() {
+        if (owner.hasVanished()) {
+            return DEAD_AFTER_MILLIS * 1000L;
+        }
         if (!owner.isUp()) {
             // What the process sent just before its end still arrives, unless it was slow on the way.
             return world.delayMicros(world.weather().linkMicros() * 2) + 1;
@@ -123,7 +151,7 @@ final class LinkEnd {
 
     private void open(Life here, Life there, long number) {
         Peer peer = far.owner.nameOn(number);
-        connection = new Connection(there, owner.nameOn(number));
+        connection = new Connection(there, owner.nameOn(number), there.streamFrom(owner));
         announced = peer;
         owner.endsByPeer().computeIfAbsent(peer, _ -> new ArrayList<>(1)).add(this);
         here.runAfter(0, () -> here.machine().connected(peer));
@@ -131,6 +159,7 @@ final class LinkEnd {
 
     private void drop() {
         Peer peer = announced;
+        closeStream();
         connection = null;
         announced = null;
         if (peer == null) {

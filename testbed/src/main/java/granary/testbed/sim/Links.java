@@ -108,7 +108,7 @@ public final class Links {
     public void inject(Envelope envelope) {
         envelope.from().ends().stream()
                 .filter(end -> end.peer().equals(envelope.to()))
-                .forEach(end -> end.carry(envelope.message()));
+                .forEach(end -> end.carry(envelope.message(), frameBytes(envelope.message())));
     }
 
     void lay(SimProcess one, SimProcess other) {
@@ -129,10 +129,11 @@ public final class Links {
         if (from.isHonest() && ++messages % WIRE_SAMPLE == 0) {
             passThroughWire(from, message);
         }
+        int frameBytes = frameBytes(message);
         for (Peer peer : peers) {
             List<LinkEnd> ends = from.endsByPeer().get(peer);
             if (ends != null) {
-                ends.forEach(end -> transmit(from, end, message));
+                ends.forEach(end -> transmit(from, end, message, frameBytes));
             } else if (peer instanceof NodeId node && from.is(node)) {
                 Life life = Objects.requireNonNull(from.life());
                 life.runAfter(world.delayMicros(100), () -> deliver(new Envelope(from, from, message), life, peer));
@@ -151,6 +152,10 @@ public final class Links {
         return process instanceof SimNode || Objects.equals(process.life(), earlier);
     }
 
+    private int frameBytes(Message message) {
+        return world.resources() == null ? 0 : Wire.encode(message).length;
+    }
+
     private void passThroughWire(SimProcess from, Message message) {
         byte[] frame = Wire.encode(message);
         Violation.unless(
@@ -159,7 +164,7 @@ public final class Links {
         world.trace(Mix.bytes(0, frame));
     }
 
-    private void transmit(SimProcess from, LinkEnd end, Message sent) {
+    private void transmit(SimProcess from, LinkEnd end, Message sent, int sentBytes) {
         Message message = sent;
         for (int i = 0; i < filters.size() && message != null; i++) {
             message = filters.get(i).apply(new Envelope(from, end.peer(), message));
@@ -168,9 +173,10 @@ public final class Links {
         if (message == null || Weather.happens(weather.lostPerThousand(), world.random())) {
             return;
         }
-        end.carry(message);
+        int bytes = filters.isEmpty() ? sentBytes : frameBytes(message);
+        end.carry(message, bytes);
         if (Weather.happens(weather.repeatedPerThousand(), world.random())) {
-            end.carry(message);
+            end.carry(message, bytes);
         }
     }
 }

@@ -1,10 +1,11 @@
 package granary.testbed.sim;
 
 import granary.protocol.port.Clock;
+import granary.testbed.sim.cost.Timeline;
 import java.util.PriorityQueue;
 
 /** Simulated time. Events run in order of time, and those due together in the order they were scheduled. */
-final class Scheduler {
+final class Scheduler implements Timeline {
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private long nowMicros;
     private long scheduled;
@@ -33,11 +34,13 @@ final class Scheduler {
         }
     }
 
-    long nowMicros() {
+    @Override
+    public long nowMicros() {
         return nowMicros;
     }
 
-    Clock.Timer after(long delayMicros, Runnable action) {
+    @Override
+    public Clock.Timer after(long delayMicros, Runnable action) {
         var event = new Event(nowMicros + Math.max(0, delayMicros), scheduled++, action);
         events.add(event);
         return event;

@@ -17,7 +17,7 @@ public final class SimClient<M extends Machine> extends SimProcess {
     private @Nullable M machine;
 
     SimClient(World world, int number, int member, Function<Host, M> program) {
-        super(world, number);
+        super(world, number, new ClientId(member, 0));
         this.member = member;
         this.program = program;
     }

@@ -246,14 +246,22 @@ public final class SimDisk {
             if (!full && world.random().nextBoolean()) {
                 makeVisible(number);
             }
+            life.write(
+                    writes,
+                    () -> awaitDevice(life, usualMicros, () -> {
+                        finish.accept(number);
+                        callback.run();
+                    }));
+        }
+
+        private void awaitDevice(Life writer, int usualMicros, Runnable done) {
             long nowMicros = world.scheduler().nowMicros();
             busyUntilMicros = Math.max(busyUntilMicros, nowMicros + node.delayOfWorkMicros(usualMicros));
-            life.runAfter(busyUntilMicros - nowMicros, () -> {
+            writer.runAfter(busyUntilMicros - nowMicros, () -> {
                 if (full) {
                     node.onWriteFailed();
                 } else {
-                    finish.accept(number);
-                    callback.run();
+                    done.run();
                 }
             });
         }

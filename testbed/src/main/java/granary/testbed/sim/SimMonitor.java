@@ -3,6 +3,7 @@ package granary.testbed.sim;
 import granary.protocol.genesis.Peer;
 import granary.protocol.port.Monitor;
 import granary.protocol.verify.Fault;
+import granary.testbed.sim.cost.Resources;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,6 +52,10 @@ public final class SimMonitor implements Monitor {
     @Override
     public void count(String name, long amount) {
         counts.merge(name, amount, Long::sum);
+        Resources resources = process.world.resources();
+        if (resources != null) {
+            resources.meter().counted(name, amount);
+        }
     }
 
     @Override

@@ -29,7 +29,7 @@ public final class SimNode extends SimProcess {
     private boolean stoppedOnUnreadableData;
 
     SimNode(World world, int number, Identity identity, Program program) {
-        super(world, number);
+        super(world, number, identity.self());
         this.identity = identity;
         this.program = program;
         this.disk = new SimDisk(this, FirstRecord.of(identity.genesis(), identity.self()));
@@ -116,6 +116,12 @@ public final class SimNode extends SimProcess {
     public void cutPower() {
         disk.loseTail();
         crash();
+    }
+
+    /** As {@link #cutPower}, and its connections are not closed either. */
+    public void vanishWithoutPower() {
+        vanish();
+        cutPower();
     }
 
     /** Restarts the node on an empty disk. */

@@ -8,10 +8,13 @@ import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
 import granary.protocol.port.UnreadableDataException;
+import granary.testbed.sim.cost.Resources;
+import granary.testbed.sim.cost.SimHost;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A node's or a client's process, over all of its lives, and what can be done to it from outside. */
@@ -24,15 +27,19 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
     private final SimMonitor monitor;
     private final List<LinkEnd> ends = new ArrayList<>();
     private final Map<Peer, List<LinkEnd>> endsByPeer = new HashMap<>();
+    private final @Nullable SimHost host;
     private @Nullable Life life;
+    private boolean vanished;
     private boolean honest = true;
     private long clockSkewMillis;
     private int slowdown = 1;
 
-    SimProcess(World world, int number) {
+    SimProcess(World world, int number, Peer name) {
         this.world = world;
         this.number = number;
         this.monitor = new SimMonitor(this);
+        Resources resources = world.resources();
+        host = resources == null ? null : resources.newHost(name, world.freshRandom());
     }
 
     /** Starts a new life, unless one is running. */
@@ -40,6 +47,7 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
         if (life == null) {
             var born = new Life(this);
             life = born;
+            vanished = false;
             world.observers().forEach(observer -> observer.started(this));
             ends.forEach(LinkEnd::reconsider);
             born.begin();
@@ -115,6 +123,11 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
         return life != null && life.isPaused();
     }
 
+    /** Its processors and its link, in a world that has them. */
+    public final SimHost host() {
+        return Objects.requireNonNull(host, "in this world links have no rate and work takes no time");
+    }
+
     public final SimMonitor monitor() {
         return monitor;
     }
@@ -156,6 +169,15 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
 
     final long delayOfWorkMicros(int usualMicros) {
         return Math.min(LONGEST_WORK_MICROS, world.delayMicros(usualMicros) * slowdown);
+    }
+
+    /** Until its next life, peers notice its end only by its silence. */
+    final void vanish() {
+        vanished = true;
+    }
+
+    final boolean hasVanished() {
+        return vanished;
     }
 
     final int number() {

@@ -1,5 +1,6 @@
 package granary.testbed.sim;
 
+import granary.protocol.batch.BatchCode;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.crypto.Signatures;
@@ -19,9 +20,11 @@ import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.verify.Verifier;
+import granary.testbed.sim.cost.WorkMeter;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,7 +41,8 @@ public final class TestGenesis {
     public static final long OPENING_BALANCE = 1_000_000;
     private static final long CREATED_MILLIS = 1_800_000_000_000L;
 
-    private final SignatureScheme scheme = new CheapSignatures();
+    private final SignatureScheme scheme;
+    private final int memberCount;
     private final OpeningAccounts accounts;
     private final Verifier verifier;
 
@@ -51,19 +55,36 @@ public final class TestGenesis {
     }
 
     public TestGenesis(Size size, Timing timing, List<Long> balances) {
+        this(size, timing, balances, MEMBERS, new CheapSignatures(), BatchCode::new);
+    }
+
+    /** With any number of members, among whom the accounts are dealt out, and with all work charged to the meter. */
+    public TestGenesis(Size size, Timing timing, List<Long> balances, int members, WorkMeter meter) {
+        this(size, timing, balances, members, meter.metering(new CheapSignatures()), meter::meteredCode);
+    }
+
+    private TestGenesis(
+            Size size,
+            Timing timing,
+            List<Long> balances,
+            int memberCount,
+            SignatureScheme scheme,
+            Function<Genesis, BatchCode> code) {
+        this.memberCount = memberCount;
+        this.scheme = scheme;
         accounts = OpeningAccounts.of(IntStream.range(0, balances.size())
                 .mapToObj(account -> new OpeningAccounts.Opening(
-                        memberOf(account), accountSigner(account).publicKey(), balances.get(account)))
+                        account % memberCount, accountSigner(account).publicKey(), balances.get(account)))
                 .toList());
-        List<Member> members = IntStream.range(0, MEMBERS)
+        List<Member> members = IntStream.range(0, memberCount)
                 .mapToObj(member -> new Member(
                         "member " + member, signerNamed("client " + member).publicKey()))
                 .toList();
         List<Committee> committees = Stream.of(Layer.values())
                 .map(layer -> committee(layer, size.of(layer)))
                 .toList();
-        verifier = new Verifier(
-                new Genesis("simulated", CREATED_MILLIS, timing, members, committees, accounts.pin()), scheme);
+        var genesis = new Genesis("simulated", CREATED_MILLIS, timing, members, committees, accounts.pin());
+        verifier = new Verifier(genesis, scheme, code.apply(genesis));
     }
 
     public static int memberOf(long account) {
@@ -87,7 +108,7 @@ public final class TestGenesis {
     }
 
     public Signer accountSigner(long account) {
-        int member = memberOf(account);
+        int member = Math.floorMod(account, memberCount);
         return signerNamed(member % 2 == 0 ? "account " + account : "accounts of member " + member);
     }
 
@@ -120,7 +141,7 @@ public final class TestGenesis {
                 layer,
                 IntStream.range(0, size)
                         .mapToObj(index -> new Seat(
-                                index % MEMBERS,
+                                index % memberCount,
                                 signerNamed(new NodeId(layer, index).toString()).publicKey(),
                                 "simulated",
                                 0))

@@ -6,6 +6,9 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
+import granary.testbed.sim.cost.Hardware;
+import granary.testbed.sim.cost.Resources;
+import granary.testbed.sim.cost.WorkMeter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +21,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Processes, the links between them and the one seeded scheduler that runs them all. Time starts at genesis. */
 public final class World {
@@ -31,6 +35,7 @@ public final class World {
     private final Map<NodeId, SimNode> seats = new TreeMap<>();
     private final List<Observer> observers = new ArrayList<>();
     private Weather weather = Weather.CALM;
+    private @Nullable Resources resources;
     private long traceHash;
     private long events;
 
@@ -42,6 +47,12 @@ public final class World {
         this.keys = keys;
         random = new SplittableRandom(seed);
         links = new Links(this);
+    }
+
+    /** A world in which links have a rate and work takes time. The keys must charge their work to the same meter. */
+    public World(long seed, TestGenesis keys, Hardware hardware, WorkMeter meter) {
+        this(seed, keys);
+        resources = new Resources(scheduler, keys.genesis(), hardware, meter);
     }
 
     public TestGenesis keys() {
@@ -136,6 +147,10 @@ public final class World {
         return scheduler.nowMicros() / 1000;
     }
 
+    public long elapsedMicros() {
+        return scheduler.nowMicros();
+    }
+
     /** The true Unix time, which a process's own clock may miss. */
     public long wallMillis() {
         return genesis().createdMillis() + elapsedMillis();
@@ -199,6 +214,21 @@ public final class World {
 
     Scheduler scheduler() {
         return scheduler;
+    }
+
+    /** Null unless links have a rate and work takes time. */
+    @Nullable
+    Resources resources() {
+        return resources;
+    }
+
+    /** Runs the effect once the work of the running event has taken its time, which may be none. */
+    void afterWork(Runnable effect) {
+        if (resources == null) {
+            effect.run();
+        } else {
+            resources.meter().afterJob(effect);
+        }
     }
 
     List<Observer> observers() {

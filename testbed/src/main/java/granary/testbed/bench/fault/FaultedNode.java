@@ -8,15 +8,15 @@ import java.util.TreeSet;
  * Keeps one node in the state that its open faults add up to. It is down while any fault holds it down and paused while
  * any pauses it, and if it restarts in the middle of another fault, it goes back into that.
  */
-final class FaultedNode {
+public final class FaultedNode {
     private final NodeControls controls;
     private final List<Action> open = new ArrayList<>();
 
-    FaultedNode(NodeControls controls) {
+    public FaultedNode(NodeControls controls) {
         this.controls = controls;
     }
 
-    void begin(Action action) {
+    public void begin(Action action) {
         strike(action);
         if (action == Mishap.WIPE) {
             controls.emptyDisk();
@@ -44,7 +44,7 @@ final class FaultedNode {
         }
     }
 
-    void end(Action action) {
+    public void end(Action action) {
         open.remove(action);
         if (isDown()) {
             return;

@@ -10,24 +10,30 @@ import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.World;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
 
 /** The liars of a simulated world, and the plot that they share. */
 public final class Conspiracy {
     private final World world;
+    private final Vigour vigour;
     private final Set<SimNode> enlisted = new HashSet<>();
     private Plot plot = Plot.NONE;
 
     public Conspiracy(World world) {
+        this(world, Vigour.SIMULATED);
+    }
+
+    public Conspiracy(World world, Vigour vigour) {
+        this.vigour = vigour;
         this.world = world;
     }
 
     /** Gives a node its switches, and restarts it if it is running. It stays honest until it is told to lie. */
     public void enlist(SimNode node) {
         if (enlisted.add(node)) {
-            node.wrap(program ->
-                    (identity, host, disk) -> new Turncoat(identity, host, () -> plot, Vigour.SIMULATED, tapped ->
-                            (NodeMachine) program.create(identity, tapped, disk)));
+            node.wrap(program -> (identity, host, disk) -> new Turncoat(identity, host, () -> plot, vigour, tapped ->
+                    (NodeMachine) program.create(identity, tapped, disk)));
             if (node.isUp()) {
                 node.restart();
             }
@@ -46,6 +52,11 @@ public final class Conspiracy {
 
     public void setIsolated(SimNode node, boolean isolated) {
         turn(node, Plot.ISOLATE, isolated);
+    }
+
+    /** Replaces all the switches of a node. They have an effect only if it is enlisted. */
+    public void setSwitches(SimNode node, SortedSet<String> switches) {
+        plot = plot.with(node.id(), switches);
     }
 
     public long told(Lie lie) {
@@ -68,7 +79,7 @@ public final class Conspiracy {
         if (on) {
             switches.add(name);
         }
-        plot = plot.with(node.id(), switches);
+        setSwitches(node, switches);
         world.note(node + " turns " + name + (on ? " on" : " off"));
         enlist(node);
     }

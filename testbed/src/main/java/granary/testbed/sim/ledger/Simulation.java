@@ -46,7 +46,7 @@ public final class Simulation {
 
     public Simulation(long seed, TestGenesis keys, ExecutionTuning tuning) {
         world = new World(seed, keys);
-        world.genesis().nodes().forEach(node -> world.create(node, honestProgram(node.layer(), tuning)));
+        world.genesis().nodes().forEach(node -> world.create(node, honestProgram(keys, node.layer(), tuning)));
         checkers = new Checkers(world);
         clients = IntStream.range(0, TestGenesis.MEMBERS)
                 .mapToObj(member -> new CheckedClient(world, member, checkers))
@@ -107,9 +107,14 @@ public final class Simulation {
 
     /** The leader of the highest view that any orderer is in. */
     public SimNode leader() {
+        return leaderIn(world);
+    }
+
+    public static SimNode leaderIn(World world) {
+        List<SimNode> ordering = world.nodes(Layer.ORDERING);
         SimNode furthest = Collections.max(
-                ordering(), Comparator.comparingLong(node -> node.monitor().figure("view")));
-        return ordering().get((int) furthest.monitor().figure("leader"));
+                ordering, Comparator.comparingLong(node -> node.monitor().figure("view")));
+        return ordering.get((int) furthest.monitor().figure("leader"));
     }
 
     /** The storage nodes that certified the batch in which the transaction ran. */
@@ -170,13 +175,12 @@ public final class Simulation {
         return this;
     }
 
-    private Program honestProgram(Layer layer, ExecutionTuning tuning) {
+    public static Program honestProgram(TestGenesis keys, Layer layer, ExecutionTuning tuning) {
         return switch (layer) {
             case ORDERING -> OrderingNode::new;
             case STORAGE -> StorageNode::new;
             case EXECUTION ->
-                (identity, host, disk) ->
-                        new ExecutionNode(identity, host, disk, world.keys().accounts(), tuning);
+                (identity, host, disk) -> new ExecutionNode(identity, host, disk, keys.accounts(), tuning);
         };
     }
 }

@@ -1,0 +1,114 @@
+package granary.cli.trial;
+
+import granary.runtime.SetupException;
+import granary.testbed.bench.fault.FaultFile;
+import granary.testbed.local.NetworkPlan;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.cost.Costs;
+import granary.testbed.sim.cost.Hardware;
+import granary.testbed.sim.load.LoadPlan;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options with which {@code sim} measures waits under load, instead of searching for violations. */
+final class SimLoadOptions {
+    private static final Pattern LINKS = Pattern.compile("(\\d{1,6}):(\\d{1,6})");
+
+    @Option(
+            names = "--load",
+            required = true,
+            paramLabel = "N",
+            description = "Transfers a second, from 45 members to 31/60/13 nodes.")
+    int rate;
+
+    @Option(names = "--duration", paramLabel = "SECONDS", description = "How long the load lasts (default: 40).")
+    int seconds = 40;
+
+    @Option(
+            names = "--drain",
+            paramLabel = "SECONDS",
+            description = "How much longer to wait for answers (default: 240).")
+    int drainSeconds = LoadPlan.USUAL_DRAIN_SECONDS;
+
+    @Option(
+            names = "--links",
+            paramLabel = "RTT_MS:MBIT",
+            description = "Each node's and each member's link (default: 0:10000).")
+    String links = "0:10000";
+
+    @Option(
+            names = "--sites",
+            paramLabel = "N",
+            description = "The round trip and the loss apply only between this many sites (default: between all).")
+    int sites;
+
+    @Option(names = "--loss", paramLabel = "PERCENT", description = "Packets lost (default: 0).")
+    double lossPercent;
+
+    @Option(names = "--cores", paramLabel = "N", description = "All processes share this many (default: no limit).")
+    @Nullable
+    Integer cores;
+
+    @Option(
+            names = "--shared-machines",
+            description = "The processes share 33 machines, each with one link and its own cores.")
+    boolean sharedMachines;
+
+    @Option(names = "--signing", paramLabel = "HOW", description = "each (the default), or shared.")
+    NetworkPlan.Signing signing = NetworkPlan.Signing.EACH;
+
+    @Option(
+            names = "--weight",
+            paramLabel = "N",
+            description = "Transfers that each simulated transaction stands for, 1 to 16 (default: 1).")
+    int weight = LoadPlan.USUAL_WEIGHT;
+
+    @Option(names = "--faults", paramLabel = "FILE", description = "A faults file, as for bench.")
+    @Nullable
+    Path faults;
+
+    @Option(names = "--power-loss", description = "A kill loses what was not synced, and closes no connection.")
+    boolean powerLoss;
+
+    LoadPlan plan(long seed) {
+        Matcher link = LINKS.matcher(links);
+        if (!link.matches()) {
+            throw new SetupException("--links must be like 40:200");
+        }
+        try {
+            var hardware = new Hardware(
+                    Integer.parseInt(link.group(1)),
+                    Integer.parseInt(link.group(2)),
+                    sites,
+                    (int) Math.round(lossPercent * 10_000),
+                    sharing());
+            return new LoadPlan(
+                    seed,
+                    Size.FULL,
+                    hardware,
+                    signing == NetworkPlan.Signing.EACH ? Costs.SIGNING_EACH : Costs.SIGNING_SHARED,
+                    rate,
+                    seconds,
+                    weight,
+                    drainSeconds,
+                    faults == null ? List.of() : FaultFile.read(faults, Size.FULL::of),
+                    powerLoss);
+        } catch (IllegalArgumentException e) {
+            throw new SetupException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    private Hardware.Sharing sharing() {
+        if (cores == null) {
+            return sharedMachines ? new Hardware.Sharing.Machines() : new Hardware.Sharing.Nothing();
+        }
+        if (sharedMachines) {
+            throw new SetupException("--cores is for one machine, and --shared-machines for 33");
+        }
+        return new Hardware.Sharing.AllCores(cores);
+    }
+}

@@ -1,0 +1,80 @@
+package granary.testbed.sim.load;
+
+import granary.protocol.transaction.Transaction;
+import granary.testbed.bench.fault.PlannedFault;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.cost.Costs;
+import granary.testbed.sim.cost.Hardware;
+import java.util.List;
+
+/**
+ * Everything that decides a run. One plan gives one report.
+ *
+ * @param rate real transfers a second, from all members together
+ * @param weight how many real transfers each simulated transaction stands for, in its size and its costs
+ * @param drainSeconds how long after the load has ended an answer is still waited for
+ * @param powerLoss whether {@code kill} cuts the power, which loses what was not synced and closes no connection
+ */
+public record LoadPlan(
+        long seed,
+        Size size,
+        Hardware hardware,
+        Costs costs,
+        int rate,
+        int seconds,
+        int weight,
+        int drainSeconds,
+        List<PlannedFault> faults,
+        boolean powerLoss) {
+    public static final int TRANSFER_BYTES = 500;
+    public static final int MAX_WEIGHT = Transaction.MAX_BYTES / TRANSFER_BYTES;
+    public static final int USUAL_WEIGHT = 1;
+    public static final int USUAL_DRAIN_SECONDS = 240;
+
+    public LoadPlan {
+        faults = List.copyOf(faults);
+        if (rate < 1 || seconds < 1 || drainSeconds < 0 || weight < 1 || weight > MAX_WEIGHT) {
+            throw new IllegalArgumentException(
+                    "the rate and the duration must be positive, and the weight between 1 and " + MAX_WEIGHT);
+        }
+    }
+
+    /** At full size, with a signature on each transfer and no fault. */
+    public static LoadPlan of(Hardware hardware, int rate, int seconds) {
+        return new LoadPlan(
+                1,
+                Size.FULL,
+                hardware,
+                Costs.SIGNING_EACH,
+                rate,
+                seconds,
+                USUAL_WEIGHT,
+                USUAL_DRAIN_SECONDS,
+                List.of(),
+                false);
+    }
+
+    public LoadPlan withSeed(long other) {
+        return new LoadPlan(other, size, hardware, costs, rate, seconds, weight, drainSeconds, faults, powerLoss);
+    }
+
+    public LoadPlan withSize(Size other) {
+        return new LoadPlan(seed, other, hardware, costs, rate, seconds, weight, drainSeconds, faults, powerLoss);
+    }
+
+    public LoadPlan withWeight(int other) {
+        return new LoadPlan(seed, size, hardware, costs, rate, seconds, other, drainSeconds, faults, powerLoss);
+    }
+
+    public LoadPlan withDrainSeconds(int other) {
+        return new LoadPlan(seed, size, hardware, costs, rate, seconds, weight, other, faults, powerLoss);
+    }
+
+    public LoadPlan withFaults(List<PlannedFault> other) {
+        return new LoadPlan(seed, size, hardware, costs, rate, seconds, weight, drainSeconds, other, powerLoss);
+    }
+
+    int transactionBytes() {
+        return weight * TRANSFER_BYTES;
+    }
+}

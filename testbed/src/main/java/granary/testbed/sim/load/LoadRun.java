@@ -1,0 +1,177 @@
+package granary.testbed.sim.load;
+
+import granary.execution.ExecutionTuning;
+import granary.execution.index.Indexing;
+import granary.protocol.genesis.Timing;
+import granary.testbed.liar.Vigour;
+import granary.testbed.local.NetworkPlan;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.Weather;
+import granary.testbed.sim.World;
+import granary.testbed.sim.cost.WorkMeter;
+import granary.testbed.sim.ledger.Conspiracy;
+import granary.testbed.sim.ledger.Simulation;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * One run of a {@link LoadPlan}. Between its construction and {@link #run}, no node has started, so an attack that a faults
+ * file cannot spell may wrap nodes, start further clients, and set its steps with {@link #at}.
+ */
+public final class LoadRun {
+    static final int MEMBERS = NetworkPlan.MEMBERS;
+
+    /** The figure in which whoever disperses counts the bytes of its batches. */
+    private static final String DISPERSED_BYTES = "bytes_cut";
+
+    private static final int ACCOUNTS = 100 * MEMBERS;
+    private static final long OPENING_BALANCE = 1_000_000_000_000L;
+
+    /** The nodes start, the load begins, and time 0 comes, in that order. */
+    private static final long LOAD_AT_MILLIS = 3000;
+
+    private static final long ZERO_AT_MILLIS = 8000;
+
+    /** Syncs take 1 to 4 ms, and a link comes up within the longest wait of the runtime's dialler. */
+    private static final Weather WEATHER = new Weather(200, 0, 4_000, 0, 0, 0, 800);
+
+    private final LoadPlan plan;
+    private final World world;
+    private final Conspiracy conspiracy;
+    private final WaitLog log = new WaitLog();
+    private final List<MemberLoad> members;
+    private final SimFaults faults;
+    private final Set<Integer> leftOut = new TreeSet<>();
+
+    public LoadRun(LoadPlan plan) {
+        this.plan = plan;
+        var meter = new WorkMeter(plan.costs(), plan.weight());
+        var keys = new TestGenesis(
+                plan.size(), Timing.STANDARD, Collections.nCopies(ACCOUNTS, OPENING_BALANCE), MEMBERS, meter);
+        world = new World(plan.seed(), keys, plan.hardware(), meter);
+        world.setWeather(WEATHER);
+        ExecutionTuning tuning = ExecutionTuning.STANDARD.with(Indexing.OFF);
+        keys.genesis()
+                .nodes()
+                .forEach(node -> world.create(node, Simulation.honestProgram(keys, node.layer(), tuning)));
+        members = IntStream.range(0, MEMBERS)
+                .mapToObj(member -> new MemberLoad(world, plan, meter, log, member))
+                .toList();
+        conspiracy = new Conspiracy(world, Vigour.REAL.withTransactionBytes(plan.transactionBytes()));
+        faults = new SimFaults(world, plan, conspiracy, this::clientOf);
+        plan.faults().forEach(fault -> leftOut.addAll(fault.target().members()));
+    }
+
+    public World world() {
+        return world;
+    }
+
+    public Conspiracy conspiracy() {
+        return conspiracy;
+    }
+
+    public SimProcess clientOf(int member) {
+        return members.get(member).process();
+    }
+
+    /** Takes the step this long after time 0. */
+    public void at(long millis, Runnable step) {
+        world.after(ZERO_AT_MILLIS + millis - world.elapsedMillis(), step);
+    }
+
+    /** How many transfers have been saved since time 0, for a caller that reports progress. */
+    public long savedSoFar() {
+        return log.saved() * plan.weight();
+    }
+
+    /** The report leaves this member's waits out, as it does those of every member that a fault strikes. */
+    public void leaveOut(int member) {
+        leftOut.add(member);
+    }
+
+    public LoadReport run() {
+        world.nodes().forEach(SimNode::start);
+        world.runFor(LOAD_AT_MILLIS);
+        members.forEach(member -> member.start(ZERO_AT_MILLIS * 1000));
+        world.runFor(ZERO_AT_MILLIS - LOAD_AT_MILLIS);
+
+        List<SimProcess> processes = List.copyOf(world.processes());
+        var countedBefore = processes.stream()
+                .collect(Collectors.toMap(
+                        process -> process, process -> process.monitor().counts()));
+        var busyBefore = byLayer(process -> process.host().busyMicros());
+        var sentBefore = byLayer(process -> process.host().sentBytes());
+        faults.start();
+        world.runFor(plan.seconds() * 1000L);
+
+        var usage = new TreeMap<String, LoadReport.LayerUsage>();
+        var sent = byLayer(process -> process.host().sentBytes());
+        double micros = plan.seconds() * 1e6;
+        byLayer(process -> process.host().busyMicros())
+                .forEach((layer, busy) -> usage.put(
+                        layer,
+                        new LoadReport.LayerUsage(
+                                (busy - busyBefore.getOrDefault(layer, 0L)) / micros,
+                                (sent.getOrDefault(layer, 0L) - sentBefore.getOrDefault(layer, 0L)) / micros)));
+        drain();
+
+        var counters = new TreeMap<String, Long>();
+        for (SimProcess process : world.processes()) {
+            if (process.isHonest()) {
+                SortedMap<String, Long> before = countedBefore.getOrDefault(process, new TreeMap<>());
+                process.monitor()
+                        .counts()
+                        .forEach((name, count) ->
+                                counters.merge(name, count - before.getOrDefault(name, 0L), Long::sum));
+            }
+        }
+        return report(usage, counters);
+    }
+
+    private void drain() {
+        for (int second = 0; second < plan.drainSeconds() && !honestMembersAreIdle(); second++) {
+            world.runFor(1000);
+        }
+    }
+
+    private boolean honestMembersAreIdle() {
+        return IntStream.range(0, MEMBERS)
+                .allMatch(member ->
+                        leftOut.contains(member) || members.get(member).isIdle());
+    }
+
+    private LoadReport report(SortedMap<String, LoadReport.LayerUsage> usage, SortedMap<String, Long> counters) {
+        WaitLog honest = log.without(leftOut);
+        return new LoadReport(
+                honest.offered() * plan.weight(),
+                honest.saved() * plan.weight(),
+                honest.waits(),
+                honest.worst(),
+                honest.timeline(world.elapsedMicros() - ZERO_AT_MILLIS * 1000, plan.weight()),
+                log.offered() * plan.transactionBytes(),
+                counters.getOrDefault(DISPERSED_BYTES, 0L),
+                usage,
+                counters,
+                world.events(),
+                world.traceHash());
+    }
+
+    private SortedMap<String, Long> byLayer(ToLongFunction<SimProcess> figure) {
+        return world.processes().stream()
+                .collect(Collectors.groupingBy(
+                        process -> process instanceof SimNode node
+                                ? node.id().layer().toString()
+                                : "client",
+                        TreeMap::new,
+                        Collectors.summingLong(figure)));
+    }
+}

@@ -1,0 +1,109 @@
+package granary.testbed.sim.load;
+
+import granary.client.Answer;
+import granary.client.ClientMachine;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Signer;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import granary.testbed.sim.SimClient;
+import granary.testbed.sim.World;
+import granary.testbed.sim.cost.WorkMeter;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** One member's share of the load, at random arrivals, through the real client and with the benchmark's window. */
+final class MemberLoad {
+    private static final int WINDOW_TRANSFERS = 16_384;
+
+    /** It is for the run to give up on a transfer, never for the client. */
+    private static final long TIMEOUT_MILLIS = 86_400_000;
+
+    private final World world;
+    private final LoadPlan plan;
+    private final WorkMeter meter;
+    private final WaitLog log;
+    private final SimClient<ClientMachine> process;
+    private final RandomGenerator random;
+    private final Queue<WaitLog.Row> waiting = new ArrayDeque<>();
+    private final int memoBytes;
+    private long zeroMicros;
+    private int underWay;
+
+    MemberLoad(World world, LoadPlan plan, WorkMeter meter, WaitLog log, int member) {
+        this.world = world;
+        this.plan = plan;
+        this.meter = meter;
+        this.log = log;
+        random = new SplittableRandom(world.random().nextLong());
+        process =
+                world.startClient(member, host -> new ClientMachine(world.keys().verifier(), member, host));
+        memoBytes = plan.transactionBytes() - transaction(0).bytes().length();
+    }
+
+    SimClient<ClientMachine> process() {
+        return process;
+    }
+
+    /** The load begins now, and ends the plan's duration after time 0. */
+    void start(long timeZeroMicros) {
+        zeroMicros = timeZeroMicros;
+        awaitArrival(world.elapsedMicros() - zeroMicros);
+    }
+
+    boolean isIdle() {
+        return underWay == 0 && waiting.isEmpty();
+    }
+
+    private void awaitArrival(long lastDueMicros) {
+        double meanMicros = 1e6 * LoadRun.MEMBERS * plan.weight() / plan.rate();
+        long dueMicros = lastDueMicros + Math.round(-meanMicros * StrictMath.log(1 - random.nextDouble()));
+        if (dueMicros < plan.seconds() * 1_000_000L) {
+            world.after(Math.ceilDiv(zeroMicros + dueMicros - world.elapsedMicros(), 1000), () -> {
+                waiting.add(log.due(process.member(), dueMicros));
+                sendWhatFits();
+                awaitArrival(dueMicros);
+            });
+        }
+    }
+
+    private void sendWhatFits() {
+        while (underWay < WINDOW_TRANSFERS / plan.weight() && !waiting.isEmpty()) {
+            underWay++;
+            WaitLog.Row row = waiting.remove();
+            process.run(() -> {
+                meter.sentOrAnswered();
+                process.machine().submit(transaction(memoBytes), TIMEOUT_MILLIS, answer -> onAnswer(row, answer));
+            });
+        }
+    }
+
+    private void onAnswer(WaitLog.Row row, Answer answer) {
+        meter.sentOrAnswered();
+        meter.afterJob(() -> {
+            if (answer instanceof Answer.Saved) {
+                row.savedMicros = world.elapsedMicros() - zeroMicros;
+            }
+            underWay--;
+            sendWhatFits();
+        });
+    }
+
+    private Transaction transaction(int padding) {
+        int accounts = world.keys().accounts().count();
+        long from = process.member() + LoadRun.MEMBERS * random.nextLong(accounts / LoadRun.MEMBERS);
+        long to = (from + random.nextLong(1, accounts)) % accounts;
+        Signer payer = world.keys().accountSigner(from);
+        Body body = Body.transfer(
+                world.genesis(),
+                TransactionId.at(process.wallMillis(), random),
+                payer.publicKey(),
+                new Operation.Transfer(from, to, 1),
+                Bytes.wrap(new byte[padding]));
+        return Transaction.signAlone(world.genesis(), body, payer);
+    }
+}
