@@ -1,14 +1,13 @@
 package granary.client;
 
-import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.crypto.Signer;
-
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
 import granary.protocol.register.Branch;
@@ -22,7 +21,6 @@ import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**

@@ -1,7 +1,5 @@
 package granary.client;
 
-import java.util.List;
-
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
@@ -24,6 +22,7 @@ import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.HostedClient;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -64,8 +63,8 @@ public final class GranaryClient implements AutoCloseable {
     /** A client that uses only some nodes. Its answers are as sure, but it is left without one sooner. */
     public static GranaryClient connect(
             ClientRuntime runtime, Verifier verifier, int member, Signer clientKey, Predicate<NodeId> dialed) {
-        var client = new GranaryClient(
-                runtime.host(verifier.genesis(), clientKey, dialed, host -> new ClientMachine(verifier, member, clientKey, host)));
+        var client = new GranaryClient(runtime.host(
+                verifier.genesis(), clientKey, dialed, host -> new ClientMachine(verifier, member, clientKey, host)));
         var _ = client.hosted.ended().whenComplete((_, _) -> client.endings.forEach(client::end));
         return client;
     }
@@ -73,7 +72,9 @@ public final class GranaryClient implements AutoCloseable {
     /** The disperser and the two executors that a member would ask first: all it needs while nothing is wrong. */
     public static Set<NodeId> firstChoices(Genesis genesis, int member) {
         var nodes = new TreeSet<>(ExecutorChoice.order(genesis, member).subList(0, 2));
-        nodes.addAll(genesis.disperserOf(member).map(List::of).orElse(genesis.storage().nodes()));
+        nodes.addAll(genesis.disperserOf(member)
+                .map(List::of)
+                .orElse(genesis.storage().nodes()));
         return nodes;
     }
 

@@ -1,22 +1,21 @@
 package granary.client;
 
 import granary.client.Pending.Caller;
-
-import java.util.ArrayList;
-import granary.protocol.port.Clock;
-import granary.protocol.verify.Fault;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import granary.protocol.genesis.NodeId;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import granary.protocol.genesis.Timing;
+import granary.protocol.port.Clock;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
+import granary.protocol.verify.Fault;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every transaction that has no answer yet. It packs them into parcels, lets a window of those out at a time, and keeps the
@@ -119,7 +118,9 @@ final class Outbox implements Docket<Pending> {
     @Override
     public void send() {
         for (Map.Entry<Long, Parcel> next = parcels.ceilingEntry(nextToLaunch);
-                next != null && !window.isFull() && !(lingering && next.getValue().equals(filling));
+                next != null
+                        && !window.isFull()
+                        && !(lingering && next.getValue().equals(filling));
                 next = parcels.ceilingEntry(nextToLaunch)) {
             launch(next.getValue());
         }

@@ -1,10 +1,10 @@
 package granary.client;
 
-import java.util.ArrayList;
 import granary.protocol.message.ClientMessage;
-import java.util.List;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Transactions that are submitted, watched and timed together, so that messages and timers are few. */
 final class Parcel {
@@ -55,7 +55,11 @@ final class Parcel {
     }
 
     TransactionKey firstOpenKey() {
-        return contents.stream().filter(Pending::isOpen).findFirst().orElseThrow().key();
+        return contents.stream()
+                .filter(Pending::isOpen)
+                .findFirst()
+                .orElseThrow()
+                .key();
     }
 
     int openCount() {

@@ -11,7 +11,6 @@ final class Patience {
     private final long coldMillis;
     private long mean = -1;
     private long deviation;
-    private long least;
 
     Patience(long minMillis, long coldMillis) {
         this.minMillis = minMillis;
@@ -20,7 +19,6 @@ final class Patience {
 
     void observe(long tookMillis) {
         long sample = SCALE * Math.min(tookMillis, MAX_MILLIS);
-        least = mean < 0 ? sample : Math.min(sample, least + (sample - least) / 8);
         if (mean < 0) {
             mean = sample;
             deviation = sample / 2;
@@ -32,11 +30,6 @@ final class Patience {
 
     long usualMillis() {
         return Math.max(0, mean / SCALE);
-    }
-
-    /** How long it takes at best, lately. A slow ledger raises this, but a stall does not outlast the first quick sample. */
-    long leastMillis() {
-        return least / SCALE;
     }
 
     long millis() {

@@ -1,20 +1,19 @@
 package granary.client;
 
-import java.util.function.BiConsumer;
-
 import granary.protocol.codec.Bytes;
-import granary.protocol.message.ClientMessage;
+import granary.protocol.crypto.Signer;
 import granary.protocol.dispersal.Disperser;
-import granary.protocol.verify.Fault;
-import granary.protocol.port.Host;
-import java.util.List;
+import granary.protocol.dispersal.Submission;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
-import java.util.Optional;
+import granary.protocol.message.ClientMessage;
 import granary.protocol.message.StorageMessage.PiecesWanted;
-import granary.protocol.crypto.Signer;
-import granary.protocol.dispersal.Submission;
+import granary.protocol.port.Host;
+import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /**
  * Gets parcels into batches. A parcel goes to the member's disperser while that shortcut is in use. If its receipts are then

@@ -1,12 +1,12 @@
 package granary.client;
 
-import java.util.ArrayList;
-import granary.protocol.message.ClientMessage;
-import granary.protocol.port.Host;
-import java.util.List;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
+import granary.protocol.message.ClientMessage;
+import granary.protocol.port.Host;
 import granary.protocol.transaction.TransactionKey;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Asks executors what became of parcels. A parcel is watched at one executor. While it is late, a quorum, of which one is
@@ -62,7 +62,9 @@ final class Watching {
     /** The first executor's answers may be just behind the sample's, so it is given one delay. */
     void widenIfHidden(Parcel parcel) {
         Progress progress = parcel.watching;
-        if (parcel.late && !progress.widened && host.clock().steadyMillis() - delayMillis >= progress.firstSavedMillis) {
+        if (parcel.late
+                && !progress.widened
+                && host.clock().steadyMillis() - delayMillis >= progress.firstSavedMillis) {
             progress.widened = true;
             host.monitor().count("client.watches_widened", 1);
             watch(parcel, executors.first(executors.quorum()));
@@ -72,7 +74,8 @@ final class Watching {
     /** Whoever completes a late parcel is asked first from now on. */
     void saved(Parcel parcel, NodeId executor) {
         Progress progress = parcel.watching;
-        progress.firstSavedMillis = Math.min(progress.firstSavedMillis, host.clock().steadyMillis());
+        progress.firstSavedMillis =
+                Math.min(progress.firstSavedMillis, host.clock().steadyMillis());
         if (parcel.late && parcel.openCount() == 1) {
             executors.prefer(executor);
         }

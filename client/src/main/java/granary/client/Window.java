@@ -4,8 +4,8 @@ import granary.protocol.batch.BatchBytes;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockBudget;
-import granary.protocol.port.Clock;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.port.Clock;
 import granary.protocol.transaction.Transaction;
 
 /**

@@ -1,7 +1,6 @@
 package granary.ordering;
 
 import granary.protocol.chain.Block;
-
 import granary.protocol.chain.Segment;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.genesis.NodeId;

@@ -48,7 +48,7 @@ public record EvidenceFile(Evidence evidence) {
 
     /** The name of the member that runs the accused node. */
     public String owner(Genesis genesis) {
-        return genesis.members().get(genesis.seat(evidence.accused()).member()).name();
+        return genesis.ownerOf(evidence.accused()).name();
     }
 
     public String toJson(Genesis genesis) {

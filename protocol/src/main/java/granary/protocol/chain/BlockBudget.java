@@ -47,9 +47,10 @@ public final class BlockBudget {
     /** The most that the blocks of any period so long can weigh together. */
     public static long maxWeightWithin(Capacity capacity, long millis) {
         long depths = SPARE_DEPTH
-                + 1000 * capacity.reservations().stream()
-                        .mapToLong(BlockBudget::depthOf)
-                        .sum();
+                + 1000
+                        * capacity.reservations().stream()
+                                .mapToLong(BlockBudget::depthOf)
+                                .sum();
         return Math.ceilDiv(capacity.perSecond() * millis + depths, 1000);
     }
 
