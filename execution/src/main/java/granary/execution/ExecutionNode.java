@@ -18,6 +18,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.OpeningAccounts;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Principal;
 import granary.protocol.locker.EvidenceLocker;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ClientMessage;
@@ -56,7 +57,6 @@ public final class ExecutionNode implements NodeMachine {
     private final Replica.Surroundings surroundings;
     private final Reports reports;
     private final EarlyWatches earlyWatches;
-    private final Capacities capacities;
 
     /** Null while a ledger is being loaded, and once the node has halted. */
     private @Nullable Replica replica;
@@ -79,10 +79,9 @@ public final class ExecutionNode implements NodeMachine {
         attestor = new Attestor(identity, host, locker, events);
         learner = new Learner(identity, host, archive, index, tuning.snapshots(), events);
         operators = new OperatorDesk(genesis, host, archive, locker);
-        capacities = new Capacities(identity, host, tuning.appetite());
-        surroundings = new Replica.Surroundings(
-                identity, host, tuning, capacities, archive, index, follower, supply, attestor);
         reports = new Reports(genesis, host);
+        surroundings =
+                new Replica.Surroundings(identity, host, tuning, reports, archive, index, follower, supply, attestor);
         earlyWatches = new EarlyWatches(genesis);
     }
 
@@ -90,7 +89,6 @@ public final class ExecutionNode implements NodeMachine {
     public void start() {
         follower.hold();
         follower.start();
-        capacities.start();
         load();
         host.clock().every(TICK_MILLIS, () -> withReplica(this::tick));
     }
@@ -108,10 +106,8 @@ public final class ExecutionNode implements NodeMachine {
 
     @Override
     public void connected(Peer peer) {
-        if (peer instanceof NodeId node && node.layer() != Layer.EXECUTION) {
-            withReplica(current -> reports.greet(node, current.reportedHeight()));
-        } else if (peer instanceof NodeId executor) {
-            capacities.greet(executor);
+        if (peer instanceof NodeId node && node.layer() == Layer.ORDERING) {
+            withReplica(current -> reports.greet(node, current.height()));
         }
     }
 
@@ -185,7 +181,6 @@ public final class ExecutionNode implements NodeMachine {
             case ExecutionMessage.AttestationRequest(long height) -> attestor.resend(peer, height);
             case ExecutionMessage.ChunkRequest request ->
                 withReplica(current -> current.teacher().receive(peer, request));
-            case ExecutionMessage.Capacity capacity -> capacities.heard(peer, capacity);
             case ExecutionMessage.Chunk chunk -> learner.receive(peer, chunk);
             default -> host.monitor().blame(peer, Fault.UNEXPECTED_MESSAGE);
         }
@@ -193,9 +188,9 @@ public final class ExecutionNode implements NodeMachine {
 
     private void fromStorage(NodeId peer, Message message) {
         switch (message) {
-            case StorageMessage.Available(var certificate) -> {
+            case StorageMessage.Forwarded forwarded -> {
                 if (replica != null && replica.isAtTip()) {
-                    supply.announce(peer, certificate);
+                    supply.receive(peer, forwarded);
                 }
             }
             case StorageMessage.Pieces pieces -> supply.receive(peer, pieces);
@@ -212,7 +207,7 @@ public final class ExecutionNode implements NodeMachine {
     }
 
     private void tick(Replica current) {
-        reports.tick(current.reportedHeight());
+        reports.tick(current.height());
         attestor.tick();
         learner.tick();
         withReplica(survivor -> survivor.tick(learner.wantsReplayPaused()));
@@ -265,7 +260,7 @@ public final class ExecutionNode implements NodeMachine {
         }
 
         @Override
-        public void foundVoidBatch(NodeId disperser) {
+        public void foundVoidBatch(Principal disperser) {
             if (replica != null && replica.isAtTip()) {
                 reports.voided(disperser);
             }

@@ -3,7 +3,6 @@ package granary.execution;
 import granary.execution.archive.Checkpointer;
 import granary.execution.catchup.Learner;
 import granary.execution.index.Indexing;
-import granary.protocol.genesis.Genesis;
 
 /**
  * Sizes and periods that each executor may choose for itself. None of them affects an outcome.
@@ -18,41 +17,15 @@ public record ExecutionTuning(
         int tipLagBlocks,
         Checkpointer.Period checkpoints,
         Learner.Limits snapshots,
-        Appetite.Limits appetite,
         Indexing indexing) {
     public static final ExecutionTuning STANDARD = new ExecutionTuning(
-            4096,
-            256,
-            128,
-            new Checkpointer.Period(64, 180_000),
-            new Learner.Limits(512, 15_000),
-            Appetite.Limits.STANDARD,
-            Indexing.KEEP);
+            4096, 256, 128, new Checkpointer.Period(64, 180_000), new Learner.Limits(512, 15_000), Indexing.KEEP);
 
     /** So small that a simulated minute meets slices, checkpoints, the disk and snapshots. */
-    public static final ExecutionTuning BRISK = new ExecutionTuning(
-            3,
-            4,
-            16,
-            new Checkpointer.Period(5, 50),
-            new Learner.Limits(20, 4000),
-            Appetite.Limits.STANDARD,
-            Indexing.KEEP);
-
-    /** The standard tuning, with as much appetite as a heap of this size can bear. */
-    public static ExecutionTuning forHeap(long heapBytes, Genesis genesis, Indexing indexing) {
-        return new ExecutionTuning(
-                STANDARD.sliceTransactions,
-                STANDARD.recentBlocks,
-                STANDARD.tipLagBlocks,
-                STANDARD.checkpoints,
-                STANDARD.snapshots,
-                Appetite.Limits.forHeap(heapBytes, genesis.accounts().count(), genesis.timing()),
-                indexing);
-    }
+    public static final ExecutionTuning BRISK =
+            new ExecutionTuning(3, 4, 16, new Checkpointer.Period(5, 50), new Learner.Limits(20, 4000), Indexing.KEEP);
 
     public ExecutionTuning with(Indexing other) {
-        return new ExecutionTuning(
-                sliceTransactions, recentBlocks, tipLagBlocks, checkpoints, snapshots, appetite, other);
+        return new ExecutionTuning(sliceTransactions, recentBlocks, tipLagBlocks, checkpoints, snapshots, other);
     }
 }

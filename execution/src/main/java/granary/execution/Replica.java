@@ -34,7 +34,7 @@ final class Replica {
             Identity identity,
             Host host,
             ExecutionTuning tuning,
-            Capacities capacities,
+            Reports reports,
             Archive archive,
             EntryIndex index,
             ChainFollower follower,
@@ -51,7 +51,6 @@ final class Replica {
     private final IndexDesk indexDesk;
     private final Teacher teacher;
     private final Standing standing;
-    private final Appetite appetite;
     private Register register;
     private @Nullable Running running;
     private int unwrittenBlocks;
@@ -70,16 +69,10 @@ final class Replica {
         indexDesk = new IndexDesk(node.identity.genesis(), host, node.index, ledger);
         teacher = new Teacher(node.identity.genesis(), host, node.archive, node.index, ledger);
         standing = new Standing(node.follower, node.tuning.tipLagBlocks());
-        appetite = new Appetite(node.capacities::limits);
     }
 
     long height() {
         return ledger.head().height();
-    }
-
-    /** What back-pressure goes by. Idle blocks still come while it holds batches back, and those empty the window. */
-    long reportedHeight() {
-        return appetite.isSated() ? 0 : height();
     }
 
     boolean isAtTip() {
@@ -110,7 +103,9 @@ final class Replica {
         updateStanding();
         host.monitor().gauge("lag_blocks", Math.max(0, node.follower.tip().height() - height()));
         host.monitor().gauge("head_time_millis", ledger.head().timeMillis());
-        node.capacities.makeRoomFor(register);
+        host.monitor().gauge("window_ids", ledger.window().size());
+        host.monitor().gauge("register_records", register.size());
+        host.monitor().gauge("register_bytes", register.heapBytes());
         clients.tick();
         indexDesk.tick();
         teacher.tick();
@@ -150,8 +145,7 @@ final class Replica {
         if (paused || unwrittenBlocks >= MAX_UNWRITTEN_BLOCKS || checkpointer.isOverdue() || node.index.isBackedUp()) {
             return null;
         }
-        // While catching up, what is owed was long since paid in real time.
-        ReadyBlock block = node.supply.poll(standing.isAtTip() ? appetite.holdMillis() : 0);
+        ReadyBlock block = node.supply.poll();
         if (!node.supply.isFull()) {
             node.follower.resume();
         }
@@ -173,10 +167,7 @@ final class Replica {
         updateStanding();
         clients.ran(block, source.finalization() != null);
         teacher.ran(block, replacedBytes);
-        appetite.ran(
-                block.head().timeMillis(),
-                block.record().results(),
-                ledger.window().size());
+        node.reports.ran(block.height(), source.weight());
         checkpointer.ran(block, source.finalization(), replacedBytes);
         host.monitor().count("results", block.record().results());
         if (!source.batches().isEmpty()) {

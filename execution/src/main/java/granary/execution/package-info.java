@@ -18,14 +18,14 @@
  * <h2>Whom it distrusts</h2>
  *
  * <ul>
- *   <li><b>Ordering:</b> it checks the finalization, the hash chain, and every availability certificate again, against
- *       the block's time too. A batch that fails is skipped with an alarm, never waited for.
+ *   <li><b>Ordering:</b> it checks the finalization, the hash chain, and each block's availability certificate again,
+ *       against the block's time too. A batch that fails is skipped with an alarm, never waited for.
  *   <li><b>Storage:</b> it checks each piece, the re-encoding, and every transaction's signature. A batch that fails is
  *       void: it runs as empty, and is kept as evidence.
  *   <li><b>Other executors:</b> it takes a snapshot and old results only under a seal. It never adopts their root in
  *       place of its own, and never waits for them.
- *   <li><b>Clients:</b> what they can make it hold or do is bounded for each member, and the id window for all together
- *       ({@code Appetite}), at a pace that all but f of the executors have the memory for ({@code Capacities}).
+ *   <li><b>Clients:</b> what they can make it hold or do is bounded for each member. The id window is bounded
+ *       by the chain's own budget, and {@code HeapRequirement} turns that into the heap that a node needs.
  *   <li><b>Itself:</b> when a quorum signs another root, it halts.
  * </ul>
  *

@@ -90,7 +90,7 @@ public final class Attestor {
             Tally tally = tallies.computeIfAbsent(itsHeight, _ -> new Tally());
             Signed<Attestation> first = tally.wordOf(sender.index());
             if (first != null && first.statement().conflictsWith(word.statement())) {
-                accuse(new Evidence.ConflictingRoots(first, word), Fault.EQUIVOCATION);
+                accuse(sender, new Evidence.ConflictingRoots(first, word), Fault.EQUIVOCATION);
             }
             if (!tally.checked.containsKey(sender.index())) {
                 tally.unchecked.put(sender.index(), word);
@@ -185,13 +185,15 @@ public final class Attestor {
         tally.checked.forEach((signer, word) -> {
             if (!word.value().statement().equals(truth) && !tally.accused.get(signer)) {
                 tally.accused.set(signer);
-                accuse(new Evidence.FalseRoot(word.value(), truth, witnesses), Fault.FALSE_ROOT);
+                accuse(
+                        NodeId.execution(signer),
+                        new Evidence.FalseRoot(word.value(), truth, witnesses),
+                        Fault.FALSE_ROOT);
             }
         });
     }
 
-    private void accuse(Evidence evidence, Fault fault) {
-        NodeId accused = evidence.accused();
+    private void accuse(NodeId accused, Evidence evidence, Fault fault) {
         if (locker.has(accused, evidence.getClass())) {
             host.monitor().blame(accused, fault);
         } else if (identity.verifier().evidence(evidence) instanceof Verified<Evidence> verified) {

@@ -4,14 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import granary.execution.ledger.Instructions;
 import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.Segment;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Principal;
 import granary.protocol.locker.EvidenceLocker;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayDeque;
@@ -26,10 +30,12 @@ import org.slf4j.LoggerFactory;
 public final class BlockSupply {
     private static final Logger LOG = LoggerFactory.getLogger(BlockSupply.class);
 
-    /** No further block is started while this much is being fetched or waiting to run. */
-    private static final long MAX_STARTED_BYTES = 32 << 20;
+    /** No further block is started while this much is being fetched or waiting to run. It is at most 24 MiB. */
+    private static final int MAX_STARTED_WEIGHT = 3 * Block.MAX_WEIGHT;
 
-    private static final int MAX_STARTED_BATCHES = 128;
+    /** Each may have a request out at every storage node. */
+    private static final int MAX_STARTED_BATCHES = 256;
+
     private static final int MAX_STARTED_BLOCKS = 128;
     private static final int MAX_WAITING_BLOCKS = 128;
 
@@ -38,34 +44,37 @@ public final class BlockSupply {
         /** A {@link #poll} is worth trying again. */
         void batchChecked();
 
-        void foundVoidBatch(NodeId disperser);
+        void foundVoidBatch(Principal disperser);
     }
 
     private record Waiting(Block block, @Nullable VoteCertificate finalization, long arrivedMillis) {}
 
-    private record Started(Waiting source, List<Delivery> deliveries) {
-        long bytes() {
-            return deliveries.stream()
-                    .mapToLong(delivery -> delivery.certificate.header().length())
-                    .sum();
+    private static final class Started {
+        final Waiting source;
+
+        /** Null while the block's certificate is being checked. */
+        @Nullable
+        List<Delivery> deliveries;
+
+        Started(Waiting source) {
+            this.source = source;
         }
     }
 
+    private final Verifier verifier;
     private final Host host;
     private final Listener listener;
-    private final Courier courier;
-    private final Announcements announcements;
+    private final BatchFetcher batches;
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private final Deque<Started> started = new ArrayDeque<>();
-    private long startedBytes;
+    private int startedWeight;
     private int startedBatches;
-    private long latestMillis;
 
     public BlockSupply(Verifier verifier, Host host, EvidenceLocker locker, Listener listener) {
+        this.verifier = verifier;
         this.host = host;
         this.listener = listener;
-        courier = new Courier(verifier, host, locker, this::onDelivered, listener::foundVoidBatch);
-        announcements = new Announcements(verifier.genesis(), courier);
+        batches = new BatchFetcher(verifier, host, locker, listener);
     }
 
     public void add(Verified<Segment> verified) {
@@ -78,37 +87,32 @@ public final class BlockSupply {
     }
 
     /** Ignored while ordered batches are waiting for room. */
-    public void announce(NodeId disperser, AvailabilityCertificate certificate) {
+    public void receive(NodeId holder, StorageMessage.Forwarded forwarded) {
         if (waiting.isEmpty()) {
-            announcements.add(disperser, certificate, latestMillis);
+            batches.receive(holder, forwarded);
         }
     }
 
-    public void receive(NodeId sender, StorageMessage.Pieces pieces) {
-        courier.receive(sender, pieces);
+    public void receive(NodeId holder, StorageMessage.Pieces pieces) {
+        batches.receive(holder, pieces);
     }
 
-    /** The next block, once all its batches have a verdict and it has been here for that long. */
-    public @Nullable ReadyBlock poll(long holdMillis) {
+    /** The next block, once all its batches have a verdict. */
+    public @Nullable ReadyBlock poll() {
         Started next = started.peek();
-        if (next == null
-                || host.clock().steadyMillis() - next.source.arrivedMillis < holdMillis
-                || next.deliveries.stream().anyMatch(delivery -> delivery.transactions == null)) {
+        List<Delivery> deliveries = next == null ? null : next.deliveries;
+        if (deliveries == null || deliveries.stream().anyMatch(delivery -> delivery.transactions == null)) {
             return null;
         }
-        started.remove();
-        startedBytes -= next.bytes();
-        startedBatches -= next.deliveries.size();
+        Waiting source = started.remove().source;
+        startedWeight -= source.block.weight();
+        startedBatches -= source.block.certificate().batches().size();
         startMore();
-        Waiting source = next.source;
-        var batches = new ArrayList<Instructions>();
-        for (Delivery delivery : next.deliveries) {
-            if (delivery.fault != null) {
-                alarm(source.block, delivery.fault.explanation());
-            }
-            batches.add(requireNonNull(delivery.transactions));
-        }
-        return new ReadyBlock(source.block.header(), source.finalization, batches, source.arrivedMillis);
+        List<Instructions> transactions = deliveries.stream()
+                .map(delivery -> requireNonNull(delivery.transactions))
+                .toList();
+        return new ReadyBlock(
+                source.block.header(), source.finalization, transactions, source.block.weight(), source.arrivedMillis);
     }
 
     /** Whether the caller should stop adding blocks for now. */
@@ -117,47 +121,54 @@ public final class BlockSupply {
     }
 
     public void clear() {
-        started.forEach(block -> block.deliveries.forEach(courier::abandon));
+        batches.abandonAll();
         started.clear();
         waiting.clear();
-        startedBytes = 0;
+        startedWeight = 0;
         startedBatches = 0;
-        announcements.forgetExpiredAt(Long.MAX_VALUE);
     }
 
     private void startMore() {
         while (!waiting.isEmpty()
-                && startedBytes < MAX_STARTED_BYTES
+                && startedWeight < MAX_STARTED_WEIGHT
                 && startedBatches < MAX_STARTED_BATCHES
                 && started.size() < MAX_STARTED_BLOCKS) {
-            Started next = start(waiting.remove());
-            started.add(next);
-            startedBytes += next.bytes();
-            startedBatches += next.deliveries.size();
+            start(new Started(waiting.remove()));
         }
     }
 
-    private Started start(Waiting next) {
-        latestMillis = next.block.header().timeMillis();
-        var deliveries = new ArrayList<Delivery>();
-        for (AvailabilityCertificate certificate : next.block.certificates()) {
-            if (certificate.header().mayBeOrderedAt(latestMillis)) {
-                deliveries.add(announcements.claim(certificate));
+    private void start(Started next) {
+        Block block = next.source.block;
+        started.add(next);
+        startedWeight += block.weight();
+        startedBatches += block.certificate().batches().size();
+        batches.advanceTo(block.header().timeMillis());
+        if (block.isEmpty()) {
+            next.deliveries = List.of();
+            return;
+        }
+        host.workers().run(() -> verifier.storage().certificate(block.certificate()), verdict -> {
+            if (started.contains(next)) {
+                next.deliveries = batches.deliver(certifiedIn(block, verdict));
+                listener.batchChecked();
+            }
+        });
+    }
+
+    private List<CertifiedBatch> certifiedIn(Block block, Verdict<AvailabilityCertificate> verdict) {
+        if (verdict instanceof Rejected<AvailabilityCertificate>(Fault fault)) {
+            block.batches().forEach(_ -> alarm(block, fault.explanation()));
+            return List.of();
+        }
+        var timely = new ArrayList<CertifiedBatch>();
+        for (CertifiedBatch batch : block.certificate().certified()) {
+            if (batch.header().mayBeOrderedAt(block.header().timeMillis())) {
+                timely.add(batch);
             } else {
-                alarm(next.block, "the block's time is outside the batch's life");
+                alarm(block, "the block's time is outside the batch's life");
             }
         }
-        announcements.forgetExpiredAt(latestMillis);
-        return new Started(next, deliveries);
-    }
-
-    private void onDelivered(Delivery delivery) {
-        Fault fault = delivery.fault;
-        NodeId announcer = fault == null ? null : announcements.senderOf(delivery);
-        if (fault != null && announcer != null) {
-            host.monitor().blame(announcer, fault);
-        }
-        listener.batchChecked();
+        return timely;
     }
 
     /** Nobody promised to keep such a batch, so waiting for it could be for ever. Every executor skips it alike. */

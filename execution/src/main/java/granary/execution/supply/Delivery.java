@@ -1,28 +1,25 @@
 package granary.execution.supply;
 
 import granary.execution.ledger.Instructions;
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.crypto.Hash;
-import granary.protocol.verify.Fault;
 import org.jspecify.annotations.Nullable;
 
-/** One certificate on its way to becoming transactions. */
+/** One batch on its way to becoming transactions. Blocks that name the same batch share its delivery. */
 final class Delivery {
-    final AvailabilityCertificate certificate;
     final Hash batch;
 
-    /** Null until the verdict. Empty if the certificate is invalid or the batch void. */
+    /** Null until a finalized block with a valid certificate names the batch. */
+    @Nullable
+    CertifiedBatch certified;
+
+    long orderedMillis;
+
+    /** Null until the verdict, and empty if the batch is void. */
     @Nullable
     Instructions transactions;
 
-    /** What was wrong with the certificate itself. */
-    @Nullable
-    Fault fault;
-
-    boolean abandoned;
-
-    Delivery(AvailabilityCertificate certificate) {
-        this.certificate = certificate;
-        this.batch = certificate.batch();
+    Delivery(Hash batch) {
+        this.batch = batch;
     }
 }

@@ -57,7 +57,7 @@ public final class ProductionNode {
             case STORAGE -> (host, disk) -> new StorageNode(identity, host, disk);
             case EXECUTION -> {
                 OpeningAccounts accounts = GenesisFile.readAccounts(identity.genesis(), files.genesisFile());
-                var tuning = ExecutionTuning.forHeap(Runtime.getRuntime().maxMemory(), identity.genesis(), indexing);
+                var tuning = ExecutionTuning.STANDARD.with(indexing);
                 yield (host, disk) -> new ExecutionNode(identity, host, disk, accounts, tuning);
             }
         };

@@ -33,6 +33,7 @@ enum Admission {
     private static boolean carriesTransactions(Message message) {
         return message instanceof ClientMessage.Submit
                 || message instanceof StorageMessage.Store
+                || message instanceof StorageMessage.Forwarded
                 || message instanceof StorageMessage.Pieces
                 || message instanceof OperatorMessage.EvidenceItem;
     }

@@ -1,0 +1,165 @@
+package granary.execution.supply;
+
+import granary.execution.ledger.Instructions;
+import granary.execution.supply.BatchChecker.Checked;
+import granary.execution.supply.BatchChecker.Misforwarded;
+import granary.execution.supply.BatchChecker.Ordered;
+import granary.execution.supply.BatchChecker.Sound;
+import granary.execution.supply.BatchChecker.Unordered;
+import granary.execution.supply.BatchChecker.Voided;
+import granary.protocol.batch.Piece;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.CertifiedBatch;
+import granary.protocol.crypto.Hash;
+import granary.protocol.follow.PieceFetcher;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Principal;
+import granary.protocol.locker.EvidenceLocker;
+import granary.protocol.message.StorageMessage.Forwarded;
+import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.Store;
+import granary.protocol.port.Host;
+import granary.protocol.verify.Verifier;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+
+/**
+ * Turns certified batches into transactions, and believes no storage node. Most batches are checked before their block
+ * comes, from the plain pieces that holders forward. Whatever is lacking when the block comes is fetched.
+ */
+final class BatchFetcher {
+    private final Host host;
+    private final EvidenceLocker locker;
+    private final BlockSupply.Listener listener;
+    private final PieceFetcher fetcher;
+    private final ForwardedPieces forwarded;
+    private final HeadStart headStart;
+    private final BatchChecker checker;
+
+    /** The ordered batches that have no verdict yet. */
+    private final Map<Hash, Delivery> awaited = new LinkedHashMap<>();
+
+    BatchFetcher(Verifier verifier, Host host, EvidenceLocker locker, BlockSupply.Listener listener) {
+        this.host = host;
+        this.locker = locker;
+        this.listener = listener;
+        fetcher = new PieceFetcher(verifier, host);
+        forwarded = new ForwardedPieces(verifier.batches().code());
+        headStart = new HeadStart(verifier.genesis(), host.clock());
+        checker = new BatchChecker(verifier, host.workers(), this::onChecked);
+    }
+
+    /** The caller has checked the certificate that these batches come from. */
+    List<Delivery> deliver(List<CertifiedBatch> batches) {
+        List<Delivery> deliveries = batches.stream().map(this::deliver).toList();
+        checker.dispatch();
+        return deliveries;
+    }
+
+    void advanceTo(long blockMillis) {
+        headStart.advanceTo(blockMillis, checker::withdraw);
+        host.monitor().gauge("early_piece_bytes", forwarded.bytes());
+        host.monitor().gauge("unordered_weight", headStart.weight());
+    }
+
+    void abandonAll() {
+        awaited.keySet().forEach(fetcher::cancel);
+        awaited.clear();
+        checker.forgetOrdered();
+    }
+
+    void receive(NodeId holder, Pieces answer) {
+        fetcher.receive(holder, answer);
+        checker.dispatch();
+    }
+
+    void receive(NodeId holder, Forwarded message) {
+        if (headStart.listensTo(holder)) {
+            message.pieces().forEach(store -> keep(holder, store));
+            checker.dispatch();
+        }
+    }
+
+    private void keep(NodeId holder, Store store) {
+        BatchHeader header = store.signedHeader().header();
+        Hash batch = header.id();
+        if (awaited.containsKey(batch)) {
+            fetcher.receive(holder, new Pieces(batch, List.of(store.piece())));
+        } else if (headStart.wants(batch, header) && forwarded.keep(holder, batch, store)) {
+            Delivery delivery = headStart.admit(batch, header);
+            if (delivery != null) {
+                checker.add(new Unordered(delivery, store.signedHeader(), holder, forwarded.take(batch)));
+            }
+        }
+    }
+
+    private Delivery deliver(CertifiedBatch certified) {
+        Hash batch = certified.id();
+        Delivery shared = awaited.get(batch);
+        if (shared != null) {
+            return shared;
+        }
+        Delivery early = headStart.claim(batch, certified.header());
+        Delivery delivery = early == null ? new Delivery(batch) : early;
+        delivery.certified = certified;
+        if (delivery.transactions == null) {
+            delivery.orderedMillis = host.clock().steadyMillis();
+            awaited.put(batch, delivery);
+            Unordered unbegun = checker.withdraw(batch);
+            if (unbegun != null) {
+                fetch(delivery, certified, unbegun.pieces());
+            } else if (early == null) {
+                fetch(delivery, certified, forwarded.take(batch));
+            }
+        }
+        return delivery;
+    }
+
+    private void fetch(Delivery delivery, CertifiedBatch certified, SortedMap<NodeId, Piece> atHand) {
+        host.monitor().count("batches_without_head_start", 1);
+        fetcher.fetch(
+                certified, atHand, pieces -> checker.add(new Ordered(delivery, certified.signedHeader(), pieces)));
+    }
+
+    private void onChecked(List<Checked> verdicts) {
+        for (Checked checked : verdicts) {
+            switch (checked) {
+                case Sound sound -> complete(sound.delivery(), sound.transactions());
+                case Voided voided -> onVoid(voided);
+                case Misforwarded misforwarded -> onMisforwarded(misforwarded);
+            }
+        }
+        listener.batchChecked();
+    }
+
+    private void onVoid(Voided voided) {
+        Principal accused = voided.evidence().value().accused();
+        host.monitor().count("void_batches", 1);
+        host.monitor().blame(accused.asPeer(), voided.fault());
+        locker.keep(voided.evidence());
+        listener.foundVoidBatch(accused);
+        complete(voided.delivery(), Instructions.NONE);
+    }
+
+    private void onMisforwarded(Misforwarded result) {
+        result.liars().forEach((holder, fault) -> {
+            host.monitor().blame(holder, fault);
+            headStart.ignore(holder);
+        });
+        Delivery delivery = result.delivery();
+        if (delivery.certified == null) {
+            headStart.release(delivery);
+        } else if (delivery.equals(awaited.get(delivery.batch))) {
+            fetch(delivery, delivery.certified, result.pieces());
+        }
+    }
+
+    private void complete(Delivery delivery, Instructions transactions) {
+        delivery.transactions = transactions;
+        if (awaited.remove(delivery.batch, delivery)) {
+            host.monitor().time("fetch_and_check", host.clock().steadyMillis() - delivery.orderedMillis);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package granary.execution.supply;
+
+import granary.protocol.batch.BatchCode;
+import granary.protocol.batch.Piece;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.StorageMessage.Store;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The plain pieces that holders sent unasked, before their batch was ordered. No hash or signature here has been checked.
+ * Each holder has its own places and its oldest piece makes room, so a liar can push out only its own.
+ */
+final class ForwardedPieces {
+    static final int MAX_PIECES_EACH = 256;
+    static final int MAX_BYTES_EACH = 1 << 20;
+
+    /** Longer than any true path, so that a path cannot take the memory that its piece does not. */
+    private static final int MAX_PATH_HASHES = 8;
+
+    private static final class Share {
+        final LinkedHashMap<Hash, Piece> oldestFirst = new LinkedHashMap<>();
+        int bytes;
+    }
+
+    private final BatchCode code;
+    private final Map<NodeId, Share> shares = new HashMap<>();
+    private final Map<Hash, SortedMap<NodeId, Piece>> byBatch = new HashMap<>();
+    private long bytes;
+
+    ForwardedPieces(BatchCode code) {
+        this.code = code;
+    }
+
+    /** Keeps the piece if it is a plain one and this holder's own. Returns whether it was the last that its batch lacked. */
+    boolean keep(NodeId holder, Hash batch, Store store) {
+        Piece piece = store.piece();
+        if (piece.index() != code.pieceOf(holder.index(), batch)
+                || piece.index() >= code.piecesNeeded()
+                || piece.data().length()
+                        != code.pieceLength(store.signedHeader().header())
+                || piece.path().siblings().size() > MAX_PATH_HASHES) {
+            return false;
+        }
+        Share share = shares.computeIfAbsent(holder, _ -> new Share());
+        if (share.oldestFirst.containsKey(batch)) {
+            return false;
+        }
+        while (!share.oldestFirst.isEmpty()
+                && (share.oldestFirst.size() >= MAX_PIECES_EACH
+                        || share.bytes + piece.data().length() > MAX_BYTES_EACH)) {
+            dropOldest(holder, share);
+        }
+        share.oldestFirst.put(batch, piece);
+        charge(share, piece.data().length());
+        SortedMap<NodeId, Piece> pieces = byBatch.computeIfAbsent(batch, _ -> new TreeMap<>());
+        pieces.put(holder, piece);
+        return pieces.size() == code.piecesNeeded();
+    }
+
+    /** Removes the batch's pieces, and returns them by holder. */
+    SortedMap<NodeId, Piece> take(Hash batch) {
+        SortedMap<NodeId, Piece> pieces = byBatch.remove(batch);
+        if (pieces == null) {
+            return new TreeMap<>();
+        }
+        pieces.forEach((holder, piece) -> {
+            Share share = shares.computeIfAbsent(holder, _ -> new Share());
+            share.oldestFirst.remove(batch);
+            charge(share, -piece.data().length());
+        });
+        return pieces;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    private void dropOldest(NodeId holder, Share share) {
+        Map.Entry<Hash, Piece> oldest = share.oldestFirst.pollFirstEntry();
+        charge(share, -oldest.getValue().data().length());
+        byBatch.computeIfPresent(oldest.getKey(), (_, pieces) -> {
+            pieces.remove(holder);
+            return pieces.isEmpty() ? null : pieces;
+        });
+    }
+
+    private void charge(Share share, int change) {
+        share.bytes += change;
+        bytes += change;
+    }
+}
