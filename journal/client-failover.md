@@ -98,6 +98,6 @@ and another body used the id. It sends that other result too. The client needs b
 under a seal later than the window's end, and `Displaced` from a quorum, of which one is honest and has looked. The first of
 either makes it ask all executors. The body's own receipt, if anybody shows one, ends the matter at once.
 
-`Displaced` is not signed, unlike the absences that prove an expiry. So a third party can check from the receipt that the body
-never settled, but must take the client's word that it had no refusal of its own. `RivalBodiesTest` guards the second row, and
+At first `Displaced` was not signed, so files and the TypeScript client went by the receipt alone, which is the first row.
+That was [a wrong answer](bugs/verifiers.md), and it is now signed as an absence is. `RivalBodiesTest` guards the second row, and
 `AnswersTest.liarsCannotMoveAConflictByShowingTheOtherBodysResult` the first.

@@ -178,3 +178,14 @@ empties the disk, as an operator would, and makes all its old assertions. Seeds,
 In the last two, the stop and the recovery each have the deadline that they used to share.
 `NodeHostTest.damageSetsTheDataAsideAndOnlyTwoCopiesAreKept` made its damage by decoding a short record, and now throws what the
 store throws. Its assertions are unchanged. **Nobody else has checked these five yet.**
+
+## Tests that follow the signed displacement
+
+[The fix](bugs/verifiers.md) changed a message and a rule, so these changed with it. No limit, timing, load or seed did.
+Nobody but their author has yet read these changes.
+
+| Test | Change |
+|---|---|
+| `AnswersTest.liarsCannotMoveAConflictByShowingTheOtherBodysResult`, and its `Stage` | The four liars, and the scripted honest executors, now sign their `Displaced` validly. The assertion is the same |
+| The simulator's `RightAnswers` | It verifies a saved answer's whole proof against the key that was asked, where it verified only the receipt |
+| TypeScript's "is a late conflict only if…" | **The old test was wrong:** it required that a rival's receipt alone be believed. It now requires that this be rejected. Its other two lies now come with a valid displacement, so that they still fail for their own reason |

@@ -18,7 +18,15 @@ import {
   verifyStatement,
 } from '../src/index.ts';
 import { folderFloor } from '../src/node.ts';
-import { absenceReply, NOW_MILLIS, receiptOf, receiptReply, rowReply, transfer } from './sample-ledger.ts';
+import {
+  absenceReply,
+  displacementOf,
+  NOW_MILLIS,
+  receiptOf,
+  receiptReply,
+  rowReply,
+  transfer,
+} from './sample-ledger.ts';
 import { GENESIS, historyVector } from './vectors.ts';
 
 type Scripted = object | Error | Promise<object>;
@@ -57,6 +65,7 @@ describe('an outcome', async () => {
   const payment = await transfer(500n);
   const rival = await transfer(501n, payment.key.id);
   const settled = receiptReply(receiptOf(payment.key, 'settled', 7));
+  const displacement = displacementOf(payment.key, [1, 3]);
   const submitTo = (...replies: Scripted[]) => clientOf(replies).client.submit(payment);
 
   test('is asked for with the same bytes through every failure', async () => {
@@ -101,19 +110,22 @@ describe('an outcome', async () => {
     );
   });
 
-  test("is a late conflict only if a rival used the id, and the id's window has closed", async () => {
+  test("is a late conflict only if a rival used the id, the id's window has closed, and a quorum says so", async () => {
     const byRival = (outcome: 'settled' | 'wrong-key', millis: number) =>
-      submitTo(receiptReply(receiptOf(rival.key, outcome, 7, millis)));
+      submitTo({ ...receiptReply(receiptOf(rival.key, outcome, 7, millis)), displacement });
     const conflict = await byRival('settled', AFTER_THE_WINDOW_MILLIS);
+    const receiptAlone = receiptReply(receiptOf(rival.key, 'settled', 7, AFTER_THE_WINDOW_MILLIS));
 
     assert.equal(conflict.status === 'refused' && conflict.outcome, 'conflict');
     assertUnknownForLie(await byRival('settled', AFTER_THE_WINDOW_MILLIS - 1), 'wrong-subject');
     assertUnknownForLie(await byRival('wrong-key', AFTER_THE_WINDOW_MILLIS), 'wrong-subject');
+    assertUnknownForLie(await submitTo(receiptAlone), 'wrong-subject');
   });
 
   test("is not taken from a stranger's use of the same id", async () => {
     const strangers = receiptOf({ ...rival.key, origin: 3n }, 'settled', 7, AFTER_THE_WINDOW_MILLIS);
     assertUnknownForLie(await submitTo(receiptReply(strangers)), 'wrong-subject');
+    assertUnknownForLie(await submitTo({ ...receiptReply(strangers), displacement }), 'wrong-subject');
   });
 
   test('is expired only if more than a third of the executors sign that of this body', async () => {

@@ -56,6 +56,7 @@ test('what is signed is what is published', () => {
 
   assert.deepEqual(GENESIS.bytesToSign('transactions', hash, KEY.bodyHash), vector('to-sign-transactions'));
   assert.deepEqual(GENESIS.bytesToSign('absence', TransactionKey, KEY), vector('to-sign-absence'));
+  assert.deepEqual(GENESIS.bytesToSign('displacement', TransactionKey, KEY), vector('to-sign-displacement'));
   assert.deepEqual(GENESIS.bytesToSign('attestation', Attestation, seal.attestation), vector('to-sign-attestation'));
   assert.deepEqual(GENESIS.bytesToSign('vote', Vote, seal.vote), vector('to-sign-vote'));
 });

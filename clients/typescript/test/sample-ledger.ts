@@ -72,3 +72,8 @@ export function absenceReply(key: TransactionKey, executors: number[], layer = '
   const signatures = signedBy(layer, executors, GENESIS.bytesToSign('absence', TransactionKey, key));
   return { absence: toBase64(encode(Signatures, signatures)) };
 }
+
+export function displacementOf(key: TransactionKey, executors: number[]): string {
+  const signatures = signedBy('execution', executors, GENESIS.bytesToSign('displacement', TransactionKey, key));
+  return toBase64(encode(Signatures, signatures));
+}

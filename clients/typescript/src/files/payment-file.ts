@@ -6,11 +6,12 @@ import { wellFormed } from '../errors.ts';
 import { formatAmount } from '../ledger/asset.ts';
 import type { Entry } from '../ledger/entry.ts';
 import type { Genesis } from '../ledger/genesis.ts';
+import { isSameKey } from '../ledger/id.ts';
 import type { Account } from '../ledger/records.ts';
 import { AccountProof, checkAccount, subjectOf } from '../proof/account.ts';
 import { checkEntries } from '../proof/feed.ts';
 import { RecordProof } from '../proof/register.ts';
-import { checkSeal } from '../proof/seal.ts';
+import { checkSeal, type Trail } from '../proof/seal.ts';
 import { EntryProof, provenScale } from '../proof/statement.ts';
 import { checkShown, type Finding, find, openFile } from './proof-file.ts';
 
@@ -31,30 +32,34 @@ export function verifyPaymentFile(genesis: Genesis, text: string): Finding<Payme
   return find((trail) => {
     const shown = openFile(genesis, FORMAT, text);
     const bytes = fromHex(textIn(objectIn(shown, 'proof'), 'payment'));
-    const proof = decode(PaymentProof, bytes);
-    const entries = proof.entries.flatMap(({ proven, block, seal }, at) => {
-      checkSeal(genesis, seal, at === 0 ? trail : undefined);
-      return checkEntries(seal, block, [proven]);
-    });
-    const id = entries[0]?.transaction.id;
-    wellFormed(id !== undefined, 'it shows no entry');
-    trail('each entry is in a block of the sealed history');
-
-    const account = checkAccount(genesis, subjectOf(proof.account), proof.account);
-    wellFormed(account !== undefined, 'the account is not shown to exist');
-    const payment = { id, account, scale: provenScale(genesis, account.asset, proof.asset), entries };
-    trail(`account ${account.number} holds ${account.asset}`);
-    entries.forEach((entry, at) => {
-      const belongs = entry.account === account.number && entry.transaction.id === id;
-      wellFormed(belongs, 'an entry is of another account or transaction');
-      wellFormed(entry.sequence > (entries[at - 1]?.sequence ?? -1), 'an entry is repeated, or out of order');
-    });
-    trail('the entries are of that account and this id, and none is repeated');
-
+    const payment = checkPayment(genesis, bytes, trail);
     checkShown(shown, fields(genesis, payment, bytes));
     trail('every field of the file says what the proof shows');
     return payment;
   });
+}
+
+export function checkPayment(genesis: Genesis, bytes: Uint8Array, trail?: Trail): PaymentFile {
+  const proof = decode(PaymentProof, bytes);
+  const entries = proof.entries.flatMap(({ proven, block, seal }, at) => {
+    checkSeal(genesis, seal, at === 0 ? trail : undefined);
+    return checkEntries(seal, block, [proven]);
+  });
+  const key = entries[0]?.transaction;
+  wellFormed(key !== undefined, 'it shows no entry');
+  trail?.('each entry is in a block of the sealed history');
+
+  const account = checkAccount(genesis, subjectOf(proof.account), proof.account);
+  wellFormed(account !== undefined, 'the account is not shown to exist');
+  const scale = provenScale(genesis, account.asset, proof.asset);
+  trail?.(`account ${account.number} holds ${account.asset}`);
+  entries.forEach((entry, at) => {
+    const belongs = entry.account === account.number && isSameKey(entry.transaction, key);
+    wellFormed(belongs, 'an entry is of another account or transaction');
+    wellFormed(entry.sequence > (entries[at - 1]?.sequence ?? -1), 'an entry is repeated, or out of order');
+  });
+  trail?.('the entries are of that account and one transaction, and none is repeated');
+  return { id: key.id, account, scale, entries };
 }
 
 function fields(genesis: Genesis, { id, account, scale, entries }: PaymentFile, proof: Uint8Array): JsonObject {

@@ -5,7 +5,7 @@ import { decode, encode } from '../codec/layout.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { Transaction } from '../ledger/transaction.ts';
 import { checkReceipt, type Outcome, ProvenResult, type Receipt } from '../proof/receipt.ts';
-import { ProvenBlock, Seal } from '../proof/seal.ts';
+import { ProvenBlock, Seal, Signatures } from '../proof/seal.ts';
 import { operationFields } from './operation-fields.ts';
 import { checkShown, type Finding, find, openFile } from './proof-file.ts';
 
@@ -27,10 +27,11 @@ export function verifyReceiptFile(genesis: Genesis, text: string): Finding<Recei
     const shown = openFile(genesis, FORMAT, text);
     const proof = (name: string) => fromHex(textIn(objectIn(shown, 'proof'), name));
     const transaction = Transaction.parse(proof('transaction'));
-    const receipt = {
+    const receipt: Receipt = {
       proven: decode(ProvenResult, proof('result')),
       block: decode(ProvenBlock, proof('block')),
       seal: decode(Seal, proof('seal')),
+      ...('displacement' in objectIn(shown, 'proof') && { displacement: decode(Signatures, proof('displacement')) }),
     };
     const outcome = checkReceipt(genesis, transaction.key, receipt, trail);
     transaction.verify(genesis);
@@ -47,9 +48,10 @@ export function writeReceiptFile(genesis: Genesis, transaction: Transaction, rec
   return `${printJson(fields(genesis, transaction, receipt))}\n`;
 }
 
-function fields(genesis: Genesis, transaction: Transaction, { proven, block, seal }: Receipt): JsonObject {
+function fields(genesis: Genesis, transaction: Transaction, receipt: Receipt): JsonObject {
+  const { proven, block, seal, displacement } = receipt;
   const { key } = transaction;
-  const isOwn = proven.result.key.bodyHash === key.bodyHash;
+  const isOwn = displacement === undefined;
   const outcome = isOwn ? proven.result.outcome : 'conflict';
   return {
     format: FORMAT,
@@ -70,6 +72,7 @@ function fields(genesis: Genesis, transaction: Transaction, { proven, block, sea
       result: toHex(encode(ProvenResult, proven)),
       block: toHex(encode(ProvenBlock, block)),
       seal: toHex(encode(Seal, seal)),
+      ...(displacement && { displacement: toHex(encode(Signatures, displacement)) }),
     },
   };
 }

@@ -42,7 +42,11 @@ export function answerIn(genesis: Genesis, key: TransactionKey, reply: Reply): P
   }
   const proof = proofIn(result);
   if (proof === undefined) return undefined;
-  const receipt = decode(Receipt, proof);
+  const displacement = proofIn(result, 'displacement');
+  const receipt: Receipt = {
+    ...decode(Receipt, proof),
+    ...(displacement && { displacement: decode(Signatures, displacement) }),
+  };
   const outcome = checkReceipt(genesis, key, receipt);
   const saved = { key, height: receipt.block.record.height, position: receipt.proven.position, receipt };
   return outcome === 'settled' ? { status: outcome, ...saved } : { status: 'refused', outcome, ...saved };

@@ -9,7 +9,7 @@ import { wellFormed } from '../errors.ts';
 const VERSION = 1;
 const EPOCH = 0;
 const DAY_MILLIS = 86_400_000;
-const STATEMENT_KINDS = { transactions: 1, vote: 4, attestation: 5, absence: 6, genesis: 7 } as const;
+const STATEMENT_KINDS = { transactions: 1, vote: 4, attestation: 5, absence: 6, genesis: 7, displacement: 9 } as const;
 
 export type StatementKind = keyof typeof STATEMENT_KINDS;
 

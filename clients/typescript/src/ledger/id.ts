@@ -35,3 +35,8 @@ export function windowOf(id: TransactionId, timing: Timing): { opensMillis: numb
 function withDashes(digits: string): string {
   return digits.replace(/^(.{8})(.{4})(.{4})(.{4})/, '$1-$2-$3-$4-');
 }
+
+/** An id is unique only under its origin, and several bodies may claim it. */
+export function isSameKey(one: TransactionKey, other: TransactionKey): boolean {
+  return one.origin === other.origin && one.id === other.id && one.bodyHash === other.bodyHash;
+}

@@ -3,7 +3,7 @@ import { hashOf } from '../crypto/hash.ts';
 import { Path, rootFrom } from '../crypto/merkle.ts';
 import { holds } from '../errors.ts';
 import type { Genesis } from '../ledger/genesis.ts';
-import { TransactionKey, windowOf } from '../ledger/id.ts';
+import { isSameKey, TransactionKey, windowOf } from '../ledger/id.ts';
 import { checkBlock, checkQuorum, checkSeal, ProvenBlock, Seal, type Signatures, type Trail } from './seal.ts';
 
 /** How a transaction ended. Every outcome is final, and all but the first are refusals that changed nothing. */
@@ -40,15 +40,16 @@ export const ProvenResult = struct({ result: Result, position: i32, path: Path }
 
 /** Proof of one result. The seal is of the result's block, or of any later one. */
 export const Receipt = struct({ proven: ProvenResult, block: ProvenBlock, seal: Seal });
-export type Receipt = ValueOf<typeof Receipt>;
 
 /**
- * The outcome that a receipt proves for this very transaction. That is the receipt's own, with one exception: a
- * conflict that came too late to be ordered has no result, and is proven by the receipt of the body that used the id,
- * under a seal past the end of the id's window.
+ * A conflict that was never ordered has no result. Its receipt is that of the rival body that used the id, and has a
+ * `displacement`: the executors' signatures that this body has no result of its own, such as an earlier refusal.
  */
+export type Receipt = ValueOf<typeof Receipt> & { readonly displacement?: Signatures };
+
+/** The outcome that a receipt proves for this very transaction. */
 export function checkReceipt(genesis: Genesis, key: TransactionKey, receipt: Receipt, trail?: Trail): Outcome {
-  const { proven, block, seal } = receipt;
+  const { proven, block, seal, displacement } = receipt;
   checkSeal(genesis, seal, trail);
   checkBlock(seal, block);
   trail?.(`block ${block.record.height} is in the history under that state`);
@@ -57,19 +58,23 @@ export function checkReceipt(genesis: Genesis, key: TransactionKey, receipt: Rec
   trail?.(`the result is at position ${proven.position} of that block`);
 
   const { key: shown, outcome } = proven.result;
-  const isOwn = shown.bodyHash === key.bodyHash;
-  const displaces =
+  const wrongSubject = 'the result is that of another transaction';
+  if (displacement === undefined) {
+    holds(isSameKey(shown, key), 'wrong-subject', wrongSubject);
+    trail?.('it is the result of this very transaction');
+    return outcome;
+  }
+  const isOfRival =
+    shown.origin === key.origin &&
+    shown.id === key.id &&
+    shown.bodyHash !== key.bodyHash &&
     !LEAVE_THE_ID_UNUSED.includes(outcome) &&
     seal.attestation.timeMillis > windowOf(key.id, genesis.timing).closesMillis;
-  holds(
-    shown.origin === key.origin && shown.id === key.id && (isOwn || displaces),
-    'wrong-subject',
-    'the result is that of another transaction',
-  );
-  trail?.(
-    isOwn ? 'it is the result of this very transaction' : 'another transaction used this id, whose window has closed',
-  );
-  return isOwn ? outcome : 'conflict';
+  holds(isOfRival, 'wrong-subject', wrongSubject);
+  trail?.('another transaction used this id, whose window has closed');
+  checkQuorum(genesis.execution, genesis.bytesToSign('displacement', TransactionKey, key), displacement);
+  trail?.(`${displacement.length} executors signed that this transaction has no result of its own`);
+  return 'conflict';
 }
 
 /** Checks that more than a third of the executors, and so an honest one, signed that it never ran and never will. */

@@ -9,6 +9,7 @@ import {
   newTransactionId,
   toBase64,
   toHex,
+  writeReceiptFile,
 } from '../../src/index.ts';
 import { AccountProof } from '../../src/proof/account.ts';
 import { FeedProof } from '../../src/proof/feed.ts';
@@ -16,7 +17,17 @@ import { Receipt } from '../../src/proof/receipt.ts';
 import { Signatures } from '../../src/proof/seal.ts';
 import { StatementProof } from '../../src/proof/statement.ts';
 import { type Fields, type Lie, startLyingProxy, truthAt } from './lying-proxy.ts';
-import { genesis, newClient, outcomeOf, PATIENTLY, payment, settle } from './network.ts';
+import {
+  fileWith,
+  GENESIS_FILE,
+  genesis,
+  granary,
+  newClient,
+  outcomeOf,
+  PATIENTLY,
+  payment,
+  settle,
+} from './network.ts';
 
 const [PAYER, PAYEE] = [200n, 201n];
 const MEMBER = Number(PAYEE) % genesis.members.length;
@@ -153,4 +164,28 @@ test('a statement that drops an entry, or is of a shorter period, is caught', as
     chain: proof.chain.slice(-1),
   });
   await assert.rejects(statementOf(lastMoment), caught('wrong-subject'));
+});
+
+/** Settles a payment whose window is about to close. On a slow machine it may expire, so each try gives it longer. */
+async function paidAtTheLastMoment(leftMillis = 2000): Promise<string> {
+  const id = newTransactionId(Date.now() - genesis.timing.idWindowMillis + leftMillis);
+  const answer = await honest.submit(await payment(PAYER, PAYEE, 1n, id), PATIENTLY);
+  if (answer.status === 'expired') return paidAtTheLastMoment(2 * leftMillis);
+  assert.equal(outcomeOf(answer), 'settled');
+  return id;
+}
+
+test("a conflict that was never ordered needs the executors' signatures, and with them is proven to anybody", async () => {
+  const id = await paidAtTheLastMoment();
+  const rival = await payment(PAYER, PAYEE, 2n, id);
+  // Watching for a body that nobody sends ends only once the ledger has passed the window.
+  const watched = await honest.outcome(rival.key, PATIENTLY);
+  const sent = await honest.submit(rival, PATIENTLY);
+  const stripped = await toldBy((truth) => ({ ...truth, displacement: undefined })).outcome(rival.key, PATIENTLY);
+
+  assert.deepEqual([outcomeOf(watched), outcomeOf(sent)], ['conflict', 'conflict']);
+  assert.ok(stripped.status === 'unknown' && stripped.cause instanceof GatewayLiedError, outcomeOf(stripped));
+  assert.ok(sent.status === 'refused');
+  const file = await fileWith('late-conflict.json', writeReceiptFile(genesis, rival, sent.receipt));
+  assert.match(await granary('verify', file, '--genesis', GENESIS_FILE), /refused:conflict. It was never ordered/);
 });

@@ -281,6 +281,24 @@ class SettlementIT {
         granary.run("receipt --account %d --id %s", payee, idAt(0)).json(ExitCode.UNKNOWN);
     }
 
+    @Test
+    void aPayeesReceiptIsOfOneTransactionThoughAStrangerUsedTheSameId() {
+        long payee = open(USD, "");
+        long payer = funded("", "20");
+        long stranger = funded("", "20");
+        var id = idAt(0);
+        granary.run("transfer --from %d --to %d --amount 1250 --id %s", payer, payee, id)
+                .done();
+        granary.run("transfer --from %d --to %d --amount 1 --id %s", stranger, payee, id)
+                .done();
+
+        granary.run("receipt --account %d --id %s", payee, id).wasBadInput("--origin");
+        assertThat(granary.run("receipt --account %d --id %s --origin %d", payee, id, payer)
+                        .done()
+                        .findValuesAsString("amount"))
+                .containsExactly("12.50");
+    }
+
     /** On a slow machine the hold may lapse before it is placed, so each try gives it longer. */
     private String placeBriefly(String place) {
         for (int seconds = 3; ; seconds *= 2) {

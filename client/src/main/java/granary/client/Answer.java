@@ -2,6 +2,7 @@ package granary.client;
 
 import granary.protocol.crypto.Signatures;
 import granary.protocol.state.Outcome;
+import granary.protocol.state.OutcomeProof;
 import granary.protocol.state.Receipt;
 import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Fault;
@@ -12,9 +13,20 @@ public sealed interface Answer {
 
     /** The transaction has its final outcome, and the client has verified the receipt. */
     sealed interface Saved extends Answer {
-        Receipt receipt();
+        static Saved of(TransactionKey key, OutcomeProof proof) {
+            return proof.outcome() == Outcome.SETTLED ? new Settled(proof.receipt()) : new Refused(key, proof);
+        }
 
-        Outcome outcome();
+        OutcomeProof proof();
+
+        /** The transaction's own receipt, unless {@link OutcomeProof#isOwn} says that it is a rival's. */
+        default Receipt receipt() {
+            return proof().receipt();
+        }
+
+        default Outcome outcome() {
+            return proof().outcome();
+        }
 
         default long height() {
             return receipt().height();
@@ -32,8 +44,8 @@ public sealed interface Answer {
         }
 
         @Override
-        public Outcome outcome() {
-            return Outcome.SETTLED;
+        public OutcomeProof proof() {
+            return OutcomeProof.own(receipt);
         }
 
         @Override
@@ -42,16 +54,11 @@ public sealed interface Answer {
         }
     }
 
-    /**
-     * It changed no balance, and never will.
-     *
-     * @param receipt its own, with one exception: a conflict that came too late to be ordered has no result, and is
-     *     proven by the receipt of the body that used the id, under a seal past the end of the id's window
-     */
-    record Refused(TransactionKey key, Outcome outcome, Receipt receipt) implements Saved {
+    /** It changed no balance, and never will. */
+    record Refused(TransactionKey key, OutcomeProof proof) implements Saved {
         @Override
         public String toString() {
-            return outcome.toString();
+            return outcome().toString();
         }
     }
 

@@ -208,7 +208,7 @@ public final class ClientMachine implements Machine {
         switch (message) {
             case ClientMessage.Outcomes outcomes -> eachJudge(one -> one.outcomes(executor, outcomes));
             case ClientMessage.Absent(var absence) -> eachJudge(one -> one.absent(executor, absence));
-            case ClientMessage.Displaced(var key) -> eachJudge(one -> one.displaced(executor, key));
+            case ClientMessage.Displaced(var displacement) -> eachJudge(one -> one.displaced(executor, displacement));
             case ClientMessage.Reply reply -> reads.reply(executor, reply);
             case ClientMessage.IndexReply reply -> keepers.reply(executor, reply);
             default -> links.caught(executor, Fault.UNEXPECTED_MESSAGE);

@@ -1,17 +1,17 @@
 package granary.client;
 
-import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
+import granary.protocol.genesis.Statement;
 import granary.protocol.genesis.Timing;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ClientMessage.BlockResults;
 import granary.protocol.state.Absence;
-import granary.protocol.state.Outcome;
+import granary.protocol.state.Displacement;
+import granary.protocol.state.OutcomeProof;
 import granary.protocol.state.ProvenResult;
 import granary.protocol.state.Receipt;
 import granary.protocol.state.Seal;
-import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verdict;
@@ -19,6 +19,9 @@ import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Turns what nodes claim about our transactions into answers, once it is proven. Nothing else decides an outcome. */
 final class Judge<I extends Inquiry> {
@@ -69,29 +72,54 @@ final class Judge<I extends Inquiry> {
 
     void absent(NodeId executor, Signed<Absence> absence) {
         I inquiry = docket.find(absence.statement().key());
-        if (absence.signer() != executor.index()) {
-            links.caught(executor, Fault.UNEXPECTED_MESSAGE);
-        } else if (inquiry != null) {
-            checks.run(
+        if (inquiry != null) {
+            collect(
                     executor,
-                    () -> inquiry.isOpen() && !inquiry.hasAbsenceFrom(executor),
-                    () -> verifier.execution().absence(absence),
-                    verdict -> {
-                        switch (verdict) {
-                            case Verified<Signed<Absence>> verified -> count(inquiry, verified);
-                            case Rejected<Signed<Absence>>(Fault fault) -> links.caught(executor, fault);
-                        }
-                    });
+                    absence,
+                    verifier.execution()::absence,
+                    inquiry,
+                    inquiry.absences(),
+                    this::concludeExpiry);
         }
     }
 
-    void displaced(NodeId executor, TransactionKey key) {
-        I inquiry = docket.find(key);
+    void displaced(NodeId executor, Signed<Displacement> displacement) {
+        I inquiry = docket.find(displacement.statement().key());
         if (inquiry != null) {
-            inquiry.displacedSays(executor);
-            concludeConflict(inquiry);
-            docket.send();
+            collect(
+                    executor,
+                    displacement,
+                    verifier.outcomes()::displacement,
+                    inquiry,
+                    inquiry.displacements(),
+                    this::concludeConflict);
         }
+    }
+
+    /** Checks an executor's signature that a body has no result, adds it to the others, and tries to conclude. */
+    private <S extends Statement> void collect(
+            NodeId executor,
+            Signed<S> signed,
+            Function<Signed<S>, Verdict<Signed<S>>> check,
+            I inquiry,
+            ExecutorSignatures<S> collected,
+            Consumer<I> conclude) {
+        if (signed.signer() != executor.index()) {
+            links.caught(executor, Fault.UNEXPECTED_MESSAGE);
+            return;
+        }
+        checks.run(executor, () -> inquiry.isOpen() && !collected.has(executor), () -> check.apply(signed), verdict -> {
+            switch (verdict) {
+                case Verified<Signed<S>> verified -> {
+                    collected.add(verified);
+                    if (inquiry.isOpen()) {
+                        conclude.accept(inquiry);
+                        docket.send();
+                    }
+                }
+                case Rejected<Signed<S>>(Fault fault) -> links.caught(executor, fault);
+            }
+        });
     }
 
     private boolean isWanted(ProvenResult proven) {
@@ -105,11 +133,10 @@ final class Judge<I extends Inquiry> {
     }
 
     private void conclude(NodeId executor, List<Verdict<List<Verified<Receipt>>>> verdicts) {
-        var receipts = new ArrayList<Receipt>();
+        var receipts = new ArrayList<Verified<Receipt>>();
         for (Verdict<List<Verified<Receipt>>> verdict : verdicts) {
             switch (verdict) {
-                case Verified<List<Verified<Receipt>>> proven ->
-                    proven.value().forEach(receipt -> receipts.add(receipt.value()));
+                case Verified<List<Verified<Receipt>>> proven -> receipts.addAll(proven.value());
                 case Rejected<List<Verified<Receipt>>>(Fault fault) -> links.caught(executor, fault);
             }
         }
@@ -118,43 +145,35 @@ final class Judge<I extends Inquiry> {
         docket.send();
     }
 
-    private void ownResult(NodeId executor, Receipt receipt) {
-        I inquiry = docket.find(receipt.key());
+    private void ownResult(NodeId executor, Verified<Receipt> receipt) {
+        I inquiry = docket.find(receipt.value().key());
         if (inquiry != null) {
-            floor.raise(receipt.height());
+            OutcomeProof proof = verifier.outcomes()
+                    .assemble(inquiry.key(), receipt, List.of())
+                    .orElseThrow();
+            floor.raise(receipt.value().height());
             inquiry.deniers().forEach(liar -> links.caught(liar, Fault.FALSE_ROOT));
-            Answer.Saved answer = receipt.outcome() == Outcome.SETTLED
-                    ? new Answer.Settled(receipt)
-                    : new Answer.Refused(receipt.key(), receipt.outcome(), receipt);
-            docket.saved(inquiry, answer, executor);
+            docket.saved(inquiry, Answer.Saved.of(inquiry.key(), proof), executor);
         }
     }
 
-    private void otherBodysResult(Receipt receipt) {
-        Genesis genesis = verifier.genesis();
-        boolean closed = receipt.seal().timeMillis() > receipt.key().id().closesMillis(genesis.timing());
-        if (!closed || !receipt.outcome().usesId()) {
-            return;
-        }
-        for (I inquiry : docket.sharingId(receipt.key())) {
-            if (!inquiry.key().equals(receipt.key())) {
+    private void otherBodysResult(Verified<Receipt> receipt) {
+        for (I inquiry : docket.sharingId(receipt.value().key())) {
+            if (verifier.outcomes().isOfRival(inquiry.key(), receipt.value())) {
                 inquiry.rival = receipt;
                 concludeConflict(inquiry);
             }
         }
     }
 
-    /**
-     * The rival's receipt proves that our body can never settle. But ours may have a refusal of its own, in another
-     * place, which one liar could hide; so a quorum must say that it has none, and then an honest executor has looked.
-     */
+    /** The rival's receipt and the quorum's displacements may come in either order. */
     private void concludeConflict(I inquiry) {
-        Receipt rival = inquiry.rival;
-        if (rival != null
-                && inquiry.displacedWitnesses()
-                        >= verifier.genesis().execution().quorum()) {
-            floor.raise(rival.height());
-            docket.answer(inquiry, new Answer.Refused(inquiry.key(), Outcome.CONFLICT, rival));
+        Optional<OutcomeProof> proof = Optional.ofNullable(inquiry.rival)
+                .flatMap(rival -> verifier.outcomes()
+                        .assemble(inquiry.key(), rival, inquiry.displacements().all()));
+        if (proof.isPresent()) {
+            floor.raise(proof.get().receipt().height());
+            docket.answer(inquiry, Answer.Saved.of(inquiry.key(), proof.get()));
         } else if (inquiry.isOpen()) {
             askAllIfClosing(inquiry);
         }
@@ -175,13 +194,11 @@ final class Judge<I extends Inquiry> {
         }
     }
 
-    private void count(I inquiry, Verified<Signed<Absence>> absence) {
-        if (inquiry.isOpen()) {
-            verifier.execution()
-                    .expiry(absence.value().statement(), inquiry.absent(absence))
-                    .ifPresentOrElse(
-                            executors -> docket.answer(inquiry, new Answer.Expired(inquiry.key(), executors)),
-                            () -> askAllIfClosing(inquiry));
-        }
+    private void concludeExpiry(I inquiry) {
+        verifier.execution()
+                .expiry(new Absence(inquiry.key()), inquiry.absences().all())
+                .ifPresentOrElse(
+                        executors -> docket.answer(inquiry, new Answer.Expired(inquiry.key(), executors)),
+                        () -> askAllIfClosing(inquiry));
     }
 }

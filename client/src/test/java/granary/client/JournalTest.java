@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.client.journal.Journal;
 import granary.client.journal.KeyReusedException;
+import granary.protocol.codec.Reader;
 import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Signatures;
 import granary.protocol.crypto.Signer;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
+import granary.protocol.state.OutcomeProof;
+import granary.protocol.state.Receipt;
 import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
@@ -23,8 +26,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -104,6 +109,36 @@ class JournalTest {
 
             assertThat(journal.answer(key)).contains(expired);
             assertThat(journal.signOnce("key", REQUEST, this::sign)).isEqualTo(signed);
+        }
+    }
+
+    @Test
+    void aConflictThatWasNeverOrderedIsFiledWithItsWholeProof() throws IOException {
+        String[] vector = Files.readAllLines(Path.of("..", "docs", "vectors", "verdicts.csv")).stream()
+                .filter(line -> line.startsWith("outcome,late-conflict,"))
+                .findFirst()
+                .orElseThrow()
+                .split(",", -1);
+        var proof = new OutcomeProof(
+                Reader.decode(HexFormat.of().parseHex(vector[4]), Receipt::read),
+                Optional.of(Reader.decode(HexFormat.of().parseHex(vector[5]), Signatures::read)));
+        var conflict = new Answer.Refused(sign().getFirst().key(), proof);
+        try (Journal journal = open(dir)) {
+            journal.remember(List.of(conflict));
+
+            assertThat(journal.answer(conflict.key())).contains(conflict);
+        }
+    }
+
+    @Test
+    void anAnswerIsNotFoundUnderAnotherOrigin() {
+        try (Journal journal = open(dir)) {
+            TransactionKey key = sign().getFirst().key();
+            journal.remember(List.of(
+                    new Answer.Expired(key, Signatures.of(new TreeMap<>(Map.of(1, PAYER.sign(REQUEST)))))));
+
+            assertThat(journal.answer(new TransactionKey(key.origin() + 1, key.id(), key.bodyHash())))
+                    .isEmpty();
         }
     }
 

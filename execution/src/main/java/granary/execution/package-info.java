@@ -37,7 +37,7 @@
  *   <li>A body has at most one result, and an origin's id is used by at most one body, for ever.
  *   <li>No block runs unless the id window holds every result that could bear on it.
  *   <li>An id leaves memory only once its window has closed and the index on disk has it.
- *   <li>An absence is signed only past the end of the id's window, and only with the results of all of it.
+ *   <li>An absence or a displacement is signed only past the end of the id's window, and only with the results of all of it.
  *   <li>Nothing is answered unless the node is at the tip, and no read below its floor.
  * </ul>
  */

@@ -10,6 +10,7 @@ import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.Statement;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.state.Absence;
+import granary.protocol.state.Displacement;
 import granary.protocol.wire.Wire;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -76,6 +77,7 @@ class GoldenVectorsTest {
         vectors.put("segment", Samples.SEGMENT.encode());
         vectors.put("to-sign-attestation", genesis.bytesToSign(Samples.ATTESTATION));
         vectors.put("to-sign-absence", genesis.bytesToSign(new Absence(Samples.ALONE.key())));
+        vectors.put("to-sign-displacement", genesis.bytesToSign(new Displacement(Samples.ALONE.key())));
         vectors.put("seal", Samples.SEAL.encode());
         vectors.put("receipt", Samples.RECEIPT.encode());
         vectors.put("proven-accounts", Samples.ACCOUNT_3.encode());

@@ -47,6 +47,7 @@ import granary.protocol.state.AccountRange;
 import granary.protocol.state.AccountRow;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.BlockRecord;
+import granary.protocol.state.Displacement;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.ProvenAccounts;
 import granary.protocol.state.ProvenBlock;
@@ -178,7 +179,7 @@ public final class Samples {
                         SEAL, List.of(new ClientMessage.BlockResults(RECEIPT.block(), List.of(RECEIPT.proven())))),
                 new ClientMessage.Absent(signed(
                         NodeId.execution(2), new Absence(SHARED.getFirst().key()))),
-                new ClientMessage.Displaced(ALONE.key()),
+                new ClientMessage.Displaced(signed(NodeId.execution(2), new Displacement(ALONE.key()))),
                 new ClientMessage.FeedRequest(6, 0, 2, 3, 1000),
                 new ClientMessage.Feed(6, StatementSamples.feed(2, 2, 3, 4, 5)),
                 new ClientMessage.ChainRequest(7, new ChainQuery(5, 0, NOW_MILLIS, 4, batch), 3),

@@ -48,6 +48,13 @@ public final class ReceiptCommand implements Callable<Integer> {
     @Option(names = "--id", required = true, paramLabel = "UUID", description = "The transaction's id.")
     String givenId;
 
+    @Option(
+            names = "--origin",
+            paramLabel = "N",
+            description = "The transaction's origin, if several have used that id.")
+    @Nullable
+    Long origin;
+
     @Option(names = "--out", paramLabel = "FILE", description = "Write it here, as JSON that anybody can verify.")
     @Nullable
     Path out;
@@ -65,8 +72,7 @@ public final class ReceiptCommand implements Callable<Integer> {
             var _ = visit.client();
             Timing timing = ledger.genesis().timing();
             AccountStatement window = window(id, timing, visit, deadline);
-            List<EntryProof> entries = window.entries().stream()
-                    .filter(entry -> entry.transaction().id().equals(id))
+            List<EntryProof> entries = entriesOf(id, window).stream()
                     .map(entry -> prove(entry, visit, deadline))
                     .toList();
             if (entries.isEmpty()) {
@@ -82,12 +88,30 @@ public final class ReceiptCommand implements Callable<Integer> {
         }
     }
 
+    /** Each origin has ids of its own, so a stranger can pay the same account under the same id. */
+    private List<Entry> entriesOf(TransactionId id, AccountStatement window) {
+        List<Entry> entries = window.entries().stream()
+                .filter(entry -> entry.transaction().id().equals(id))
+                .filter(entry -> origin == null || origin == entry.transaction().origin())
+                .toList();
+        List<Long> origins = entries.stream()
+                .map(entry -> entry.transaction().origin())
+                .distinct()
+                .toList();
+        if (origins.size() > 1) {
+            throw new SetupException("the origins " + origins + " have each used that id. Choose one with --origin");
+        }
+        return entries;
+    }
+
     static OfflineCheck.Proven describe(PaymentFile file) {
         var fields = new LinkedHashMap<String, Object>();
         file.fields().properties().forEach(field -> fields.put(field.getKey(), field.getValue()));
-        Entry first = file.entries().getFirst().entry();
-        String heading = "Transaction %s settled, and account %d had:%n"
-                .formatted(first.transaction().id(), first.account());
+        String heading = "Transaction %s of origin %d settled, and account %d had:%n"
+                .formatted(
+                        file.transaction().id(),
+                        file.transaction().origin(),
+                        file.account().number());
         return new OfflineCheck.Proven(
                 fields,
                 file.entries().stream()
@@ -135,9 +159,8 @@ public final class ReceiptCommand implements Callable<Integer> {
         common.print(
                 Map.of("id", id.toString(), "outcome", windowClosed ? "none" : "unknown"),
                 windowClosed
-                        ? "none: no transaction with that id touched account %d, and none can any more."
-                                .formatted(account)
-                        : "unknown: no transaction with that id has touched account %d so far.".formatted(account));
+                        ? "none: no such transaction touched account %d, and none can any more.".formatted(account)
+                        : "unknown: no such transaction has touched account %d so far.".formatted(account));
         return windowClosed ? ExitCode.REFUSED : ExitCode.UNKNOWN;
     }
 }

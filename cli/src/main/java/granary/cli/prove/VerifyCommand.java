@@ -62,8 +62,9 @@ public final class VerifyCommand implements Callable<Integer> {
         fields.put("operations", operations.stream().map(OperationFields::of).toList());
 
         var lines = new ArrayList<String>();
-        lines.add("Transaction %s: %s at height %d, position %d."
-                .formatted(receipt.key().id(), file.outcome(), receipt.height(), receipt.position()));
+        String where = file.proof().isOwn() ? " at" : ". It was never ordered: another used its id at";
+        lines.add("Transaction %s: %s%s height %d, position %d."
+                .formatted(receipt.key().id(), file.outcome(), where, receipt.height(), receipt.position()));
         operations.forEach(operation -> lines.add("  " + Sentences.BARE.of(operation)));
         lines.add("Signed by %d orderers and %d executors."
                 .formatted(

@@ -87,6 +87,10 @@ record Delivery(
         return switch (answer) {
             case Answer.Settled settled ->
                 "final at height %d, position %d.".formatted(settled.height(), settled.position());
+            case Answer.Refused refused
+            when !refused.proof().isOwn() ->
+                "%s.%nThis one was never ordered, and changed nothing. The other is at height %d, position %d."
+                        .formatted(Refusals.explain(refused.outcome()), refused.height(), refused.position());
             case Answer.Refused refused ->
                 "%s.%nThis one changed nothing. Final at height %d, position %d."
                         .formatted(Refusals.explain(refused.outcome()), refused.height(), refused.position());
@@ -107,7 +111,7 @@ record Delivery(
         }
         try {
             if (receiptFile != null) {
-                WholeFile.write(receiptFile, new ReceiptFile(transaction, saved.receipt()).toJson(ledger.genesis()));
+                WholeFile.write(receiptFile, new ReceiptFile(transaction, saved.proof()).toJson(ledger.genesis()));
             }
         } catch (IOException e) {
             common.progress("granary: cannot write the receipt: %s. To get it, %s".formatted(e, retry));

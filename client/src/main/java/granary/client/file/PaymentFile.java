@@ -12,6 +12,7 @@ import granary.protocol.register.RecordProof;
 import granary.protocol.state.Entry;
 import granary.protocol.statement.EntryProof;
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Verifier;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -24,6 +25,7 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * A payee's receipt. A payee has never seen the transaction, so in its place stand the entries that it made in the
  * payee's account, each under a seal. The proofs of the account and its asset say what the amounts are amounts of.
+ * An id is unique only under its origin, so the entries must share their whole key.
  */
 public record PaymentFile(List<EntryProof> entries, AccountProof account, Optional<RecordProof> asset) {
     private static final String FORMAT = "granary-payment-1";
@@ -36,10 +38,7 @@ public record PaymentFile(List<EntryProof> entries, AccountProof account, Option
         for (EntryProof proof : entries) {
             Entry entry = proof.entry();
             MalformedException.require(
-                    entry.account() == account.number()
-                            && entry.transaction()
-                                    .id()
-                                    .equals(first.transaction().id()),
+                    entry.account() == account.number() && entry.transaction().equals(first.transaction()),
                     "an entry is of another account or transaction");
             MalformedException.require(entry.sequence() > sequence, "an entry is repeated, or out of order");
             sequence = entry.sequence();
@@ -69,6 +68,10 @@ public record PaymentFile(List<EntryProof> entries, AccountProof account, Option
                 PaymentFile::toJson);
     }
 
+    public TransactionKey transaction() {
+        return entries.getFirst().entry().transaction();
+    }
+
     public AssetId assetId() {
         return account.account().map(Account::asset).orElseThrow();
     }
@@ -83,7 +86,7 @@ public record PaymentFile(List<EntryProof> entries, AccountProof account, Option
     public ObjectNode fields() {
         ObjectNode json = JsonNodeFactory.instance
                 .objectNode()
-                .put("id", entries.getFirst().entry().transaction().id().toString())
+                .put("id", transaction().id().toString())
                 .put("outcome", "settled")
                 .put("account", account.number())
                 .put("asset", assetId().toString());
@@ -110,7 +113,7 @@ public record PaymentFile(List<EntryProof> entries, AccountProof account, Option
         return json.toPrettyString() + "\n";
     }
 
-    private static PaymentFile read(Reader in) {
+    public static PaymentFile read(Reader in) {
         return new PaymentFile(
                 in.each(in.u16(), EntryProof::read),
                 AccountProof.read(in),

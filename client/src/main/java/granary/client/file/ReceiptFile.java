@@ -3,24 +3,26 @@ package granary.client.file;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Reader;
+import granary.protocol.crypto.Signatures;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.state.Outcome;
+import granary.protocol.state.OutcomeProof;
 import granary.protocol.state.ProvenBlock;
 import granary.protocol.state.ProvenResult;
 import granary.protocol.state.Receipt;
 import granary.protocol.state.Seal;
 import granary.protocol.transaction.Transaction;
-import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Verifier;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A receipt as JSON, with its transaction, so that it proves who paid what to whom. Every field is checked. */
-public record ReceiptFile(Transaction transaction, Receipt receipt) {
+public record ReceiptFile(Transaction transaction, OutcomeProof proof) {
     private static final String FORMAT = "granary-receipt-1";
     private static final HexFormat HEX = HexFormat.of();
 
@@ -30,12 +32,16 @@ public record ReceiptFile(Transaction transaction, Receipt receipt) {
                 json, FORMAT, verifier.genesis(), proof -> fromProof(proof).verify(verifier), ReceiptFile::toJson);
     }
 
-    /** The transaction's outcome, which for a late conflict is not that of the receipt: see {@code Answer.Refused}. */
     public Outcome outcome() {
-        return isOwn() ? receipt.outcome() : Outcome.CONFLICT;
+        return proof.outcome();
+    }
+
+    public Receipt receipt() {
+        return proof.receipt();
     }
 
     public String toJson(Genesis genesis) {
+        Receipt receipt = receipt();
         ObjectNode json = ProofJson.begin(FORMAT, genesis)
                 .put("id", transaction.key().id().toString())
                 .put("origin", transaction.key().origin())
@@ -49,41 +55,35 @@ public record ReceiptFile(Transaction transaction, Receipt receipt) {
         ArrayNode operations = json.putArray("operations");
         transaction.body().operations().forEach(operation -> operations.add(OperationFields.of(operation)));
         json.put("body_hash", transaction.key().bodyHash().toString());
-        if (!isOwn()) {
+        if (!proof.isOwn()) {
             json.put("id_used_by", receipt.key().bodyHash().toString());
         }
         json.put("sealed_height", receipt.seal().height())
                 .put("state_root", receipt.seal().attestation().stateRoot().toString());
-        json.putObject("proof")
+        ObjectNode parts = json.putObject("proof")
                 .put("transaction", HEX.formatHex(transaction.bytes().array()))
                 .put("result", HEX.formatHex(receipt.proven().encode()))
                 .put("block", HEX.formatHex(receipt.block().encode()))
                 .put("seal", HEX.formatHex(receipt.seal().encode()));
+        proof.displacement().ifPresent(executors -> parts.put("displacement", HEX.formatHex(executors.encode())));
         return json.toPrettyString() + "\n";
     }
 
-    private boolean isOwn() {
-        return receipt.key().equals(transaction.key());
-    }
-
     private ReceiptFile verify(Verifier verifier) {
-        verifier.execution().receipt(receipt).orThrow();
+        verifier.outcomes().outcome(transaction.key(), proof).orThrow();
         verifier.batches().transactions(List.of(transaction.bytes())).getFirst().orThrow();
-        TransactionKey key = transaction.key();
-        boolean lateConflict = key.sharesIdWith(receipt.key())
-                && receipt.outcome().usesId()
-                && receipt.seal().timeMillis()
-                        > key.id().closesMillis(verifier.genesis().timing());
-        MalformedException.require(isOwn() || lateConflict, "the result is that of another transaction");
         return this;
     }
 
     private static ReceiptFile fromProof(JsonNode proof) {
-        return new ReceiptFile(
-                Transaction.parse(Bytes.wrap(ProofJson.bytes(proof, "transaction"))),
-                new Receipt(
-                        Reader.decode(ProofJson.bytes(proof, "result"), ProvenResult::read),
-                        Reader.decode(ProofJson.bytes(proof, "block"), ProvenBlock::read),
-                        Reader.decode(ProofJson.bytes(proof, "seal"), Seal::read)));
+        Transaction transaction = Transaction.parse(Bytes.wrap(ProofJson.bytes(proof, "transaction")));
+        var receipt = new Receipt(
+                Reader.decode(ProofJson.bytes(proof, "result"), ProvenResult::read),
+                Reader.decode(ProofJson.bytes(proof, "block"), ProvenBlock::read),
+                Reader.decode(ProofJson.bytes(proof, "seal"), Seal::read));
+        Optional<Signatures> displacement = proof.has("displacement")
+                ? Optional.of(Reader.decode(ProofJson.bytes(proof, "displacement"), Signatures::read))
+                : Optional.empty();
+        return new ReceiptFile(transaction, new OutcomeProof(receipt, displacement));
     }
 }

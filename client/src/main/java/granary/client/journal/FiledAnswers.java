@@ -8,7 +8,7 @@ import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Signatures;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
-import granary.protocol.state.Outcome;
+import granary.protocol.state.OutcomeProof;
 import granary.protocol.state.ProvenBlock;
 import granary.protocol.state.ProvenResult;
 import granary.protocol.state.Receipt;
@@ -54,8 +54,14 @@ final class FiledAnswers {
                                     .put(receipt.seal())
                                     .toArray());
                 }
-                var value = new Writer().u8(SAVED).u8(saved.outcome().code()).put(receipt.proven());
-                writes.put(place(answer.key()), value.sized(anchor).toArray());
+                Optional<Signatures> displacement = saved.proof().displacement();
+                Writer value = new Writer()
+                        .u8(SAVED)
+                        .put(receipt.proven())
+                        .sized(anchor)
+                        .flag(displacement.isPresent());
+                displacement.ifPresent(value::put);
+                writes.put(place(answer.key()), value.toArray());
             } else if (answer instanceof Answer.Expired(TransactionKey key, Signatures executors)) {
                 writes.put(place(key), new Writer().u8(EXPIRED).put(executors).toArray());
             }
@@ -74,11 +80,11 @@ final class FiledAnswers {
             return new Answer.Expired(key, Signatures.read(in));
         }
         MalformedException.require(kind == SAVED, "an answer is of an unknown kind");
-        Outcome outcome = Outcome.ofCode(in.u8());
         ProvenResult result = ProvenResult.read(in);
         Anchor anchor = anchorsRead.computeIfAbsent(Bytes.wrap(in.sized()), this::readAnchor);
         var receipt = new Receipt(result, anchor.block(), anchor.seal());
-        return outcome == Outcome.SETTLED ? new Answer.Settled(receipt) : new Answer.Refused(key, outcome, receipt);
+        return Answer.Saved.of(
+                key, new OutcomeProof(receipt, in.flag() ? Optional.of(Signatures.read(in)) : Optional.empty()));
     }
 
     private Anchor readAnchor(Bytes place) {
@@ -91,6 +97,11 @@ final class FiledAnswers {
 
     /** The id comes first, so that answers are filed in order of time and old files are left alone. */
     private static byte[] place(TransactionKey key) {
-        return Table.ANSWER.key().put(key.id()).put(key.bodyHash()).toArray();
+        return Table.ANSWER
+                .key()
+                .put(key.id())
+                .i64(key.origin())
+                .put(key.bodyHash())
+                .toArray();
     }
 }

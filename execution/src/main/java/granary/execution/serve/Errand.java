@@ -12,6 +12,7 @@ import granary.protocol.port.Identity;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.state.Absence;
 import granary.protocol.state.BlockRecord;
+import granary.protocol.state.Displacement;
 import granary.protocol.state.ProvenBlock;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import java.util.SortedMap;
 
 /**
  * One bounded helping of the slow work for a watcher, done as a background task: searching the disk for old ids,
- * proving results that have left memory, and signing absences.
+ * proving results that have left memory, and signing absences and displacements.
  */
 record Errand(
         List<TransactionKey> unsearched,
@@ -67,7 +68,7 @@ record Errand(
                             .toList()));
         }
         absent.forEach(key -> answers.add(new ClientMessage.Absent(identity.signed(new Absence(key)))));
-        displaced.forEach(key -> answers.add(new ClientMessage.Displaced(key)));
+        displaced.forEach(key -> answers.add(new ClientMessage.Displaced(identity.signed(new Displacement(key)))));
         return new Done(found, answers);
     }
 

@@ -27,7 +27,7 @@ final class Watcher {
     /** Closed with nothing run, and waiting for our signature on that. */
     final NavigableSet<TransactionKey> absent = new TreeSet<>(TransactionKey.BY_CLOSING);
 
-    /** Closed with another body run under their id. That body's result is due, and these wait for us to say why. */
+    /** Closed with another body run under their id. That body's result is due, and these wait for our signature. */
     final NavigableSet<TransactionKey> displaced = new TreeSet<>(TransactionKey.BY_CLOSING);
 
     /** The packed places of results that are waiting for a seal, or for room on the link. */

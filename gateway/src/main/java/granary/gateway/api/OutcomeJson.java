@@ -9,6 +9,7 @@ import granary.gateway.http.Problem;
 import granary.gateway.http.ProblemException;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.state.Outcome;
+import granary.protocol.state.OutcomeProof;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import java.util.List;
@@ -51,9 +52,7 @@ final class OutcomeJson {
     static ObjectNode proven(Answer answer) {
         ObjectNode json = brief(answer);
         return switch (answer) {
-            case Answer.Saved saved ->
-                json.put("time", Json.time(saved.receipt().block().record().timeMillis()))
-                        .put("proof", Json.base64(saved.receipt()));
+            case Answer.Saved saved -> putProof(json, saved.proof());
             case Answer.Expired expired -> json.put("absence", Json.base64(expired.executors()));
             case Answer.Unknown _, Answer.Invalid _ -> json;
         };
@@ -67,7 +66,7 @@ final class OutcomeJson {
     static void report(Call call, Answer answer, Transaction transaction, Genesis genesis) {
         ObjectNode json = proven(answer, transaction);
         if (answer instanceof Answer.Saved saved) {
-            json.set("receipt", Json.tree(new ReceiptFile(transaction, saved.receipt()).toJson(genesis)));
+            json.set("receipt", Json.tree(new ReceiptFile(transaction, saved.proof()).toJson(genesis)));
         }
         switch (answer) {
             case Answer.Settled _ -> call.answer(json);
@@ -86,6 +85,13 @@ final class OutcomeJson {
             case Answer.Invalid invalid ->
                 throw Problem.BAD_TRANSACTION.because(invalid.fault().explanation());
         }
+    }
+
+    private static ObjectNode putProof(ObjectNode json, OutcomeProof proof) {
+        json.put("time", Json.time(proof.receipt().block().record().timeMillis()))
+                .put("proof", Json.base64(proof.receipt()));
+        proof.displacement().ifPresent(executors -> json.put("displacement", Json.base64(executors)));
+        return json;
     }
 
     private static String detailOf(Answer.Refused refused) {

@@ -14,6 +14,7 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.BlockRecord;
+import granary.protocol.state.OutcomeProof;
 import granary.protocol.transaction.Transaction;
 import java.util.List;
 import java.util.Optional;
@@ -73,7 +74,9 @@ record ChainJson(Genesis genesis, RecentChain chain) {
                 .put(
                         "state_root",
                         agreed.map(root -> root.stateRoot().toString()).orElse(null))
-                .put("receipt_file", new ReceiptFile(journey.transaction(), journey.receipt()).toJson(genesis))
+                .put(
+                        "receipt_file",
+                        new ReceiptFile(journey.transaction(), OutcomeProof.own(journey.receipt())).toJson(genesis))
                 .set("block", block(journey.block()));
         ArrayNode roots = json.putArray("roots");
         for (NodeId executor : genesis.execution().nodes()) {

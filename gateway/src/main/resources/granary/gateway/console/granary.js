@@ -2915,6 +2915,9 @@ function windowOf(id, timing) {
 function withDashes(digits) {
   return digits.replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
 }
+function isSameKey(one, other) {
+  return one.origin === other.origin && one.id === other.id && one.bodyHash === other.bodyHash;
+}
 
 // src/ledger/asset.ts
 var NO_MEMBER = 65535;
@@ -3820,28 +3823,32 @@ function verifyPaymentFile(genesis, text2) {
   return find((trail) => {
     const shown = openFile(genesis, FORMAT2, text2);
     const bytes2 = fromHex(textIn(objectIn(shown, "proof"), "payment"));
-    const proof = decode(PaymentProof, bytes2);
-    const entries = proof.entries.flatMap(({ proven, block, seal }, at) => {
-      checkSeal(genesis, seal, at === 0 ? trail : void 0);
-      return checkEntries(seal, block, [proven]);
-    });
-    const id = entries[0]?.transaction.id;
-    wellFormed(id !== void 0, "it shows no entry");
-    trail("each entry is in a block of the sealed history");
-    const account = checkAccount(genesis, subjectOf(proof.account), proof.account);
-    wellFormed(account !== void 0, "the account is not shown to exist");
-    const payment = { id, account, scale: provenScale(genesis, account.asset, proof.asset), entries };
-    trail(`account ${account.number} holds ${account.asset}`);
-    entries.forEach((entry, at) => {
-      const belongs = entry.account === account.number && entry.transaction.id === id;
-      wellFormed(belongs, "an entry is of another account or transaction");
-      wellFormed(entry.sequence > (entries[at - 1]?.sequence ?? -1), "an entry is repeated, or out of order");
-    });
-    trail("the entries are of that account and this id, and none is repeated");
+    const payment = checkPayment(genesis, bytes2, trail);
     checkShown(shown, fields(genesis, payment, bytes2));
     trail("every field of the file says what the proof shows");
     return payment;
   });
+}
+function checkPayment(genesis, bytes2, trail) {
+  const proof = decode(PaymentProof, bytes2);
+  const entries = proof.entries.flatMap(({ proven, block, seal }, at) => {
+    checkSeal(genesis, seal, at === 0 ? trail : void 0);
+    return checkEntries(seal, block, [proven]);
+  });
+  const key = entries[0]?.transaction;
+  wellFormed(key !== void 0, "it shows no entry");
+  trail?.("each entry is in a block of the sealed history");
+  const account = checkAccount(genesis, subjectOf(proof.account), proof.account);
+  wellFormed(account !== void 0, "the account is not shown to exist");
+  const scale2 = provenScale(genesis, account.asset, proof.asset);
+  trail?.(`account ${account.number} holds ${account.asset}`);
+  entries.forEach((entry, at) => {
+    const belongs = entry.account === account.number && isSameKey(entry.transaction, key);
+    wellFormed(belongs, "an entry is of another account or transaction");
+    wellFormed(entry.sequence > (entries[at - 1]?.sequence ?? -1), "an entry is repeated, or out of order");
+  });
+  trail?.("the entries are of that account and one transaction, and none is repeated");
+  return { id: key.id, account, scale: scale2, entries };
 }
 function fields(genesis, { id, account, scale: scale2, entries }, proof) {
   return {
@@ -3895,7 +3902,7 @@ var Result = struct({ key: TransactionKey, outcome: Outcome });
 var ProvenResult = struct({ result: Result, position: i32, path: Path });
 var Receipt = struct({ proven: ProvenResult, block: ProvenBlock, seal: Seal });
 function checkReceipt(genesis, key, receipt, trail) {
-  const { proven, block, seal } = receipt;
+  const { proven, block, seal, displacement } = receipt;
   checkSeal(genesis, seal, trail);
   checkBlock(seal, block);
   trail?.(`block ${block.record.height} is in the history under that state`);
@@ -3903,17 +3910,18 @@ function checkReceipt(genesis, key, receipt, trail) {
   holds(root === block.record.resultsRoot, "bad-proof");
   trail?.(`the result is at position ${proven.position} of that block`);
   const { key: shown, outcome } = proven.result;
-  const isOwn = shown.bodyHash === key.bodyHash;
-  const displaces = !LEAVE_THE_ID_UNUSED.includes(outcome) && seal.attestation.timeMillis > windowOf(key.id, genesis.timing).closesMillis;
-  holds(
-    shown.origin === key.origin && shown.id === key.id && (isOwn || displaces),
-    "wrong-subject",
-    "the result is that of another transaction"
-  );
-  trail?.(
-    isOwn ? "it is the result of this very transaction" : "another transaction used this id, whose window has closed"
-  );
-  return isOwn ? outcome : "conflict";
+  const wrongSubject = "the result is that of another transaction";
+  if (displacement === void 0) {
+    holds(isSameKey(shown, key), "wrong-subject", wrongSubject);
+    trail?.("it is the result of this very transaction");
+    return outcome;
+  }
+  const isOfRival = shown.origin === key.origin && shown.id === key.id && shown.bodyHash !== key.bodyHash && !LEAVE_THE_ID_UNUSED.includes(outcome) && seal.attestation.timeMillis > windowOf(key.id, genesis.timing).closesMillis;
+  holds(isOfRival, "wrong-subject", wrongSubject);
+  trail?.("another transaction used this id, whose window has closed");
+  checkQuorum(genesis.execution, genesis.bytesToSign("displacement", TransactionKey, key), displacement);
+  trail?.(`${displacement.length} executors signed that this transaction has no result of its own`);
+  return "conflict";
 }
 function checkExpiry(genesis, key, executors) {
   checkQuorum(genesis.execution, genesis.bytesToSign("absence", TransactionKey, key), executors);
@@ -3959,7 +3967,8 @@ function verifyReceiptFile(genesis, text2) {
     const receipt = {
       proven: decode(ProvenResult, proof("result")),
       block: decode(ProvenBlock, proof("block")),
-      seal: decode(Seal, proof("seal"))
+      seal: decode(Seal, proof("seal")),
+      ..."displacement" in objectIn(shown, "proof") && { displacement: decode(Signatures, proof("displacement")) }
     };
     const outcome = checkReceipt(genesis, transaction.key, receipt, trail);
     transaction.verify(genesis);
@@ -3974,9 +3983,10 @@ function writeReceiptFile(genesis, transaction, receipt) {
   return `${printJson(fields2(genesis, transaction, receipt))}
 `;
 }
-function fields2(genesis, transaction, { proven, block, seal }) {
+function fields2(genesis, transaction, receipt) {
+  const { proven, block, seal, displacement } = receipt;
   const { key } = transaction;
-  const isOwn = proven.result.key.bodyHash === key.bodyHash;
+  const isOwn = displacement === void 0;
   const outcome = isOwn ? proven.result.outcome : "conflict";
   return {
     format: FORMAT3,
@@ -3996,7 +4006,8 @@ function fields2(genesis, transaction, { proven, block, seal }) {
       transaction: toHex(transaction.bytes),
       result: toHex(encode(ProvenResult, proven)),
       block: toHex(encode(ProvenBlock, block)),
-      seal: toHex(encode(Seal, seal))
+      seal: toHex(encode(Seal, seal)),
+      ...displacement && { displacement: toHex(encode(Signatures, displacement)) }
     }
   };
 }
@@ -4236,7 +4247,11 @@ function answerIn(genesis, key, reply) {
   }
   const proof = proofIn(result);
   if (proof === void 0) return void 0;
-  const receipt = decode(Receipt, proof);
+  const displacement = proofIn(result, "displacement");
+  const receipt = {
+    ...decode(Receipt, proof),
+    ...displacement && { displacement: decode(Signatures, displacement) }
+  };
   const outcome = checkReceipt(genesis, key, receipt);
   const saved = { key, height: receipt.block.record.height, position: receipt.proven.position, receipt };
   return outcome === "settled" ? { status: outcome, ...saved } : { status: "refused", outcome, ...saved };
@@ -4442,7 +4457,7 @@ async function within(options, run) {
 var VERSION = 1;
 var EPOCH = 0;
 var DAY_MILLIS = 864e5;
-var STATEMENT_KINDS = { transactions: 1, vote: 4, attestation: 5, absence: 6, genesis: 7 };
+var STATEMENT_KINDS = { transactions: 1, vote: 4, attestation: 5, absence: 6, genesis: 7, displacement: 9 };
 var Timing = struct({ idWindowMillis: count, idSkewMillis: count, batchLifetimeMillis: count });
 var Member = struct({ name: text(i32), clientKey: publicKey });
 var Seats = list(u16, struct({ member: u16, key: publicKey }));

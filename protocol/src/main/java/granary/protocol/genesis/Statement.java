@@ -18,7 +18,8 @@ public interface Statement extends Encodable {
         ATTESTATION(5),
         ABSENCE(6),
         GENESIS(7),
-        DESCRIPTION(8);
+        DESCRIPTION(8),
+        DISPLACEMENT(9);
 
         final int tag;
 

@@ -7,6 +7,7 @@ import granary.protocol.register.Branch;
 import granary.protocol.register.ProvenRecords;
 import granary.protocol.state.Absence;
 import granary.protocol.state.AccountRange;
+import granary.protocol.state.Displacement;
 import granary.protocol.state.ProvenAccounts;
 import granary.protocol.state.ProvenBlock;
 import granary.protocol.state.ProvenResult;
@@ -56,7 +57,7 @@ public sealed interface ClientMessage extends Message {
      * Sent beside the result that used a watched body's id: the window closed, and this body has no result of its own.
      * That result alone does not say so, since it may be the answer to a watch of the body that ran.
      */
-    record Displaced(TransactionKey key) implements ClientMessage {}
+    record Displaced(Signed<Displacement> displacement) implements ClientMessage {}
 
     /** What only an executor that keeps the index of entries can answer. */
     sealed interface IndexRequest extends ClientMessage {

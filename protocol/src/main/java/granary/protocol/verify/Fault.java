@@ -28,6 +28,7 @@ public enum Fault {
 
     FALSE_ROOT("the root differs from the one that the executors agree on"),
     BAD_PROOF("the proof does not lead to the signed root"),
+    WRONG_SUBJECT("the result is that of another transaction"),
     STALE_READ("the answer is older than what the reader has seen"),
     FALSE_ENTRIES("an entry was dropped, invented or altered"),
     WITHHELD_ENTRIES("the entries stop short of what must be shown"),

@@ -15,6 +15,7 @@ public final class Verifier {
     private final StorageVerifier storage;
     private final OrderingVerifier ordering;
     private final ExecutionVerifier execution;
+    private final OutcomeVerifier outcomes;
     private final RegisterVerifier register;
     private final StatementVerifier statements;
     private final BatchVerifier batches;
@@ -28,6 +29,7 @@ public final class Verifier {
         storage = new StorageVerifier(genesis, scheme);
         ordering = new OrderingVerifier(genesis, scheme);
         execution = new ExecutionVerifier(genesis, scheme, ordering);
+        outcomes = new OutcomeVerifier(new CommitteeCheck(genesis, genesis.execution(), scheme), execution);
         register = new RegisterVerifier(execution);
         statements = new StatementVerifier(execution, register);
         batches = new BatchVerifier(genesis, scheme, code);
@@ -47,6 +49,10 @@ public final class Verifier {
 
     public ExecutionVerifier execution() {
         return execution;
+    }
+
+    public OutcomeVerifier outcomes() {
+        return outcomes;
     }
 
     public RegisterVerifier register() {

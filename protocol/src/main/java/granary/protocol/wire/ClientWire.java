@@ -30,6 +30,7 @@ import granary.protocol.register.Branch;
 import granary.protocol.register.ProvenRecords;
 import granary.protocol.state.Absence;
 import granary.protocol.state.AccountRange;
+import granary.protocol.state.Displacement;
 import granary.protocol.state.ProvenAccounts;
 import granary.protocol.state.ProvenBlock;
 import granary.protocol.state.ProvenResult;
@@ -68,7 +69,7 @@ final class ClientWire {
                         .addAllBlocks(
                                 blocks.stream().map(ClientWire::encodeBlock).toList()));
             case Absent(var absence) -> out.setAbsent(pack(absence));
-            case Displaced(var key) -> out.setDisplaced(pack(key));
+            case Displaced(var displacement) -> out.setDisplaced(pack(displacement));
             case FeedRequest(var request, var member, var cursor, var floorHeight, var waitMillis) ->
                 out.setFeedRequest(Client.FeedRequest.newBuilder()
                         .setRequest(request)
@@ -132,7 +133,7 @@ final class ClientWire {
                                 .map(ClientWire::decodeBlock)
                                 .toList());
             case ABSENT -> new Absent(unpack(in.getAbsent(), Absence::readSigned));
-            case DISPLACED -> new Displaced(unpack(in.getDisplaced(), TransactionKey::read));
+            case DISPLACED -> new Displaced(unpack(in.getDisplaced(), Displacement::readSigned));
             case FEED_REQUEST -> decodeFeedRequest(in.getFeedRequest());
             case FEED -> new Feed(in.getFeed().getRequest(), unpack(in.getFeed().getPage(), FeedPage::read));
             case CHAIN_REQUEST ->

@@ -51,7 +51,7 @@ final class Recording implements Observer {
         workload.finish();
         Transaction paid = ledger.awaitReady().transfer(0, 1, 5);
         Answer.Saved saved = ledger.save(paid);
-        receipt = new ReceiptFile(paid, saved.receipt());
+        receipt = new ReceiptFile(paid, saved.proof());
         Identity traitor = ledger.world().keys().identity(NodeId.ordering(0));
         evidence = new Evidence.ConflictingVotes(
                 traitor.signed(Vote.toNullify(1)),

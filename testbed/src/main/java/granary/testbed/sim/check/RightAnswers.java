@@ -2,10 +2,12 @@ package granary.testbed.sim.check;
 
 import granary.client.Answer;
 import granary.client.Reading;
+import granary.protocol.genesis.Signed;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.Message;
 import granary.protocol.state.AccountRange;
 import granary.protocol.state.AccountRow;
+import granary.protocol.state.Displacement;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.ProvenAccounts;
 import granary.protocol.state.Receipt;
@@ -61,7 +63,7 @@ public final class RightAnswers {
         switch (message) {
             case ClientMessage.Absent absent ->
                 checkNeverRan(from, absent.absence().statement().key());
-            case ClientMessage.Displaced(TransactionKey key) ->
+            case ClientMessage.Displaced(Signed<Displacement>(Displacement(TransactionKey key), var _, var _)) ->
                 Violation.unless(
                         canNeverRun(key) && model.userOfId(key).isPresent(),
                         () -> from + " wrongly calls " + key + " displaced");
@@ -74,7 +76,7 @@ public final class RightAnswers {
     private void checkSaved(SimProcess client, TransactionKey asked, Answer.Saved saved) {
         Receipt receipt = saved.receipt();
         Violation.unless(
-                verifier.execution().receipt(receipt).holds(),
+                verifier.outcomes().outcome(asked, saved.proof()).holds(),
                 () -> client + " accepted a receipt that proves nothing");
         roots.check(client, receipt.seal().attestation());
         var place = new Model.Place(receipt.outcome(), receipt.height(), receipt.position());

@@ -15,6 +15,7 @@ import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.Message;
 import granary.protocol.state.Absence;
 import granary.protocol.state.AccountRow;
+import granary.protocol.state.Displacement;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.ProvenAccounts;
 import granary.protocol.state.ProvenResult;
@@ -103,7 +104,7 @@ class AnswersTest {
         IntStream.range(0, 4)
                 .mapToObj(NodeId::execution)
                 .forEach(liar -> stage.executorSays(liar, _ -> {
-                    stage.tell(liar, new Displaced(other.key()));
+                    stage.tell(liar, new Displaced(stage.keys.identity(liar).signed(new Displacement(other.key()))));
                     return new Outcomes(
                             stage.chain.seal(),
                             stage.chain.answerTo(paid.key()).stream().toList());

@@ -26,7 +26,7 @@ class ProofFilesTest {
     private final Stage stage = new Stage(Size.SMALL, TestGenesis.SHORT_TIMING);
     private final Verifier verifier = stage.keys.verifier();
     private final Transaction paid = stage.transfer(500);
-    private final ReceiptFile receipt = new ReceiptFile(paid, ((Answer.Saved) stage.answerTo(paid)).receipt());
+    private final ReceiptFile receipt = new ReceiptFile(paid, ((Answer.Saved) stage.answerTo(paid)).proof());
     private final String json = receipt.toJson(stage.genesis);
 
     @Test
@@ -58,7 +58,7 @@ class ProofFilesTest {
     void receiptProvesNothingOfAnotherTransactionOrNetwork() {
         Transaction sameId = stage.keys.transfer(paid.key().id(), 0, 1, 501);
         for (Transaction other : List.of(stage.transfer(500), sameId)) {
-            assertThat(ReceiptFile.check(new ReceiptFile(other, receipt.receipt()).toJson(stage.genesis), verifier))
+            assertThat(ReceiptFile.check(new ReceiptFile(other, receipt.proof()).toJson(stage.genesis), verifier))
                     .isEqualTo(new Finding.NotGenuine<>("the result is that of another transaction"));
         }
         assertThat(ReceiptFile.check(json, new TestGenesis(Size.FULL).verifier()))
@@ -69,10 +69,11 @@ class ProofFilesTest {
     void lateConflictReadsAsARefusal() {
         stage.world.runFor(20_000);
         Transaction other = stage.keys.transfer(paid.key().id(), 0, 1, 501);
-        var file = new ReceiptFile(other, ((Answer.Saved) stage.answerTo(other)).receipt());
+        var file = new ReceiptFile(other, ((Answer.Saved) stage.answerTo(other)).proof());
 
         assertThat(file.toJson(stage.genesis)).contains("refused:conflict").doesNotContain("settled");
         assertThat(ReceiptFile.check(file.toJson(stage.genesis), verifier)).isEqualTo(new Finding.Genuine<>(file));
+        assertEveryCharacterMatters(file.toJson(stage.genesis), text -> ReceiptFile.check(text, verifier));
     }
 
     @Test

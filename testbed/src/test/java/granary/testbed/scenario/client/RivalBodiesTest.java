@@ -3,7 +3,14 @@ package granary.testbed.scenario.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.Answer;
+import granary.client.file.Finding;
+import granary.client.file.ReceiptFile;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Signer;
 import granary.protocol.message.ClientMessage;
+import granary.protocol.state.Outcome;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.testbed.sim.Links;
 import granary.testbed.sim.TestGenesis;
@@ -35,5 +42,42 @@ class RivalBodiesTest {
 
         assertThat(((Answer.Saved) ledger.await(retry)).receipt().proven())
                 .isEqualTo(refusal.receipt().proven());
+    }
+
+    @Test
+    void refusalCannotBeShownAsAConflictByTheReceiptOfTheBodyThatRan() {
+        Simulation ledger = Simulation.small(1);
+        TestGenesis keys = ledger.world().keys();
+        Transaction paid = ledger.transfer(0, 1, 5);
+        Signer stranger = keys.accountSigner(2);
+        Body body = Body.transfer(
+                keys.genesis(), paid.key().id(), stranger.publicKey(), new Operation.Transfer(0, 1, 6), Bytes.EMPTY);
+        Transaction wronglySigned = Transaction.signAlone(keys.genesis(), body, stranger);
+        Answer.Saved refusal = ledger.save(wronglySigned);
+        ledger.save(paid);
+        ledger.world().runFor(2 * TestGenesis.SHORT_TIMING.idWindowMillis());
+        Answer.Saved paidUnderALateSeal = ledger.save(paid);
+
+        assertThat(refusal.outcome()).isEqualTo(Outcome.WRONG_KEY);
+        assertThat(check(wronglySigned, refusal, keys)).isInstanceOf(Finding.Genuine.class);
+        assertThat(check(wronglySigned, paidUnderALateSeal, keys)).isInstanceOf(Finding.NotGenuine.class);
+    }
+
+    @Test
+    void conflictThatWasNeverOrderedIsProvenToAThirdParty() {
+        Simulation ledger = Simulation.small(1);
+        TestGenesis keys = ledger.world().keys();
+        Transaction paid = ledger.transfer(0, 1, 5);
+        Transaction rival = keys.transfer(paid.key().id(), 0, 1, 6);
+        ledger.save(paid);
+        ledger.world().runFor(2 * TestGenesis.SHORT_TIMING.idWindowMillis());
+        Answer.Saved conflict = ledger.save(rival);
+
+        assertThat(conflict.outcome()).isEqualTo(Outcome.CONFLICT);
+        assertThat(check(rival, conflict, keys)).isInstanceOf(Finding.Genuine.class);
+    }
+
+    private static Finding<ReceiptFile> check(Transaction shown, Answer.Saved answer, TestGenesis keys) {
+        return ReceiptFile.check(new ReceiptFile(shown, answer.proof()).toJson(keys.genesis()), keys.verifier());
     }
 }

@@ -22,6 +22,7 @@ import granary.protocol.message.ClientMessage.Watch;
 import granary.protocol.message.Message;
 import granary.protocol.state.Absence;
 import granary.protocol.state.AccountRange;
+import granary.protocol.state.Displacement;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
@@ -262,7 +263,8 @@ final class Stage {
             }
             if (result.isPresent()
                     && !result.get().results().getFirst().result().key().equals(key)) {
-                voices.get(executor).accept(new Displaced(key));
+                voices.get(executor)
+                        .accept(new Displaced(keys.identity(executor).signed(new Displacement(key))));
             }
             if (result.isEmpty() && chain.hasClosed(key)) {
                 voices.get(executor).accept(new Absent(keys.identity(executor).signed(new Absence(key))));

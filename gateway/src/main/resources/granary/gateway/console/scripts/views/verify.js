@@ -126,13 +126,16 @@ function verdict(tone, title, file, content, after) {
 }
 
 /** A true receipt of a refusal must not look like a payment. */
-function receipt({ transaction, outcome, height, position, timeMillis }) {
+function receipt({ transaction, outcome, height, position, timeMillis, receipt: { displacement } }) {
   const settled = outcome === 'settled';
+  const refused = displacement
+    ? ', another transaction used the id of this one, which was never ordered and changed nothing:'
+    : ', this was refused, and changed nothing:';
   const when = h(
     'p',
     `At ${dateTime(timeMillis)} UTC, at position ${number(position)} of `,
     blockLink(height, `block ${number(height)}`),
-    settled ? ', this settled:' : ', this was refused, and changed nothing:',
+    settled ? ', this settled:' : refused,
   );
   return [
     settled ? 'A genuine receipt: settled' : `A genuine receipt, of a refusal: ${spaced(outcome)}`,

@@ -1,0 +1,171 @@
+package granary.protocol;
+
+import static granary.protocol.Samples.GENESIS;
+
+import granary.protocol.chain.Vote;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Domain;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerkleTree;
+import granary.protocol.crypto.Signatures;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Statement;
+import granary.protocol.register.AccountProof;
+import granary.protocol.state.AccountRange;
+import granary.protocol.state.Attestation;
+import granary.protocol.state.BlockRecord;
+import granary.protocol.state.Entry;
+import granary.protocol.state.Outcome;
+import granary.protocol.state.ProvenAccounts;
+import granary.protocol.state.ProvenBlock;
+import granary.protocol.state.ProvenEntry;
+import granary.protocol.state.ProvenResult;
+import granary.protocol.state.Receipt;
+import granary.protocol.state.Result;
+import granary.protocol.state.Seal;
+import granary.protocol.state.StateSummary;
+import granary.protocol.statement.EntryProof;
+import granary.protocol.transaction.Body;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Three blocks of the sample network, in which many bodies share one id. The first two hold their results, and the third
+ * is empty and comes when the id's window has closed. All payments are to account 4.
+ */
+final class OutcomeSamples {
+    private static final TransactionId ID = Samples.ALONE.key().id();
+    static final long CLOSES_MILLIS = ID.closesMillis(GENESIS.timing());
+    static final Genesis OTHER_NETWORK = Samples.genesis("another", 4, 6, 4);
+
+    static final Transaction WRONGLY_SIGNED = transfer(0, 1, Samples.payer(3));
+    static final Transaction PAID = transfer(0, 2, Samples.payer(0));
+    static final Transaction ORDERED_CONFLICT = transfer(0, 3, Samples.payer(0));
+    static final Transaction NEVER_ORDERED = transfer(0, 4, Samples.payer(0));
+    static final Transaction OF_ANOTHER_ORIGIN = transfer(1, 5, Samples.payer(1));
+    static final Transaction OF_ANOTHER_ID = Transaction.signAlone(GENESIS, Samples.body(9, 0), Samples.payer(0));
+    static final Transaction EXPIRED = transfer(2, 6, Samples.payer(2));
+
+    private static final List<List<Result>> RESULTS = List.of(
+            List.of(new Result(WRONGLY_SIGNED.key(), Outcome.WRONG_KEY)),
+            List.of(
+                    new Result(OF_ANOTHER_ID.key(), Outcome.INSUFFICIENT_FUNDS),
+                    new Result(PAID.key(), Outcome.SETTLED),
+                    new Result(ORDERED_CONFLICT.key(), Outcome.CONFLICT),
+                    new Result(OF_ANOTHER_ORIGIN.key(), Outcome.SETTLED)),
+            List.of());
+
+    /** Account 4's two credits, both in block 2. */
+    private static final List<Entry> CREDITS = credits();
+
+    private static final MerkleTree ENTRIES =
+            new MerkleTree(CREDITS.stream().map(Entry::hash).toList());
+
+    private OutcomeSamples() {}
+
+    /** Under a seal past the end of the id's window. */
+    static Receipt receipt(Transaction transaction) {
+        return receipt(transaction, GENESIS, CLOSES_MILLIS + 1);
+    }
+
+    static Receipt receipt(Transaction transaction, Genesis signedFor, long sealedMillis) {
+        List<BlockRecord> records = records(sealedMillis);
+        var history = new MerkleTree(records.stream().map(BlockRecord::leaf).toList());
+        for (int block = 0; block < RESULTS.size(); block++) {
+            List<Result> results = RESULTS.get(block);
+            int position = results.stream().map(Result::key).toList().indexOf(transaction.key());
+            if (position >= 0) {
+                return new Receipt(
+                        new ProvenResult(
+                                results.get(position), position, tree(results).path(position)),
+                        new ProvenBlock(records.get(block), history.path(block)),
+                        seal(signedFor, records.getLast(), history.root()));
+            }
+        }
+        throw new IllegalArgumentException(transaction + " has no result");
+    }
+
+    static EntryProof credit(int index) {
+        Receipt ofItsBlock = receipt(PAID);
+        var proven = new ProvenEntry(CREDITS.get(index), index, ENTRIES.path(index));
+        return new EntryProof(proven, ofItsBlock.block(), ofItsBlock.seal());
+    }
+
+    static AccountProof row(int account) {
+        var row = new ProvenAccounts(
+                AccountRange.of(account), List.of(Samples.STATE.get(account)), Samples.STATE_TREE.path(account));
+        return new AccountProof.InTable(row, receipt(PAID).seal());
+    }
+
+    static Signatures signed(Genesis network, Layer layer, Statement statement, int... nodes) {
+        return new Signatures(IntStream.of(nodes)
+                .mapToObj(node -> new Signatures.Entry(
+                        node, Samples.key(new NodeId(layer, node).toString()).sign(network.bytesToSign(statement))))
+                .toList());
+    }
+
+    private static Transaction transfer(long from, long amount, Signer signer) {
+        var transfer = new Operation.Transfer(from, 4, amount);
+        return Transaction.signAlone(
+                GENESIS, Body.transfer(GENESIS, ID, signer.publicKey(), transfer, Bytes.EMPTY), signer);
+    }
+
+    private static List<Entry> credits() {
+        Entry first = credit(Hash.ZERO, 0, 1, PAID, 2, 1002);
+        return List.of(first, credit(first.hash(), 1, 3, OF_ANOTHER_ORIGIN, 5, 1007));
+    }
+
+    private static Entry credit(Hash previous, long sequence, int position, Transaction by, long amount, long balance) {
+        return new Entry(
+                previous,
+                4,
+                0,
+                sequence,
+                2,
+                Samples.NOW_MILLIS + 2,
+                position,
+                by.key(),
+                0,
+                Entry.Kind.TRANSFER,
+                by.key().origin(),
+                amount,
+                0,
+                balance,
+                0);
+    }
+
+    private static MerkleTree tree(List<Result> results) {
+        return new MerkleTree(results.stream().map(Result::leaf).toList());
+    }
+
+    private static List<BlockRecord> records(long lastMillis) {
+        return IntStream.rangeClosed(1, RESULTS.size())
+                .mapToObj(height -> new BlockRecord(
+                        height,
+                        Domain.BLOCK_HEADER.hash(new byte[height]),
+                        height == RESULTS.size() ? lastMillis : Samples.NOW_MILLIS + height,
+                        RESULTS.get(height - 1).size(),
+                        tree(RESULTS.get(height - 1)).root(),
+                        height == 2 ? CREDITS.size() : 0,
+                        height == 2 ? ENTRIES.root() : Hash.ZERO))
+                .toList();
+    }
+
+    private static Seal seal(Genesis network, BlockRecord last, Hash historyRoot) {
+        var state = new StateSummary(Samples.STATE.size(), Samples.STATE_TREE.root(), historyRoot, Hash.ZERO);
+        var attestation = new Attestation(last.height(), last.block(), last.timeMillis(), state.root(), Hash.ZERO);
+        Vote vote = Vote.toFinalize(last.height(), last.block());
+        return new Seal(
+                attestation,
+                signed(network, Layer.EXECUTION, attestation, 0, 1),
+                new VoteCertificate(vote, signed(network, Layer.ORDERING, vote, 0, 1, 2)),
+                state);
+    }
+}
