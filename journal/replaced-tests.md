@@ -189,3 +189,13 @@ Nobody but their author has yet read these changes.
 | `AnswersTest.liarsCannotMoveAConflictByShowingTheOtherBodysResult`, and its `Stage` | The four liars, and the scripted honest executors, now sign their `Displaced` validly. The assertion is the same |
 | The simulator's `RightAnswers` | It verifies a saved answer's whole proof against the key that was asked, where it verified only the receipt |
 | TypeScript's "is a late conflict only if…" | **The old test was wrong:** it required that a rival's receipt alone be believed. It now requires that this be rejected. Its other two lies now come with a valid displacement, so that they still fail for their own reason |
+
+## The console's test of a gateway that stops answering
+
+"says so when the gateway stops answering, and recovers" failed once, waiting for a "Try again" button that never came. It cuts
+the gateway off, goes from the network page to the blocks, waits for "The gateway does not answer.", and restores the gateway.
+The network page's banner already has those words. So the test could restore the gateway before the blocks page had asked, and
+that page then loaded with no failure to retry. This cause was found by reading, and the failure was not reproduced.
+
+The test now also waits for the blocks page's own "This could not be shown" while the gateway is cut off. Every earlier step and
+limit stays. Nobody but its author has read this change yet.

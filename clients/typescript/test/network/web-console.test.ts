@@ -267,6 +267,8 @@ describe('the console', WITH_CHROMIUM, () => {
     await page.route('**/v1/**', (route) => route.abort());
     await shows('What you see is out of date');
     await follow(/^Blocks$/);
+    // The page that is being left has the same words in its banner, so the new page's own failure is awaited first.
+    await shows('This could not be shown');
     await shows('The gateway does not answer.');
 
     await page.unroute('**/v1/**');
