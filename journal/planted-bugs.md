@@ -97,6 +97,14 @@ means that something the storm waited for never came. Seeds shift with any chang
 |---|---|---|
 | unverified-chain-is-damage | none in 5; storms install no releases | `BadReleaseTest.orderersThatCannotVerifyTheirChainStopAndLoseNothing` |
 
+## Against the verifiers (5 storms each)
+
+| Bug | First storm that fails | Named tests that fail |
+|---|---|---|
+| conflict-without-displacement | none in 5 | `RivalBodiesTest.refusalCannotBeShownAsAConflictByTheReceiptOfTheBodyThatRan` |
+| displacement-unchecked | none in 5 | `VerdictsTest.theOfflineChecksReachEachVerdict` |
+| payment-of-two-transactions | none in 5 | `VerdictsTest.theOfflineChecksReachEachVerdict` |
+
 ## What it showed
 
 - `full-batch-waits` had survived storage's own tests, and survived the first test written for it. That test spent the

@@ -49,7 +49,9 @@ import org.junit.jupiter.api.TestFactory;
 
 /** Holds the live client and the offline checks to the published verdicts, as the TypeScript client is held too. */
 class VerdictsTest {
-    private static final Path VECTORS = Path.of("..", "docs", "vectors");
+    /** Maven names the module's folder. The hunt for planted bugs runs from the repository's root instead. */
+    private static final Path VECTORS = Path.of(System.getProperty("basedir", "client"), "..", "docs", "vectors");
+
     private static final Genesis GENESIS = GenesisFile.read(VECTORS.resolve("genesis.json"));
     private static final Verifier VERIFIER = new Verifier(GENESIS, Ed25519.SCHEME);
     private static final String UNPROVEN = "unproven";
