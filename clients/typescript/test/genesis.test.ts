@@ -24,6 +24,11 @@ test('a genesis file that was changed is refused, unless only an address was', (
     ['"accounts" : 5', '"accounts" : 6'],
     ['"accounts" : 5', '"accounts" : 5, "quorum" : 1'],
     ['300000', '300001'],
+    ['"tick_millis" : 100', '"tick_millis" : 101'],
+    ['"delay_millis" : 50', '"delay_millis" : 51'],
+    ['70000', '70001'],
+    ['63000', '62999'],
+    ['[ 0 ]', '[ 1 ]'],
     ['Prairie', 'Prayrie'],
   ] as const;
   for (const [before, after] of changes) {

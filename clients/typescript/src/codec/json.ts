@@ -76,6 +76,12 @@ export function numberIn(parent: JsonObject, name: string): number {
   return Number(value);
 }
 
+export function numbersIn(parent: JsonObject, name: string): readonly number[] {
+  const value = parent[name];
+  wellFormed(Array.isArray(value), `"${name}" is missing, or is not a list`);
+  return value.map((item) => numberIn({ [name]: item }, name));
+}
+
 export function objectIn(parent: JsonObject, name: string): JsonObject {
   const value = parent[name];
   wellFormed(isObject(value), `"${name}" is missing, or is not an object`);

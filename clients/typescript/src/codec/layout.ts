@@ -147,6 +147,20 @@ export function list<T>(length: Layout<number>, item: Layout<T>): Layout<readonl
   };
 }
 
+/** All that is left, with no count before it. */
+export function rest<T>(item: Layout<T>): Layout<readonly T[]> {
+  return {
+    read(input) {
+      const values: T[] = [];
+      while (input.remaining > 0) values.push(item.read(input));
+      return values;
+    },
+    write(values, output) {
+      for (const value of values) item.write(value, output);
+    },
+  };
+}
+
 /** A zero byte, or a one and the value. */
 export function optional<T>(item: Layout<T>): Layout<T | undefined> {
   return {

@@ -1,19 +1,20 @@
 import { fromHex, type Hex, toHex } from '../codec/bytes.ts';
-import { allowOnly, type JsonObject, numberIn, objectIn, objectsIn, parseJson, textIn } from '../codec/json.ts';
+import { allowOnly, type JsonObject, numberIn, numbersIn, objectIn, objectsIn, parseJson, textIn } from '../codec/json.ts';
 import type { ValueOf } from '../codec/layout.ts';
-import { count, encode, hash, i32, type Layout, list, publicKey, struct, text, u8, u16 } from '../codec/layout.ts';
+import { count, encode, hash, i32, type Layout, list, publicKey, struct, text, u8, u16, rest } from '../codec/layout.ts';
 import { verifySignature } from '../crypto/ed25519.ts';
 import { hashOf } from '../crypto/hash.ts';
 import { wellFormed } from '../errors.ts';
 
 const VERSION = 1;
 const EPOCH = 0;
+const OWN_LANE = -1;
 const DAY_MILLIS = 86_400_000;
 const STATEMENT_KINDS = { transactions: 1, vote: 4, attestation: 5, absence: 6, genesis: 7 } as const;
 
 export type StatementKind = keyof typeof STATEMENT_KINDS;
 
-const Timing = struct({ idWindowMillis: count, idSkewMillis: count, batchLifetimeMillis: count });
+const Timing = struct({ idWindowMillis: count, idSkewMillis: count, batchLifetimeMillis: count, tickMillis: count, delayMillis: count });
 export type Timing = ValueOf<typeof Timing>;
 
 const Member = struct({ name: text(i32), clientKey: publicKey });
@@ -21,6 +22,10 @@ export type Member = ValueOf<typeof Member>;
 
 const Seats = list(u16, struct({ member: u16, key: publicKey }));
 type Seats = ValueOf<typeof Seats>;
+
+/** Each list is as long as that of the members, and has no count of its own. So this can be hashed, but not read back. */
+const Capacity = struct({ perSecond: i32, reservations: rest(i32), dispersers: rest(i32) });
+type Capacity = ValueOf<typeof Capacity>;
 
 const Founding = struct({
   version: u8,
@@ -33,6 +38,7 @@ const Founding = struct({
   execution: Seats,
   accounts: i32,
   accountsHash: hash,
+  capacity: Capacity,
 });
 type Founding = ValueOf<typeof Founding>;
 
@@ -114,9 +120,9 @@ function committee(seats: Seats, quorum: number): Committee {
 function readFounding(file: JsonObject): Founding {
   const layers = ['ordering', 'storage', 'execution'];
   const header = ['protocol_version', 'network', 'name', 'created_millis', 'timing', 'accounts', 'accounts_hash'];
-  allowOnly(file, ...header, 'members', ...layers, 'signatures');
+  allowOnly(file, ...header, 'capacity', 'members', ...layers, 'signatures');
   const timing = objectIn(file, 'timing');
-  allowOnly(timing, 'id_window_millis', 'id_skew_millis', 'batch_lifetime_millis');
+  allowOnly(timing, 'id_window_millis', 'id_skew_millis', 'batch_lifetime_millis', 'tick_millis', 'delay_millis');
   return {
     version: numberIn(file, 'protocol_version'),
     name: textIn(file, 'name'),
@@ -125,6 +131,8 @@ function readFounding(file: JsonObject): Founding {
       idWindowMillis: numberIn(timing, 'id_window_millis'),
       idSkewMillis: numberIn(timing, 'id_skew_millis'),
       batchLifetimeMillis: numberIn(timing, 'batch_lifetime_millis'),
+      tickMillis: numberIn(timing, 'tick_millis'),
+      delayMillis: numberIn(timing, 'delay_millis'),
     },
     members: objectsIn(file, 'members').map((member) => {
       allowOnly(member, 'name', 'client_key');
@@ -135,6 +143,16 @@ function readFounding(file: JsonObject): Founding {
     execution: readSeats(file, 'execution'),
     accounts: numberIn(file, 'accounts'),
     accountsHash: hexIn(file, 'accounts_hash', 32),
+    capacity: readCapacity(objectIn(file, 'capacity')),
+  };
+}
+
+function readCapacity(capacity: JsonObject): Capacity {
+  allowOnly(capacity, 'per_second', 'reservations', 'dispersers');
+  return {
+    perSecond: numberIn(capacity, 'per_second'),
+    reservations: numbersIn(capacity, 'reservations'),
+    dispersers: numbersIn(capacity, 'dispersers'),
   };
 }
 
@@ -160,7 +178,7 @@ function readSignatures(file: JsonObject, members: number): Map<number, Hex> {
 }
 
 function checkFounding(founding: Founding): Founding {
-  const { members, timing } = founding;
+  const { capacity, members, timing } = founding;
   const seats = [...founding.ordering, ...founding.storage, ...founding.execution];
   const keys = [...members.map((member) => member.clientKey), ...seats.map((seat) => seat.key)];
   wellFormed(founding.version === VERSION, 'it is for another version of the protocol');
@@ -169,12 +187,23 @@ function checkFounding(founding: Founding): Founding {
   wellFormed(within(timing.idWindowMillis, 1, DAY_MILLIS), 'the id window must be between 1 ms and a day');
   wellFormed(within(timing.idSkewMillis, 0, timing.idWindowMillis), 'the id skew must be between 0 and the window');
   wellFormed(within(timing.batchLifetimeMillis, 1, 30_000), 'the batch lifetime must be between 1 ms and 30 s');
+  wellFormed(within(timing.tickMillis, 20, 500), 'the tick must be between 20 and 500 ms');
+  wellFormed(within(timing.delayMillis, 5, 1000), 'the delay bound must be between 5 ms and a second');
+  checkCapacity(capacity, members.length, founding.storage.length);
   wellFormed(new Set(keys).size === keys.length, 'a key is used twice');
   wellFormed(
     seats.every((seat) => within(seat.member, 0, members.length - 1)),
     'a node belongs to no member',
   );
   return founding;
+}
+
+function checkCapacity({ perSecond, reservations, dispersers }: Capacity, members: number, storageNodes: number): void {
+  wellFormed(within(perSecond, 1, 1_000_000), 'the capacity must be between 1 and a million a second');
+  wellFormed(reservations.length === members && dispersers.length === members, 'each member needs one reservation and one disperser');
+  wellFormed(reservations.every((reservation) => reservation > 0), 'every member needs a reservation');
+  wellFormed(reservations.reduce((sum, reservation) => sum + reservation, 0) <= perSecond, 'the reservations add up to more than the capacity');
+  wellFormed(dispersers.every((disperser) => within(disperser, OWN_LANE, storageNodes - 1)), "a member's disperser is no storage node");
 }
 
 function hexIn(parent: JsonObject, name: string, length: number): Hex {

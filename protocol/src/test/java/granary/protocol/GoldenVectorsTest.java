@@ -2,7 +2,7 @@ package granary.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Genesis;
@@ -50,7 +50,7 @@ class GoldenVectorsTest {
 
     private static Map<String, byte[]> vectors() {
         Genesis genesis = Samples.GENESIS;
-        Hash batch = Samples.CERTIFICATE.batch();
+        Hash batch = Samples.HEADER.header().id();
         var vectors = new LinkedHashMap<String, byte[]>();
         vectors.put("opening-accounts", Samples.ACCOUNTS.packed().array());
         vectors.put("genesis", genesis.encode());
@@ -68,7 +68,8 @@ class GoldenVectorsTest {
         vectors.put("batch-header", Samples.HEADER.header().encode());
         vectors.put("batch-id", batch.encode());
         vectors.put("to-sign-batch-cut", genesis.bytesToSign(SignedHeader.cut(batch)));
-        vectors.put("to-sign-piece-held", genesis.bytesToSign(AvailabilityCertificate.held(batch)));
+        vectors.put("to-sign-piece-held", genesis.bytesToSign(Acknowledgement.held(List.of(batch))));
+        vectors.put("acknowledgement", Samples.ACKNOWLEDGEMENTS.getLast().encode());
         vectors.put("availability-certificate", Samples.CERTIFICATE.encode());
         vectors.put("block", Samples.BLOCK_1.encode());
         vectors.put("block-digest", Samples.BLOCK_1.digest().encode());

@@ -2,11 +2,14 @@ package granary.protocol;
 
 import granary.protocol.batch.BatchBytes;
 import granary.protocol.batch.BatchCode;
+import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.CertificateBuilder;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Segment;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
@@ -22,8 +25,10 @@ import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Member;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.OpeningAccounts;
+import granary.protocol.genesis.Principal;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.Signed;
 import granary.protocol.genesis.Statement;
@@ -61,7 +66,6 @@ import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
-import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -84,16 +88,21 @@ public final class Samples {
     public static final BatchCode.Coded BATCH =
             code(List.of(ALONE.bytes(), SHARED.get(2).bytes()));
     public static final SignedHeader HEADER = cut(BATCH);
-    public static final AvailabilityCertificate CERTIFICATE = new AvailabilityCertificate(
-            HEADER,
-            signedBy(
-                    Layer.STORAGE,
-                    4,
-                    AvailabilityCertificate.held(HEADER.header().id())));
+    /** A batch in the member's own lane. */
+    public static final SignedHeader OWN_HEADER = header(new MemberId(0), 20, 1);
+    /** Two of its quorum of four name a second batch too, which the certificate then lists without certifying it. */
+    public static final List<Acknowledgement> ACKNOWLEDGEMENTS = List.of(
+            acknowledge(0, List.of(HEADER)),
+            acknowledge(1, List.of(HEADER)),
+            acknowledge(2, List.of(OWN_HEADER, HEADER)),
+            acknowledge(3, List.of(OWN_HEADER, HEADER)));
 
-    public static final Block BLOCK_1 =
-            Block.after(BlockHeader.first(GENESIS), 1, NOW_MILLIS + 10, List.of(CERTIFICATE));
-    public static final Block BLOCK_2 = Block.after(BLOCK_1.header(), 3, NOW_MILLIS + 90, List.of());
+    public static final AvailabilityCertificate CERTIFICATE = certificate();
+
+    public static final Block BLOCK_1 = Block.after(
+            BlockHeader.first(GENESIS), 1, NOW_MILLIS + 10, CERTIFICATE, new Reservations(16_000, List.of()));
+    public static final Block BLOCK_2 =
+            Block.after(BLOCK_1.header(), 3, NOW_MILLIS + 90, AvailabilityCertificate.EMPTY, Reservations.FULL);
     public static final VoteCertificate FINALIZATION = certify(Vote.toFinalize(3, BLOCK_2.digest()), 3);
     public static final Segment SEGMENT = new Segment(List.of(BLOCK_1), List.of(BLOCK_2.header()), FINALIZATION);
 
@@ -129,19 +138,20 @@ public final class Samples {
 
     /** One of every kind. */
     public static List<Message> messages() {
-        Hash batch = CERTIFICATE.batch();
+        Hash batch = HEADER.header().id();
         Signed<Vote> vote = signed(NodeId.ordering(0), Vote.toNotarize(1, BLOCK_1.digest()));
         Signed<Attestation> attestation = signed(NodeId.execution(0), ATTESTATION);
         return List.of(
                 new StorageMessage.Store(HEADER, BATCH.pieces().get(3)),
-                new StorageMessage.Stored(
-                        batch, CERTIFICATE.holders().entries().getFirst().signature()),
-                new StorageMessage.Deferred(batch, 50),
-                new StorageMessage.Available(CERTIFICATE),
+                new StorageMessage.PiecesOffered(List.of(HEADER.header(), OWN_HEADER.header())),
+                new StorageMessage.PiecesWanted(List.of(batch)),
+                new StorageMessage.Acknowledged(ACKNOWLEDGEMENTS.getLast()),
+                new StorageMessage.Forwarded(
+                        List.of(new StorageMessage.Store(HEADER, BATCH.pieces().get(1)))),
                 new StorageMessage.PieceRequest(batch, 30_000),
                 new StorageMessage.Healing(),
-                new ExecutionMessage.Capacity(8_000_000, 44_000),
-                new ExecutionMessage.Voided(3),
+                new ExecutionMessage.Voided(NodeId.storage(3)),
+                new ExecutionMessage.Voided(new MemberId(0)),
                 new StorageMessage.Pieces(batch, BATCH.pieces().subList(0, 2)),
                 new OrderingMessage.Proposal(BLOCK_1, vote),
                 new OrderingMessage.Cast(vote),
@@ -169,10 +179,7 @@ public final class Samples {
                 new ExecutionMessage.ChunkRequest(9, new Wanted.Entries(2, 5, 0)),
                 new ExecutionMessage.Chunk(4, 1, 2, Bytes.wrap(new byte[] {1, 2, 3})),
                 ExecutionMessage.Chunk.refusal(3),
-                new ClientMessage.Submit(1, List.of(ALONE.bytes(), Bytes.EMPTY)),
-                new ClientMessage.Invalid(1, 1, Fault.MALFORMED),
-                new ClientMessage.Dispersed(1),
-                new ClientMessage.Busy(1, 100),
+                new ClientMessage.Submit(List.of(ALONE.bytes(), Bytes.EMPTY)),
                 new ClientMessage.Watch(List.of(ALONE.key())),
                 new ClientMessage.Outcomes(
                         SEAL, List.of(new ClientMessage.BlockResults(RECEIPT.block(), List.of(RECEIPT.proven())))),
@@ -234,15 +241,31 @@ public final class Samples {
         return VERIFIER.batches().code().encode(BatchBytes.join(transactions));
     }
 
+    /** Declares the work of two plain transfers. */
     public static SignedHeader cut(BatchCode.Coded coded) {
-        return sign(new BatchHeader(2, coded.batch().length(), coded.root(), NOW_MILLIS, NOW_MILLIS + 30_000));
+        return cut(coded, 2);
+    }
+
+    public static SignedHeader cut(BatchCode.Coded coded, int work) {
+        return sign(new BatchHeader(
+                NodeId.storage(0), coded.batch().length(), work, coded.root(), NOW_MILLIS, NOW_MILLIS + 30_000));
+    }
+
+    /** A header with no batch behind it, which the serial tells from any other. */
+    public static SignedHeader header(Principal lane, int work, int serial) {
+        return sign(new BatchHeader(lane, 100, work, Hash.ZERO, NOW_MILLIS + serial, NOW_MILLIS + 30_000));
     }
 
     public static SignedHeader sign(BatchHeader header) {
         return new SignedHeader(
-                header,
-                signed(NodeId.storage(header.disperser()), SignedHeader.cut(header.id()))
-                        .signature());
+                header, key(header.disperser().toString()).sign(GENESIS.bytesToSign(SignedHeader.cut(header.id()))));
+    }
+
+    public static Acknowledgement acknowledge(int holder, List<SignedHeader> batches) {
+        Statement held = Acknowledgement.held(
+                batches.stream().map(signed -> signed.header().id()).toList());
+        return new Acknowledgement(
+                batches, holder, signed(NodeId.storage(holder), held).signature());
     }
 
     public static <S extends Statement> Signed<S> signed(NodeId node, S statement) {
@@ -258,6 +281,14 @@ public final class Samples {
 
     public static VoteCertificate certify(Vote vote, int voters) {
         return new VoteCertificate(vote, signedBy(Layer.ORDERING, voters, vote));
+    }
+
+    private static AvailabilityCertificate certificate() {
+        var builder = new CertificateBuilder(GENESIS.storage());
+        builder.add(
+                HEADER,
+                ACKNOWLEDGEMENTS.stream().map(CertificateBuilder.Part::of).toList());
+        return builder.build();
     }
 
     private static List<Transaction> shared(List<Body> bodies, Signer signer) {

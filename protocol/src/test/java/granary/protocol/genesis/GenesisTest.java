@@ -9,6 +9,7 @@ import granary.protocol.codec.MalformedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,23 @@ class GenesisTest {
     }
 
     @Test
+    void nobodyLeadsTwiceWithinOneViewMoreThanThereAreFaults() {
+        for (int size : List.of(4, 5, 6, 7, 10, 31, 32)) {
+            Genesis genesis = Samples.genesis("of " + size, size, 6, 4);
+            var leaders = new ArrayList<NodeId>();
+            for (int lap = 0; lap < 200; lap++) {
+                assertThat(genesis.leadersOfLap(lap))
+                        .containsExactlyInAnyOrderElementsOf(genesis.ordering().nodes());
+                leaders.addAll(genesis.leadersOfLap(lap));
+            }
+            int views = genesis.ordering().faults() + 1;
+            for (int from = 0; from + views <= leaders.size(); from++) {
+                assertThat(leaders.subList(from, from + views)).doesNotHaveDuplicates();
+            }
+        }
+    }
+
+    @Test
     void warnsOfAMemberThatCanBreakALayerAlone() {
         assertThat(Samples.GENESIS.ownershipWarnings())
                 .hasSize(3)
@@ -57,6 +75,13 @@ class GenesisTest {
         String key = Samples.GENESIS.ordering().key(0).toString();
         assertBroken(edited("300000", "300001"), "has been changed");
         assertBroken(edited("300000", "0"), "id window");
+        assertBroken(edited("70000", "70001"), "has been changed");
+        assertBroken(edited("63000", "62999"), "has been changed");
+        assertBroken(edited("63000", "70001"), "add up to more than the capacity");
+        assertBroken(edited("[ 0 ]", "[ 1 ]"), "has been changed");
+        assertBroken(edited("[ 0 ]", "[ 6 ]"), "is no storage node");
+        assertBroken(edited("\"tick_millis\" : 100", "\"tick_millis\" : 101"), "has been changed");
+        assertBroken(edited("\"delay_millis\" : 50", "\"delay_millis\" : 51"), "has been changed");
         assertBroken(edited(key, "zz"), "64 hex digits");
         assertBroken(edited(key, Samples.GENESIS.ordering().key(1).toString()), "used twice");
         assertBroken(edited("\"name\"", "\"nome\""), "name");

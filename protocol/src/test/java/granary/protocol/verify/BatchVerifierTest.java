@@ -6,9 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.protocol.batch.BatchBytes;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
+import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.codec.Bytes;
-import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Signer;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.Authorisation;
@@ -100,29 +101,47 @@ class BatchVerifierTest {
         assertVerdictFromAnyPieces(code(List.of(ALONE.bytes(), Bytes.wrap(new byte[40]))), "malformed");
     }
 
-    /** A faulty disperser must not get work past the quotas, which count only bytes. */
+    /** A faulty disperser must not get work past the reservations, which go by what the header declares. */
     @Test
-    void aTransactionOfManyOperationsVoidsABatchInWhichItTakesTooLittleRoom() {
-        byte[] wide = withOperations(Body.MAX_OPERATIONS).array();
-        byte[] bare = new Writer().u16(wide.length).raw(wide).toArray();
-        byte[] filled = Arrays.copyOf(bare, 2 + 8192);
+    void aHeaderThatMisstatesItsWorkVoidsTheBatch() {
+        BatchCode.Coded coded = code(List.of(withOperations(Body.MAX_OPERATIONS), ALONE.bytes()));
+        int work = Body.MAX_OPERATIONS + 1;
 
-        assertVerdictFromAnyPieces(batches.code().encode(bare), "malformed");
-        assertVerdictFromAnyPieces(batches.code().encode(Arrays.copyOf(filled, filled.length - 1)), "malformed");
-        assertVerdictFromAnyPieces(batches.code().encode(filled), "ok");
-        filled[filled.length - 1] = 1;
-        assertVerdictFromAnyPieces(batches.code().encode(filled), "malformed");
+        assertVerdictFromAnyPieces(coded, work, "ok");
+        for (int declared : List.of(1, 2, work - 1, work + 1)) {
+            assertVerdictFromAnyPieces(coded, declared, "false-work");
+        }
+    }
+
+    @Test
+    void everySignatureIsWorkToo() {
+        Body one = body(9, 0);
+        List<Signer> signers = List.of(payer(0), payer(1), payer(2));
+        var body = new Body(
+                one.networkTag(),
+                one.id(),
+                0,
+                signers.stream().map(Signer::publicKey).toList(),
+                one.operations(),
+                one.memo());
+        List<Authorisation> signed = signers.stream()
+                .map(signer -> Authorisation.sign(GENESIS, signer, List.of(body.hash()))
+                        .getFirst())
+                .toList();
+        BatchCode.Coded coded = code(List.of(Transaction.of(body, signed).bytes()));
+
+        assertVerdictFromAnyPieces(coded, 1, "false-work");
+        assertVerdictFromAnyPieces(coded, 3, "ok");
     }
 
     /** An executor holds a block's entries in memory, and a transfer makes two. */
     @Test
     void noBlockHasRoomForMoreOperationsThanItHasForLoneTransfers() {
-        int loneBytes = BatchBytes.join(List.of(withOperations(1))).length;
-        assertThat(loneBytes).isEqualTo(2 + withOperations(1).length());
-
-        for (int operations = 2; operations <= Body.MAX_OPERATIONS; operations++) {
+        for (int operations = 1; operations <= Body.MAX_OPERATIONS; operations++) {
             Bytes wide = withOperations(operations);
-            assertThat(BatchBytes.join(List.of(wide)).length).isGreaterThan(operations * loneBytes);
+            int work = BatchBytes.workOf(Transaction.parse(wide));
+
+            assertThat(BatchHeader.weightOf(BatchBytes.lengthOf(wide), work)).isGreaterThanOrEqualTo(operations);
             assertThat(BatchBytes.split(BatchBytes.join(List.of(wide, ALONE.bytes(), wide))))
                     .map(Transaction::bytes)
                     .containsExactly(wide, ALONE.bytes(), wide);
@@ -160,7 +179,11 @@ class BatchVerifierTest {
     }
 
     private void assertVerdictFromAnyPieces(BatchCode.Coded coded, String expected) {
-        SignedHeader signed = cut(coded);
+        assertVerdictFromAnyPieces(coded, 2, expected);
+    }
+
+    private void assertVerdictFromAnyPieces(BatchCode.Coded coded, int work, String expected) {
+        SignedHeader signed = cut(coded, work);
         for (Piece first : coded.pieces()) {
             for (Piece second :
                     coded.pieces().subList(first.index() + 1, coded.pieces().size())) {

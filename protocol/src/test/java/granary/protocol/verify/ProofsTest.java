@@ -4,8 +4,11 @@ import static granary.protocol.Samples.*;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.AvailabilityCertificate.Group;
 import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Segment;
 import granary.protocol.chain.Vote;
@@ -20,6 +23,7 @@ import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
+import granary.protocol.genesis.Statement;
 import granary.protocol.state.AccountRange;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.ProvenAccounts;
@@ -43,14 +47,13 @@ class ProofsTest {
     }
 
     @Test
-    void noByteOfACertificateCanChangeWhenItIsCheckedWithAnother() {
-        assertEveryByteMatters(
-                CERTIFICATE,
-                AvailabilityCertificate::read,
-                certificate -> VERIFIER.storage()
-                        .allOrNone(List.of(CERTIFICATE, certificate))
-                        .<Verdict<AvailabilityCertificate>>map(List::getLast)
-                        .orElse(new Rejected<>(Fault.UNCERTIFIED)));
+    void noByteOfACertificateOfTwoBatchesCanChange() {
+        List<SignedHeader> both = List.of(HEADER, OWN_HEADER);
+        Statement held = Acknowledgement.held(acknowledge(0, both).ids());
+        var certificate = new AvailabilityCertificate(
+                both, List.of(), List.of(new Group(List.of(0, 1), signedBy(Layer.STORAGE, 4, held))));
+
+        assertEveryByteMatters(certificate, AvailabilityCertificate::read, VERIFIER.storage()::certificate);
     }
 
     @Test
@@ -74,8 +77,9 @@ class ProofsTest {
 
     @Test
     void oneSignatureShortIsNoQuorumInAnyLayer() {
+        Statement held = Acknowledgement.held(List.of(HEADER.header().id()));
         var certificate = new AvailabilityCertificate(
-                HEADER, signedBy(Layer.STORAGE, 3, AvailabilityCertificate.held(CERTIFICATE.batch())));
+                List.of(HEADER), List.of(), List.of(new Group(List.of(0), signedBy(Layer.STORAGE, 3, held))));
         var fewVoters = new Seal(ATTESTATION, SEAL.executors(), certify(FINALIZATION.vote(), 2), SEAL.state());
         var fewExecutors = new Seal(ATTESTATION, signedBy(Layer.EXECUTION, 1, ATTESTATION), FINALIZATION, SEAL.state());
 
@@ -114,7 +118,7 @@ class ProofsTest {
 
     @Test
     void aBatchCannotOutliveWhatGenesisAllows() {
-        var header = new BatchHeader(2, 10, BATCH.root(), NOW_MILLIS, NOW_MILLIS + 30_001);
+        var header = new BatchHeader(NodeId.storage(0), 10, 1, BATCH.root(), NOW_MILLIS, NOW_MILLIS + 30_001);
 
         assertRejected(VERIFIER.storage().header(sign(header)), Fault.BAD_LIFETIME);
     }

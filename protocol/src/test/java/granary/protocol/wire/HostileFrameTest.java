@@ -1,15 +1,15 @@
 package granary.protocol.wire;
 
-import static granary.protocol.Samples.CERTIFICATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import com.sun.management.ThreadMXBean;
 import granary.protocol.Samples;
+import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
 import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Signatures;
 import granary.protocol.genesis.Committee;
@@ -19,7 +19,6 @@ import granary.protocol.message.ExecutionMessage.Progress;
 import granary.protocol.port.Network;
 import granary.protocol.wire.generated.ClientProto.Client;
 import granary.protocol.wire.generated.EnvelopeProto.Envelope;
-import granary.protocol.wire.generated.StorageProto.Storage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -68,11 +67,13 @@ class HostileFrameTest {
                 .toByteArray());
     }
 
-    /** An executor keeps an announced certificate until it expires, and charges its sender only for the batch. */
+    /** Whoever is sent a block keeps its certificate before checking it. */
     @Test
     void aCertificateWithMoreSignersThanAnyCommitteeHas() {
-        assertThat(Wire.decode(certificateWith(Committee.MAX_SIZE))).isNotNull();
-        assertThatThrownBy(() -> Wire.decode(certificateWith(60_000))).isInstanceOf(MalformedException.class);
+        assertThat(Reader.decode(certificateWith(Committee.MAX_SIZE), AvailabilityCertificate::read))
+                .isNotNull();
+        assertThatThrownBy(() -> Reader.decode(certificateWith(60_000), AvailabilityCertificate::read))
+                .isInstanceOf(MalformedException.class);
     }
 
     @Test
@@ -95,15 +96,12 @@ class HostileFrameTest {
     }
 
     private static byte[] certificateWith(int signers) {
-        var certificate = new Writer().put(CERTIFICATE.signedHeader()).u16(signers);
+        var certificate = new Writer().u16(1).put(Samples.HEADER).u16(0);
+        certificate.u16(1).u8(1).u16(0).u16(signers);
         for (int signer = 0; signer < signers; signer++) {
-            certificate.put(
-                    new Signatures.Entry(signer, CERTIFICATE.signedHeader().signature()));
+            certificate.put(new Signatures.Entry(signer, Samples.HEADER.signature()));
         }
-        return Envelope.newBuilder()
-                .setStorage(Storage.newBuilder().setAvailable(ByteString.copyFrom(certificate.toArray())))
-                .build()
-                .toByteArray();
+        return certificate.toArray();
     }
 
     private static void assertRefusedCheaply(byte[] frame) {

@@ -63,6 +63,6 @@ abstract class LinksFixture {
     static Submit submit(int bytes) {
         byte[] content = new byte[bytes];
         new Random(bytes).nextBytes(content);
-        return new Submit(bytes, List.of(Bytes.wrap(content)));
+        return new Submit(List.of(Bytes.wrap(content)));
     }
 }
