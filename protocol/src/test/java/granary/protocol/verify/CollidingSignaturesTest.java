@@ -5,6 +5,7 @@ import static granary.protocol.Samples.VERIFIER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.Samples;
+import granary.protocol.batch.BatchBytes;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
@@ -22,7 +23,8 @@ import org.junit.jupiter.api.Test;
 /** A disperser chooses the bytes of its forged signatures, and so their hash codes. */
 class CollidingSignaturesTest {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-    private static final int TRANSACTIONS = 8000;
+    /** As many as a batch has room for. */
+    private static final int TRANSACTIONS = BatchHeader.MAX_LENGTH / BatchBytes.lengthOf(ALONE.bytes());
 
     /** Compares this thread's own processor time on two batches of one size, so a slow or busy machine is no matter. */
     @Test
