@@ -1,7 +1,29 @@
 import { fromHex, type Hex, toHex } from '../codec/bytes.ts';
-import { allowOnly, type JsonObject, numberIn, numbersIn, objectIn, objectsIn, parseJson, textIn } from '../codec/json.ts';
+import {
+  allowOnly,
+  type JsonObject,
+  numberIn,
+  numbersIn,
+  objectIn,
+  objectsIn,
+  parseJson,
+  textIn,
+} from '../codec/json.ts';
 import type { ValueOf } from '../codec/layout.ts';
-import { count, encode, hash, i32, type Layout, list, publicKey, struct, text, u8, u16, rest } from '../codec/layout.ts';
+import {
+  count,
+  encode,
+  hash,
+  i32,
+  type Layout,
+  list,
+  publicKey,
+  rest,
+  struct,
+  text,
+  u8,
+  u16,
+} from '../codec/layout.ts';
 import { verifySignature } from '../crypto/ed25519.ts';
 import { hashOf } from '../crypto/hash.ts';
 import { wellFormed } from '../errors.ts';
@@ -14,7 +36,13 @@ const STATEMENT_KINDS = { transactions: 1, vote: 4, attestation: 5, absence: 6, 
 
 export type StatementKind = keyof typeof STATEMENT_KINDS;
 
-const Timing = struct({ idWindowMillis: count, idSkewMillis: count, batchLifetimeMillis: count, tickMillis: count, delayMillis: count });
+const Timing = struct({
+  idWindowMillis: count,
+  idSkewMillis: count,
+  batchLifetimeMillis: count,
+  tickMillis: count,
+  delayMillis: count,
+});
 export type Timing = ValueOf<typeof Timing>;
 
 const Member = struct({ name: text(i32), clientKey: publicKey });
@@ -200,10 +228,22 @@ function checkFounding(founding: Founding): Founding {
 
 function checkCapacity({ perSecond, reservations, dispersers }: Capacity, members: number, storageNodes: number): void {
   wellFormed(within(perSecond, 1, 1_000_000), 'the capacity must be between 1 and a million a second');
-  wellFormed(reservations.length === members && dispersers.length === members, 'each member needs one reservation and one disperser');
-  wellFormed(reservations.every((reservation) => reservation > 0), 'every member needs a reservation');
-  wellFormed(reservations.reduce((sum, reservation) => sum + reservation, 0) <= perSecond, 'the reservations add up to more than the capacity');
-  wellFormed(dispersers.every((disperser) => within(disperser, OWN_LANE, storageNodes - 1)), "a member's disperser is no storage node");
+  wellFormed(
+    reservations.length === members && dispersers.length === members,
+    'each member needs one reservation and one disperser',
+  );
+  wellFormed(
+    reservations.every((reservation) => reservation > 0),
+    'every member needs a reservation',
+  );
+  wellFormed(
+    reservations.reduce((sum, reservation) => sum + reservation, 0) <= perSecond,
+    'the reservations add up to more than the capacity',
+  );
+  wellFormed(
+    dispersers.every((disperser) => within(disperser, OWN_LANE, storageNodes - 1)),
+    "a member's disperser is no storage node",
+  );
 }
 
 function hexIn(parent: JsonObject, name: string, length: number): Hex {

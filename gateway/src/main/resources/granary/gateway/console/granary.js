@@ -2612,6 +2612,11 @@ function numberIn(parent, name) {
   );
   return Number(value);
 }
+function numbersIn(parent, name) {
+  const value = parent[name];
+  wellFormed(Array.isArray(value), `"${name}" is missing, or is not a list`);
+  return value.map((item) => numberIn({ [name]: item }, name));
+}
 function objectIn(parent, name) {
   const value = parent[name];
   wellFormed(isObject(value), `"${name}" is missing, or is not an object`);
@@ -2744,6 +2749,18 @@ function list(length, item) {
     },
     write(values, output) {
       length.write(values.length, output);
+      for (const value of values) item.write(value, output);
+    }
+  };
+}
+function rest(item) {
+  return {
+    read(input) {
+      const values = [];
+      while (input.remaining > 0) values.push(item.read(input));
+      return values;
+    },
+    write(values, output) {
       for (const value of values) item.write(value, output);
     }
   };
@@ -3923,15 +3940,15 @@ function checkExpiry(genesis, key, executors) {
 function operationFields(operation) {
   switch (operation.type) {
     case "define-asset": {
-      const { goods, ...rest } = operation;
-      return { ...rest, ...goodsFields(goods) };
+      const { goods, ...rest2 } = operation;
+      return { ...rest2, ...goodsFields(goods) };
     }
     case "open-account":
     case "rekey":
       return { ...operation, keys: operation.keys.keys, threshold: BigInt(operation.keys.threshold) };
     case "place-hold": {
-      const { expiresMillis, ...rest } = operation;
-      return expiresMillis === 0n ? rest : { ...rest, expires: instant(expiresMillis) };
+      const { expiresMillis, ...rest2 } = operation;
+      return expiresMillis === 0n ? rest2 : { ...rest2, expires: instant(expiresMillis) };
     }
     case "transfer":
     case "issue":
@@ -4441,11 +4458,19 @@ async function within(options, run) {
 // src/ledger/genesis.ts
 var VERSION = 1;
 var EPOCH = 0;
+var OWN_LANE = -1;
 var DAY_MILLIS = 864e5;
 var STATEMENT_KINDS = { transactions: 1, vote: 4, attestation: 5, absence: 6, genesis: 7 };
-var Timing = struct({ idWindowMillis: count, idSkewMillis: count, batchLifetimeMillis: count });
+var Timing = struct({
+  idWindowMillis: count,
+  idSkewMillis: count,
+  batchLifetimeMillis: count,
+  tickMillis: count,
+  delayMillis: count
+});
 var Member = struct({ name: text(i32), clientKey: publicKey });
 var Seats = list(u16, struct({ member: u16, key: publicKey }));
+var Capacity = struct({ perSecond: i32, reservations: rest(i32), dispersers: rest(i32) });
 var Founding = struct({
   version: u8,
   name: text(i32),
@@ -4456,7 +4481,8 @@ var Founding = struct({
   storage: Seats,
   execution: Seats,
   accounts: i32,
-  accountsHash: hash
+  accountsHash: hash,
+  capacity: Capacity
 });
 var Genesis = class _Genesis {
   /** The hash that names the network. */
@@ -4522,9 +4548,9 @@ function committee(seats, quorum) {
 function readFounding(file) {
   const layers = ["ordering", "storage", "execution"];
   const header = ["protocol_version", "network", "name", "created_millis", "timing", "accounts", "accounts_hash"];
-  allowOnly(file, ...header, "members", ...layers, "signatures");
+  allowOnly(file, ...header, "capacity", "members", ...layers, "signatures");
   const timing = objectIn(file, "timing");
-  allowOnly(timing, "id_window_millis", "id_skew_millis", "batch_lifetime_millis");
+  allowOnly(timing, "id_window_millis", "id_skew_millis", "batch_lifetime_millis", "tick_millis", "delay_millis");
   return {
     version: numberIn(file, "protocol_version"),
     name: textIn(file, "name"),
@@ -4532,7 +4558,9 @@ function readFounding(file) {
     timing: {
       idWindowMillis: numberIn(timing, "id_window_millis"),
       idSkewMillis: numberIn(timing, "id_skew_millis"),
-      batchLifetimeMillis: numberIn(timing, "batch_lifetime_millis")
+      batchLifetimeMillis: numberIn(timing, "batch_lifetime_millis"),
+      tickMillis: numberIn(timing, "tick_millis"),
+      delayMillis: numberIn(timing, "delay_millis")
     },
     members: objectsIn(file, "members").map((member) => {
       allowOnly(member, "name", "client_key");
@@ -4542,7 +4570,16 @@ function readFounding(file) {
     storage: readSeats(file, "storage"),
     execution: readSeats(file, "execution"),
     accounts: numberIn(file, "accounts"),
-    accountsHash: hexIn(file, "accounts_hash", 32)
+    accountsHash: hexIn(file, "accounts_hash", 32),
+    capacity: readCapacity(objectIn(file, "capacity"))
+  };
+}
+function readCapacity(capacity) {
+  allowOnly(capacity, "per_second", "reservations", "dispersers");
+  return {
+    perSecond: numberIn(capacity, "per_second"),
+    reservations: numbersIn(capacity, "reservations"),
+    dispersers: numbersIn(capacity, "dispersers")
   };
 }
 function readSeats(file, layer) {
@@ -4565,7 +4602,7 @@ function readSignatures(file, members) {
   );
 }
 function checkFounding(founding) {
-  const { members, timing } = founding;
+  const { capacity, members, timing } = founding;
   const seats = [...founding.ordering, ...founding.storage, ...founding.execution];
   const keys = [...members.map((member) => member.clientKey), ...seats.map((seat) => seat.key)];
   wellFormed(founding.version === VERSION, "it is for another version of the protocol");
@@ -4574,12 +4611,34 @@ function checkFounding(founding) {
   wellFormed(within2(timing.idWindowMillis, 1, DAY_MILLIS), "the id window must be between 1 ms and a day");
   wellFormed(within2(timing.idSkewMillis, 0, timing.idWindowMillis), "the id skew must be between 0 and the window");
   wellFormed(within2(timing.batchLifetimeMillis, 1, 3e4), "the batch lifetime must be between 1 ms and 30 s");
+  wellFormed(within2(timing.tickMillis, 20, 500), "the tick must be between 20 and 500 ms");
+  wellFormed(within2(timing.delayMillis, 5, 1e3), "the delay bound must be between 5 ms and a second");
+  checkCapacity(capacity, members.length, founding.storage.length);
   wellFormed(new Set(keys).size === keys.length, "a key is used twice");
   wellFormed(
     seats.every((seat) => within2(seat.member, 0, members.length - 1)),
     "a node belongs to no member"
   );
   return founding;
+}
+function checkCapacity({ perSecond, reservations, dispersers }, members, storageNodes) {
+  wellFormed(within2(perSecond, 1, 1e6), "the capacity must be between 1 and a million a second");
+  wellFormed(
+    reservations.length === members && dispersers.length === members,
+    "each member needs one reservation and one disperser"
+  );
+  wellFormed(
+    reservations.every((reservation) => reservation > 0),
+    "every member needs a reservation"
+  );
+  wellFormed(
+    reservations.reduce((sum, reservation) => sum + reservation, 0) <= perSecond,
+    "the reservations add up to more than the capacity"
+  );
+  wellFormed(
+    dispersers.every((disperser) => within2(disperser, OWN_LANE, storageNodes - 1)),
+    "a member's disperser is no storage node"
+  );
 }
 function hexIn(parent, name, length) {
   const bytes2 = fromHex(textIn(parent, name));
