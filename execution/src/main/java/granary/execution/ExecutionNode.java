@@ -19,6 +19,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.OpeningAccounts;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Principal;
+import granary.protocol.genesis.Timing;
 import granary.protocol.locker.EvidenceLocker;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ClientMessage;
@@ -46,6 +47,7 @@ public final class ExecutionNode implements NodeMachine {
     private static final long TICK_MILLIS = 250;
 
     private final Host host;
+    private final Timing timing;
     private final OpeningAccounts opening;
     private final Archive archive;
     private final EntryIndex index;
@@ -69,6 +71,7 @@ public final class ExecutionNode implements NodeMachine {
         this.opening = opening;
         Verifier verifier = identity.verifier();
         Genesis genesis = identity.genesis();
+        timing = genesis.timing();
         var locker = new EvidenceLocker(disk);
         var events = new Events();
         archive = new Archive(identity, host, disk);
@@ -177,7 +180,12 @@ public final class ExecutionNode implements NodeMachine {
 
     private void fromExecutor(NodeId peer, Message message) {
         switch (message) {
-            case ExecutionMessage.Attested(var attestation) -> withReplica(_ -> attestor.receive(peer, attestation));
+            case ExecutionMessage.Attested(var attestation) -> {
+                if (attestation.statement().height() > follower.head().height()) {
+                    follower.expectBlockWithin(timing.delayMillis());
+                }
+                withReplica(_ -> attestor.receive(peer, attestation));
+            }
             case ExecutionMessage.AttestationRequest(long height) -> attestor.resend(peer, height);
             case ExecutionMessage.ChunkRequest request ->
                 withReplica(current -> current.teacher().receive(peer, request));
@@ -190,6 +198,7 @@ public final class ExecutionNode implements NodeMachine {
         switch (message) {
             case StorageMessage.Forwarded forwarded -> {
                 if (replica != null && replica.isAtTip()) {
+                    follower.expectBlockWithin(timing.tickMillis() + timing.viewDeadlineMillis());
                     supply.receive(peer, forwarded);
                 }
             }

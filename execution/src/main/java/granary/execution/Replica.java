@@ -103,7 +103,7 @@ final class Replica {
         updateStanding();
         host.monitor().gauge("lag_blocks", Math.max(0, node.follower.tip().height() - height()));
         host.monitor().gauge("head_time_millis", ledger.head().timeMillis());
-        host.monitor().gauge("window_ids", ledger.window().size());
+        host.monitor().gauge("ids_in_window", ledger.window().size());
         host.monitor().gauge("register_records", register.size());
         host.monitor().gauge("register_bytes", register.heapBytes());
         clients.tick();

@@ -6,6 +6,7 @@ import granary.execution.ledger.Ledger;
 import granary.execution.ledger.PackedResults;
 import granary.execution.ledger.RanBlock;
 import granary.execution.ledger.Register;
+import granary.protocol.chain.Block;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.port.Host;
 import granary.protocol.port.Writes;
@@ -32,7 +33,12 @@ public final class Checkpointer {
     private static final long REPLACED_BYTES = 32 << 20;
 
     /** A checkpoint is due after this many blocks, or this many results, and up to half as many again. */
-    public record Period(int blocks, int results) {}
+    public record Period(int blocks, int results) {
+        /** Since the last durable checkpoint: those of the one that is being written, and those that pile up behind it. */
+        public long mostUnindexedResults() {
+            return 2 * ((long) MOST_OVERDUE * results + Block.MAX_WEIGHT);
+        }
+    }
 
     private final Archive archive;
     private final Host host;
@@ -171,7 +177,6 @@ public final class Checkpointer {
         if (!closed) {
             ledger.window().forgetClosedAt(head.timeMillis());
             host.monitor().gauge("checkpoint_height", head.height());
-            host.monitor().gauge("ids_in_window", ledger.window().size());
             writeIfDue();
             written.run();
         }

@@ -27,9 +27,8 @@ public final class IdWindow {
 
     /** A used id's row is its origin and id, the body's hash and the place. Any other row is the last two alone. */
     private record Bucket(long number, WordTable narrow, WordTable wide, WordTable others) {
-        /** A wide row takes an eighth more room. */
         long size() {
-            return narrow.rows() + wide.rows() * 9L / 8 + others.rows();
+            return (long) narrow.rows() + wide.rows() + others.rows();
         }
     }
 
@@ -51,6 +50,11 @@ public final class IdWindow {
     /** No block before this time holds a result that belongs in the window at that ledger time. */
     public static long earliestBlockMillis(Timing timing, long ledgerMillis) {
         return firstOpenBucket(timing, ledgerMillis) * BUCKET_MILLIS - timing.idSkewMillis();
+    }
+
+    /** The window holds results from no longer a stretch of blocks than this, up to the time at which it last forgot. */
+    public static long spanMillis(Timing timing) {
+        return timing.idWindowMillis() + BUCKET_MILLIS + timing.idSkewMillis();
     }
 
     /** Whether the window knows of everything that has run under this id. It covers every id that has not closed. */
@@ -105,7 +109,6 @@ public final class IdWindow {
         latest = null;
     }
 
-    /** The room that it takes, counted in ids of founding accounts. */
     public long size() {
         return buckets.values().stream().mapToLong(Bucket::size).sum();
     }

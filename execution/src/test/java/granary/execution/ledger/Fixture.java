@@ -1,7 +1,9 @@
 package granary.execution.ledger;
 
+import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Reservations;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.crypto.PublicKey;
@@ -30,7 +32,7 @@ import java.util.stream.Stream;
 
 /** A genesis and unsigned transactions, which will do because the ledger leaves signatures to its caller. */
 final class Fixture {
-    static final Timing TIMING = new Timing(8_000, 1_000, 4_000);
+    static final Timing TIMING = Timing.STANDARD.withWindows(8_000, 1_000, 4_000);
     static final long START_MILLIS = 1_800_000_000_000L;
 
     final OpeningAccounts opening;
@@ -72,7 +74,8 @@ final class Fixture {
     }
 
     static BlockHeader after(BlockHeader parent, long timeMillis) {
-        return Block.after(parent, parent.view() + 1, timeMillis, List.of()).header();
+        return Block.after(parent, parent.view() + 1, timeMillis, AvailabilityCertificate.EMPTY, Reservations.FULL)
+                .header();
     }
 
     static List<Result> resultsOf(RanBlock block) {

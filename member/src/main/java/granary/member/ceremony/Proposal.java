@@ -3,6 +3,7 @@ package granary.member.ceremony;
 import granary.member.node.Address;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
@@ -13,7 +14,6 @@ import granary.protocol.genesis.OpeningAccounts;
 import granary.protocol.genesis.OpeningAccounts.Opening;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.SignedGenesis;
-import granary.protocol.genesis.Timing;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,8 +36,13 @@ public record Proposal(SignedGenesis signed, OpeningAccounts accounts) {
         return new Proposal(signed, GenesisFile.readAccounts(signed.genesis(), genesisFile));
     }
 
-    /** Members, and so their nodes and accounts, are numbered by name: the order of the files changes nothing. */
     public static Proposal assemble(List<Description> descriptions, long nowMillis) {
+        return assemble(descriptions, NetworkTerms.STANDARD, LaneChoices.NONE, nowMillis);
+    }
+
+    /** Members, and so their nodes and accounts, are numbered by name: the order of the files changes nothing. */
+    public static Proposal assemble(
+            List<Description> descriptions, NetworkTerms terms, LaneChoices lanes, long nowMillis) {
         List<Description> sorted = descriptions.stream()
                 .sorted(Comparator.comparing(description -> description.member().name()))
                 .toList();
@@ -54,11 +59,15 @@ public record Proposal(SignedGenesis signed, OpeningAccounts accounts) {
             }
         }
         OpeningAccounts accounts = OpeningAccounts.of(openings);
+        List<Member> members = sorted.stream().map(Description::member).toList();
+        Capacity equal = terms.sharedEqually(
+                members.size(), committee(Layer.STORAGE, sorted).size());
         var genesis = new Genesis(
                 network,
                 nowMillis,
-                Timing.STANDARD,
-                sorted.stream().map(Description::member).toList(),
+                terms.timing(),
+                lanes.appliedTo(equal, members.stream().map(Member::name).toList()),
+                members,
                 Stream.of(Layer.values()).map(layer -> committee(layer, sorted)).toList(),
                 accounts.pin());
         return new Proposal(SignedGenesis.byNobody(genesis), accounts);

@@ -1,6 +1,8 @@
 package granary.member.ceremony;
 
+import granary.execution.HeapRequirement;
 import granary.member.node.Address;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
@@ -57,6 +59,7 @@ public record Review(Proposal proposal, long nowMillis) {
                         genesis.timing().idSkewMillis(),
                         genesis.timing().idWindowMillis(),
                         genesis.timing().batchLifetimeMillis()));
+        lines.addAll(aboutTerms(genesis));
         return String.join("\n", lines);
     }
 
@@ -68,7 +71,8 @@ public record Review(Proposal proposal, long nowMillis) {
                 .map(genesis::committee)
                 .map(Review::crowdedHosts)
                 .forEach(warnings::addAll);
-        if (!genesis.timing().equals(Timing.STANDARD)) {
+        Timing timing = genesis.timing();
+        if (!timing.equals(Timing.STANDARD.withPace(timing.tickMillis(), timing.delayMillis()))) {
             warnings.add("its periods are not the standard ones, so 'granary ceremony assemble' did not make it");
         }
         if (genesis.createdMillis() > nowMillis + CLOCK_SLACK_MILLIS) {
@@ -95,11 +99,30 @@ public record Review(Proposal proposal, long nowMillis) {
         lines.add(member.name() + (proposal.signed().isSignedBy(index) ? " (has signed)" : " (has not signed)"));
         lines.add("  key " + member.clientKey());
         lines.add("  " + holding.inWords());
+        lines.add("  %,d transfers a second reserved, sent %s"
+                .formatted(
+                        genesis.capacity().reservations().get(index),
+                        genesis.disperserOf(index)
+                                .map(node -> "first through " + node)
+                                .orElse("in its own lane")));
         for (NodeId node : Proposal.nodesOf(genesis, index)) {
             lines.add("  %-13s at %s".formatted(node, Address.of(genesis.seat(node))));
         }
         lines.add("");
         return lines;
+    }
+
+    private static List<String> aboutTerms(Genesis genesis) {
+        Capacity capacity = genesis.capacity();
+        int reserved =
+                capacity.reservations().stream().mapToInt(Integer::intValue).sum();
+        return List.of(
+                "The ledger takes up to %,d transfers a second, of which %,d are reserved. All share what is not used."
+                        .formatted(capacity.perSecond(), reserved),
+                "A tick lasts %,d ms, and a message between honest parties should take at most %,d ms."
+                        .formatted(
+                                genesis.timing().tickMillis(), genesis.timing().delayMillis()),
+                "Each executor needs %s.".formatted(HeapRequirement.of(genesis).inWords()));
     }
 
     private static String aboutLayer(Committee layer) {

@@ -1,6 +1,8 @@
 package granary.member.node;
 
 import com.sun.management.OperatingSystemMXBean;
+import granary.execution.HeapRequirement;
+import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.runtime.NativeLibraries;
 import java.io.IOException;
@@ -21,9 +23,6 @@ public final class JvmOptions {
 
     /** More flags for every node's JVM, as a list of words. */
     private static final String EXTRA_FLAGS = "GRANARY_NODE_JAVA_OPTS";
-
-    /** Already more than any rate that an executor's processors can reach has a use for. */
-    private static final long MOST_HEAP_MIB = 16 << 10;
 
     private static final List<String> COMMON_FLAGS = List.of(
             "--enable-native-access=ALL-UNNAMED",
@@ -78,8 +77,8 @@ public final class JvmOptions {
         return new JvmOptions(NativeLibraries.unpack(folder), directives);
     }
 
-    public List<String> onSharedMachine(Layer layer, int accounts) {
-        var flags = new ArrayList<>(sharedMemoryFlags(layer, accounts));
+    public List<String> onSharedMachine(Layer layer, Genesis genesis) {
+        var flags = new ArrayList<>(sharedMemoryFlags(layer, genesis));
         flags.add("-XX:CICompilerCount=2");
         flags.add("-D" + GivingWay.SHARED_MACHINE + "=true");
         if (layer != Layer.EXECUTION) {
@@ -90,10 +89,10 @@ public final class JvmOptions {
     }
 
     /** Sized for this machine's memory, or its container's. The JVM takes as many threads as it sees fit. */
-    public List<String> onOwnMachine(Layer layer, int accounts) {
+    public List<String> onOwnMachine(Layer layer, Genesis genesis) {
         long machineMib =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-        return completed(layer, ownMemoryFlags(layer, accounts, machineMib));
+        return completed(layer, ownMemoryFlags(layer, genesis, machineMib));
     }
 
     private List<String> completed(Layer layer, List<String> flags) {
@@ -114,7 +113,7 @@ public final class JvmOptions {
         }
     }
 
-    private static List<String> sharedMemoryFlags(Layer layer, int accounts) {
+    private static List<String> sharedMemoryFlags(Layer layer, Genesis genesis) {
         return switch (layer) {
             case ORDERING, STORAGE ->
                 List.of(
@@ -133,28 +132,32 @@ public final class JvmOptions {
                         "-XX:ConcGCThreads=1",
                         // Left to adapt, the collector lets garbage fill the whole heap before it looks at old regions.
                         "-XX:-G1UseAdaptiveIHOP",
-                        "-Xmn" + (32 + accounts / 10_000) + "m",
-                        // Only what is used is resident. A heap that grows moves its young regions to fresh pages each
-                        // time.
-                        "-Xms" + leastExecutorHeapMib(accounts) + "m",
-                        "-Xmx" + leastExecutorHeapMib(accounts) + "m");
+                        "-Xmn" + (32 + genesis.accounts().count() / 10_000) + "m",
+                        // Only what is used is resident. A heap that grows moves its young regions to fresh pages
+                        // each time, so it starts at what an honest peak fills.
+                        "-Xms" + Math.min(usualHeapMib(genesis), neededHeapMib(genesis)) + "m",
+                        "-Xmx" + neededHeapMib(genesis) + "m");
         };
     }
 
-    /** An executor's heap sets the rate that it can sustain. The other half of the memory caches its disk. */
-    private static List<String> ownMemoryFlags(Layer layer, int accounts, long machineMib) {
+    /** An executor is not promised more than the machine can give: with too little, it says so and does not start. */
+    private static List<String> ownMemoryFlags(Layer layer, Genesis genesis, long machineMib) {
         return switch (layer) {
             case ORDERING, STORAGE ->
                 List.of("-XX:+UseSerialGC", "-Xms256m", "-Xmn96m", "-Xmx1g", "-XX:MaxDirectMemorySize=256m");
             case EXECUTION -> {
-                long heapMib = Math.max(leastExecutorHeapMib(accounts), Math.min(machineMib / 2, MOST_HEAP_MIB));
+                long heapMib = Math.min(neededHeapMib(genesis), machineMib * 3 / 4);
                 yield List.of("-Xmn" + heapMib / 12 + "m", "-Xms" + heapMib / 2 + "m", "-Xmx" + heapMib + "m");
             }
         };
     }
 
-    private static long leastExecutorHeapMib(int accounts) {
-        return 2000L + accounts / 5000;
+    private static long neededHeapMib(Genesis genesis) {
+        return HeapRequirement.of(genesis).mebibytes();
+    }
+
+    private static long usualHeapMib(Genesis genesis) {
+        return 2000L + genesis.accounts().count() / 5000;
     }
 
     private static List<String> extraFlags() {

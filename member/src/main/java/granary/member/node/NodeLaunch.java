@@ -31,15 +31,14 @@ public final class NodeLaunch {
         NodeConfig config = NodeConfig.read(configFile);
         Identity identity = config.files().identity();
         Layer layer = identity.self().layer();
-        int accounts = identity.genesis().accounts().count();
 
         var words = new ArrayList<String>();
         JvmOptions.ENVIRONMENT.forEach((name, value) -> words.add(name + "=" + value));
         words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         words.addAll(
                 config.sharedMachine()
-                        ? options.onSharedMachine(layer, accounts)
-                        : options.onOwnMachine(layer, accounts));
+                        ? options.onSharedMachine(layer, identity.genesis())
+                        : options.onOwnMachine(layer, identity.genesis()));
         words.add(ProductionNode.class.getName());
         words.add(configFile.toString());
         return words;

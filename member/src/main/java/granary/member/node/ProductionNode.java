@@ -2,9 +2,11 @@ package granary.member.node;
 
 import granary.execution.ExecutionNode;
 import granary.execution.ExecutionTuning;
+import granary.execution.HeapRequirement;
 import granary.execution.index.Indexing;
 import granary.ordering.OrderingNode;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.OpeningAccounts;
 import granary.protocol.port.Disk;
@@ -56,10 +58,20 @@ public final class ProductionNode {
             case ORDERING -> (host, disk) -> new OrderingNode(identity, host, disk);
             case STORAGE -> (host, disk) -> new StorageNode(identity, host, disk);
             case EXECUTION -> {
+                requireHeap(identity.genesis(), Runtime.getRuntime().maxMemory());
                 OpeningAccounts accounts = GenesisFile.readAccounts(identity.genesis(), files.genesisFile());
                 var tuning = ExecutionTuning.STANDARD.with(indexing);
                 yield (host, disk) -> new ExecutionNode(identity, host, disk, accounts, tuning);
             }
         };
+    }
+
+    static void requireHeap(Genesis genesis, long heapBytes) {
+        HeapRequirement needed = HeapRequirement.of(genesis);
+        if (!needed.isMetBy(heapBytes)) {
+            throw new SetupException(("an executor of this network needs %s, and this one has %,d MiB. Give its machine"
+                            + " at least %,d MiB of memory, and do not lower -Xmx")
+                    .formatted(needed.inWords(), heapBytes >> 20, Math.ceilDiv(needed.mebibytes() * 4, 3)));
+        }
     }
 }

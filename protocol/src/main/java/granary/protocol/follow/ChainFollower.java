@@ -83,6 +83,10 @@ public final class ChainFollower {
     private boolean resting;
     private boolean checking;
     private Clock.Timer patience = Clock.Timer.NONE;
+    private long patienceEndsMillis;
+
+    /** The shortest wait that the caller has named since we last asked for the next block. */
+    private long expectedMillis = Long.MAX_VALUE;
 
     public ChainFollower(Verifier verifier, Host host, Pace pace, BlockHeader after, Consumer<Verified<Segment>> next) {
         this.verifier = verifier;
@@ -136,6 +140,19 @@ public final class ChainFollower {
         head = finalized;
         survey.raiseTo(finalized);
         ask(BUSY_SILENCE_MILLIS);
+    }
+
+    /**
+     * The caller has seen a sign that the next block is due within this long. If it has not come by then, more orderers
+     * are asked. The sign need not be true: for each block, only a shorter wait than any before has an effect.
+     */
+    public void expectBlockWithin(long millis) {
+        if (!held && !resting && millis < expectedMillis) {
+            expectedMillis = millis;
+            if (host.clock().steadyMillis() + millis < patienceEndsMillis) {
+                widenAfter(millis);
+            }
+        }
     }
 
     public void receive(NodeId sender, ChainMessage message) {
@@ -253,6 +270,13 @@ public final class ChainFollower {
         int wanted = survey.tip().height() - head.height() > 2 ? 1 : pace.sources;
         recruitUpTo(wanted);
         sources.stream().limit(wanted).forEach(this::request);
+        expectedMillis = Long.MAX_VALUE;
+        widenAfter(silenceMillis);
+    }
+
+    private void widenAfter(long silenceMillis) {
+        patience.cancel();
+        patienceEndsMillis = host.clock().steadyMillis() + silenceMillis;
         patience = host.clock().after(silenceMillis, () -> widen(silenceMillis));
     }
 
@@ -268,14 +292,12 @@ public final class ChainFollower {
         while (sources.size() > MAX_SOURCES) {
             sources.removeLast();
         }
-        long silenceMillis = Math.min(SILENCE_MILLIS, waitedMillis * 3 / 2);
-        patience = host.clock().after(silenceMillis, () -> widen(silenceMillis));
+        widenAfter(Math.min(SILENCE_MILLIS, waitedMillis * 3 / 2));
     }
 
     private void onHigherTip() {
-        if (!held && !resting && !checking && isBehind() && sources.size() <= pace.sources) {
-            patience.cancel();
-            patience = host.clock().after(BUSY_SILENCE_MILLIS, () -> widen(BUSY_SILENCE_MILLIS));
+        if (!checking && isBehind()) {
+            expectBlockWithin(BUSY_SILENCE_MILLIS);
         }
     }
 

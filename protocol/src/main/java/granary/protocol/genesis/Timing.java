@@ -37,6 +37,10 @@ public record Timing(
         return new Timing(idWindowMillis, idSkewMillis, batchLifetimeMillis, tickMillis, delayMillis);
     }
 
+    public Timing withPace(long tickMillis, long delayMillis) {
+        return new Timing(idWindowMillis, idSkewMillis, batchLifetimeMillis, tickMillis, delayMillis);
+    }
+
     /**
      * How long a client waits for a receipt before it stops relying on one disperser and one executor. A transfer that
      * meets no fault waits for at most three ticks, and is passed on eight times.

@@ -22,17 +22,17 @@ final class JavaCommand {
     private static final int NODES_WORTH_A_CACHE = 32;
 
     private final Layout layout;
-    private final int accounts;
+    private final Genesis genesis;
     private final JvmOptions options;
     private final List<String> cacheFlags;
 
     JavaCommand(Layout layout, Genesis genesis) throws IOException {
         this.layout = layout;
-        accounts = genesis.accounts().count();
+        this.genesis = genesis;
         options = JvmOptions.preparedIn(layout.jvmFiles());
         var cache = new ClassCache(classPath());
         if (genesis.nodes().size() >= NODES_WORTH_A_CACHE) {
-            cache.makeIfMissing(java(List.of(), options.onSharedMachine(Layer.STORAGE, accounts)));
+            cache.makeIfMissing(java(List.of(), options.onSharedMachine(Layer.STORAGE, genesis)));
         }
         cacheFlags = cache.flags();
     }
@@ -46,7 +46,7 @@ final class JavaCommand {
         boolean alone = layout.isTrial() && new Processes(layout).nodes().size() == 1;
         var words = new ArrayList<>(cacheFlags);
         words.addAll(
-                alone ? options.onOwnMachine(node.layer(), accounts) : options.onSharedMachine(node.layer(), accounts));
+                alone ? options.onOwnMachine(node.layer(), genesis) : options.onSharedMachine(node.layer(), genesis));
         words.addAll(
                 layout.isTrial()
                         ? launcher.program(layout.config(node))

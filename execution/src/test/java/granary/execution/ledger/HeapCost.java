@@ -1,0 +1,86 @@
+package granary.execution.ledger;
+
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Timing;
+import granary.protocol.register.Account;
+import granary.protocol.state.Outcome;
+import granary.protocol.state.Result;
+import granary.protocol.transaction.AccountStatus;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Keyring;
+import granary.protocol.transaction.TransactionId;
+import granary.protocol.transaction.TransactionKey;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/**
+ * Measures the constants of {@code HeapRequirement} on a real heap, with an executor's collector. No test runs it:
+ *
+ * <pre>
+ * java --add-modules=jdk.incubator.vector -Xmx6g -XX:G1HeapRegionSize=8m -cp "$(scripts/test-classpath)" granary.execution.ledger.HeapCost
+ * </pre>
+ */
+public final class HeapCost {
+    private static final int IDS = 21_000_000;
+    private static final int ACCOUNTS = 2_000_000;
+    private static final int RECORDS = 2_000_000;
+    private static final long OPENED_ORIGIN = 1L << 40;
+
+    private HeapCost() {}
+
+    public static void main(String[] arguments) {
+        print("an id of a founding account, spread evenly", IDS, () -> window(7, 70_000));
+        // A table doubles when it is two thirds full, and members choose how many ids fall in each second.
+        for (int perBucket : List.of(70_000, 87_400, 349_600, 699_100, IDS)) {
+            print(
+                    "an id of an opened account, " + perBucket + " a bucket",
+                    IDS,
+                    () -> window(OPENED_ORIGIN, perBucket));
+        }
+        print("a founding account", ACCOUNTS, () -> {
+            var fixture = new Fixture(Collections.nCopies(ACCOUNTS, 1L));
+            return List.of(fixture.opening, fixture.open(1));
+        });
+        print("an account with eight keys", RECORDS, HeapCost::register);
+    }
+
+    private static IdWindow window(long origin, int perBucket) {
+        var window = new IdWindow(Timing.STANDARD, new Scatter(1), Fixture.START_MILLIS);
+        var random = new SplittableRandom(1);
+        for (int i = 0; i < IDS; i++) {
+            TransactionId id = TransactionId.at(Fixture.START_MILLIS + 1024L * (i / perBucket), random);
+            var key = new TransactionKey(origin, id, new Hash(i, 0, 0, 0));
+            window.add(new Result(key, Outcome.SETTLED), new Place(1, 0));
+        }
+        return window;
+    }
+
+    private static Register register() {
+        var keys = new Keyring(
+                1,
+                LongStream.range(0, Keyring.MAX_KEYS).mapToObj(Fixture::keyOf).toList());
+        var asset = new AssetId(0, "X".repeat(32));
+        Register register = Register.EMPTY;
+        for (int number = 0; number < RECORDS; number++) {
+            register = register.with(new Account(number, 0, asset, AccountStatus.OPEN, false, keys, 0, 0, Hash.ZERO));
+        }
+        return register;
+    }
+
+    private static void print(String what, int count, Supplier<Object> build) {
+        long before = usedBytes();
+        Object built = build.get();
+        System.out.printf("%d bytes for %s%n", Math.ceilDiv(usedBytes() - before, count), what);
+        Reference.reachabilityFence(built);
+    }
+
+    private static long usedBytes() {
+        ManagementFactory.getMemoryMXBean().gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
+}

@@ -1,0 +1,31 @@
+package granary.member.ceremony;
+
+import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.Capacity;
+import granary.protocol.genesis.Timing;
+
+/**
+ * What the founders choose for the network as a whole.
+ *
+ * @param capacity in units of weight a second, of which a plain transfer takes one
+ * @param dispersers how many storage nodes disperse for the members. With none, each member uses its own lane
+ */
+public record NetworkTerms(int capacity, int dispersers, long tickMillis, long delayMillis) {
+    public static final NetworkTerms STANDARD = new NetworkTerms(
+            Capacity.STANDARD_PER_SECOND,
+            Capacity.STANDARD_DISPERSERS,
+            Timing.STANDARD.tickMillis(),
+            Timing.STANDARD.delayMillis());
+
+    public NetworkTerms {
+        MalformedException.require(dispersers >= 0, "the number of dispersers cannot be negative");
+    }
+
+    public Timing timing() {
+        return Timing.STANDARD.withPace(tickMillis, delayMillis);
+    }
+
+    public Capacity sharedEqually(int members, int storageNodes) {
+        return Capacity.sharedEqually(capacity, members, dispersers, storageNodes);
+    }
+}
