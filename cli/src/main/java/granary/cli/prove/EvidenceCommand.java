@@ -138,9 +138,9 @@ public final class EvidenceCommand implements Callable<Integer> {
     }
 
     private static Path export(EvidenceFile file, Genesis genesis, Path folder) {
-        NodeId accused = file.evidence().accused();
+        String accused = file.evidence().accused().toString().replace(':', '-');
         String tag = Domain.LEAF.hash(file.evidence()).toString().substring(0, 12);
-        Path target = folder.resolve("%s-%d-%s-%s.json".formatted(accused.layer(), accused.index(), file.kind(), tag));
+        Path target = folder.resolve("%s-%s-%s.json".formatted(accused, file.kind(), tag));
         try {
             Files.createDirectories(folder);
             WholeFile.write(target, file.toJson(genesis));

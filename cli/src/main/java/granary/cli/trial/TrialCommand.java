@@ -70,7 +70,7 @@ public final class TrialCommand implements Callable<Integer> {
         genesis.ownershipWarnings().forEach(warning -> common.progress("Warning: " + warning));
         var nodes = new LinkedHashMap<String, List<String>>();
         hosts.forEach(host -> nodes.put(host.name(), words(trial.nodesOf(host))));
-        List<String> dispersers = words(genesis.disperserRanking().subList(0, genesis.preferredDispersers()));
+        List<String> dispersers = words(genesis.dispersers());
         common.print(
                 new TreeMap<>(Map.of("hosts", nodes, "preferred_dispersers", dispersers)),
                 forPeople(nodes, dispersers));
@@ -83,7 +83,7 @@ public final class TrialCommand implements Callable<Integer> {
                 text.append("  %-12s  %s%n".formatted(host, own.isEmpty() ? "load" : String.join(" ", own))));
         return text + """
 
-                Clients prefer the dispersers %s.
+                The dispersers are %s.
                 Copy each folder of %s to its host, and there run: granary up --dir FOLDER
                 """.formatted(String.join(" ", dispersers), out);
     }

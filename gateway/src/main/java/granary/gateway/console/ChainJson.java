@@ -6,8 +6,8 @@ import granary.gateway.watch.BlockOutline;
 import granary.gateway.watch.Inspector;
 import granary.gateway.watch.Journey;
 import granary.gateway.watch.RecentChain;
-import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Signatures;
 import granary.protocol.genesis.Genesis;
@@ -43,12 +43,10 @@ record ChainJson(Genesis genesis, RecentChain chain) {
                 .put("height", block.finalizedHeight())
                 .put("committee", genesis.ordering().size())
                 .set("orderers", signers(block.finalization().voters()));
+        List<CertifiedBatch> certified = block.block().certificate().certified();
         ArrayNode batches = json.putArray("batches");
         for (int index = 0; index < block.certified().size(); index++) {
-            batches.add(batch(
-                    index,
-                    block.block().certificates().get(index),
-                    block.certified().get(index)));
+            batches.add(batch(index, certified.get(index), block.certified().get(index)));
         }
         return json;
     }
@@ -118,18 +116,20 @@ record ChainJson(Genesis genesis, RecentChain chain) {
         return genesis.leadersOfLap(view / orderers).get((int) (view % orderers));
     }
 
-    private ObjectNode batch(int index, AvailabilityCertificate certificate, boolean certified) {
-        BatchHeader header = certificate.header();
+    private ObjectNode batch(int index, CertifiedBatch batch, boolean certified) {
+        ArrayNode holders = Json.object().arrayNode();
+        batch.holders().forEach(holders::add);
+        BatchHeader header = batch.header();
         return Json.object()
                 .put("index", index)
                 .put("id", header.id().toString())
-                .put("disperser", NodeId.storage(header.disperser()).toString())
+                .put("disperser", header.disperser().toString())
                 .put("cut", Json.time(header.cutMillis()))
                 .put("bytes", header.length())
                 .put("certified", certified)
                 .put("committee", genesis.storage().size())
                 .put("pieces_needed", genesis.piecesNeeded())
-                .set("holders", signers(certificate.holders()));
+                .set("holders", holders);
     }
 
     private static ObjectNode transaction(Transaction transaction) {

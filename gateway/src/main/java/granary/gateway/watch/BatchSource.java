@@ -1,7 +1,7 @@
 package granary.gateway.watch;
 
 import granary.protocol.batch.Piece;
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.crypto.Signer;
 import granary.protocol.follow.PieceFetcher;
 import granary.protocol.genesis.Layer;
@@ -51,13 +51,12 @@ final class BatchSource {
     }
 
     /** None if the batch is void, and empty if its pieces did not come in time. The caller has checked the certificate. */
-    Optional<List<Transaction>> transactions(AvailabilityCertificate certificate, Duration patience)
-            throws InterruptedException {
-        return pieces(certificate, patience)
-                .map(pieces -> verifier.batches().batch(certificate.header(), pieces)
-                                instanceof Verified<List<Transaction>> sound
-                        ? sound.value()
-                        : List.of());
+    Optional<List<Transaction>> transactions(CertifiedBatch batch, Duration patience) throws InterruptedException {
+        return pieces(batch, patience)
+                .map(pieces ->
+                        verifier.batches().batch(batch.header(), pieces) instanceof Verified<List<Transaction>> sound
+                                ? sound.value()
+                                : List.of());
     }
 
     synchronized void close() {
@@ -68,7 +67,7 @@ final class BatchSource {
     }
 
     /** In turn, because a second fetch of the same batch would replace the first. */
-    private Optional<List<Verified<Piece>>> pieces(AvailabilityCertificate certificate, Duration patience)
+    private Optional<List<Verified<Piece>>> pieces(CertifiedBatch batch, Duration patience)
             throws InterruptedException {
         HostedClient<Gatherer> hosted = dialed();
         var gathered =
@@ -77,10 +76,10 @@ final class BatchSource {
             return Optional.empty();
         }
         try {
-            hosted.post(machine -> machine.pieces.fetch(certificate, gathered::complete));
+            hosted.post(machine -> machine.pieces.fetch(batch, gathered::complete));
             return Answers.await(gathered);
         } finally {
-            hosted.post(machine -> machine.pieces.cancel(certificate.batch()));
+            hosted.post(machine -> machine.pieces.cancel(batch.id()));
             turn.unlock();
         }
     }

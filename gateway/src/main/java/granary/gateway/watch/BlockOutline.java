@@ -1,6 +1,5 @@
 package granary.gateway.watch;
 
-import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
@@ -9,10 +8,6 @@ import java.util.List;
 /** A final block without its signatures, which are nearly all of its bytes. */
 public record BlockOutline(BlockHeader header, List<BatchHeader> batches) {
     public static BlockOutline of(Block block) {
-        return new BlockOutline(
-                block.header(),
-                block.certificates().stream()
-                        .map(AvailabilityCertificate::header)
-                        .toList());
+        return new BlockOutline(block.header(), block.batches());
     }
 }

@@ -2,15 +2,15 @@ package granary.gateway.watch;
 
 import granary.client.file.EvidenceFile;
 import granary.protocol.evidence.Evidence;
-import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Principal;
 import granary.protocol.verify.Verifier;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The nodes that are proven to have lied, each with its first charge. An accusation alone gets nobody in here. */
+/** The nodes and members that are proven to have lied, each with its first charge. An accusation alone gets nobody in here. */
 final class Convictions {
     private final Verifier verifier;
-    private final Map<NodeId, String> charges = new ConcurrentHashMap<>();
+    private final Map<Principal, String> charges = new ConcurrentHashMap<>();
 
     Convictions(Verifier verifier) {
         this.verifier = verifier;
@@ -25,7 +25,7 @@ final class Convictions {
         return charges.containsKey(evidence.accused());
     }
 
-    Map<NodeId, String> all() {
+    Map<Principal, String> all() {
         return Map.copyOf(charges);
     }
 }

@@ -3,6 +3,7 @@ package granary.gateway.watch;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Principal;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.runtime.Operator;
 import java.time.Duration;
@@ -20,7 +21,7 @@ final class EvidenceSearch {
     /** A node's list may change its order when the node restarts, so now and then we read it from the top again. */
     private static final Duration MEMORY = Duration.ofMinutes(5);
 
-    private record Offence(NodeId accused, Class<? extends Evidence> kind) {}
+    private record Offence(Principal accused, Class<? extends Evidence> kind) {}
 
     /** An honest list has one true item for each offence. One that has not is left alone, which bounds a liar's. */
     private static final class Witness {

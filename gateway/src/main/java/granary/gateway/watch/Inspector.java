@@ -1,7 +1,6 @@
 package granary.gateway.watch;
 
 import granary.client.NodeQueries;
-import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.Segment;
 import granary.protocol.chain.VoteCertificate;
@@ -38,13 +37,13 @@ public final class Inspector {
      * A block of the final chain.
      *
      * @param finalization of the block itself, or of the later one at {@code finalizedHeight}, which descends from it
-     * @param certified for each certificate, whether its signatures hold and it was ordered in time
+     * @param certified for each batch, whether the certificate holds and the batch was ordered in time
      */
     public record FinalBlock(
             Block block, VoteCertificate finalization, long finalizedHeight, List<Boolean> certified) {}
 
     /** A batch that is void, or whose certificate does not hold, runs as empty and has no transactions here. */
-    public record Batch(int index, AvailabilityCertificate certificate, List<Transaction> transactions) {}
+    public record Batch(int index, List<Transaction> transactions) {}
 
     private interface Lookup<T> {
         T before(long deadlineNanos) throws InterruptedException, TimeoutException;
@@ -136,10 +135,9 @@ public final class Inspector {
     private FinalBlock fetch(long height, long deadlineNanos) throws InterruptedException, TimeoutException {
         Segment segment = segment(height, deadlineNanos);
         Block block = segment.blocks().getFirst();
-        List<Boolean> certified = block.certificates().stream()
-                .map(certificate ->
-                        certificate.header().mayBeOrderedAt(block.header().timeMillis())
-                                && verifier.storage().certificate(certificate).holds())
+        boolean holds = verifier.storage().certificate(block.certificate()).holds();
+        List<Boolean> certified = block.batches().stream()
+                .map(batch -> holds && batch.mayBeOrderedAt(block.header().timeMillis()))
                 .toList();
         return new FinalBlock(
                 block,
@@ -155,14 +153,12 @@ public final class Inspector {
 
     private Batch rebuild(FinalBlock block, int index, long deadlineNanos)
             throws InterruptedException, TimeoutException {
-        AvailabilityCertificate certificate = block.block.certificates().get(index);
         if (!block.certified.get(index)) {
-            return new Batch(index, certificate, List.of());
+            return new Batch(index, List.of());
         }
         return new Batch(
                 index,
-                certificate,
-                batches.transactions(certificate, left(deadlineNanos))
+                batches.transactions(block.block.certificate().certified().get(index), left(deadlineNanos))
                         .orElseThrow(
                                 () -> new TimeoutException("too few storage nodes supplied a piece of the batch")));
     }

@@ -3,12 +3,13 @@ package granary.gateway.watch;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Margin;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Principal;
 import java.util.List;
 import java.util.Map;
 
 /** How far one layer is from its limit. Every node that is not healthy counts as one of the faults that it survives. */
 public record LayerHealth(Committee committee, List<NodeHealth> nodes) {
-    static LayerHealth of(Committee committee, Map<NodeId, Word> words, Map<NodeId, String> charges) {
+    static LayerHealth of(Committee committee, Map<NodeId, Word> words, Map<Principal, String> charges) {
         return new LayerHealth(
                 committee,
                 committee.nodes().stream()

@@ -1,6 +1,6 @@
 package granary.gateway.watch;
 
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.Segment;
 import granary.protocol.transaction.Transaction;
@@ -34,17 +34,16 @@ final class Sampler {
     /** Passed over if another is still waiting its turn. */
     void offer(Segment segment) {
         var _ = segment.blocks().reversed().stream()
-                .filter(block -> !block.certificates().isEmpty())
+                .filter(block -> !block.isEmpty())
                 .findFirst()
                 .map(next::offer);
     }
 
     void sampleNext() throws InterruptedException {
         Block block = next.take();
-        List<AvailabilityCertificate> certificates = block.certificates();
-        AvailabilityCertificate chosen =
-                certificates.get(ThreadLocalRandom.current().nextInt(certificates.size()));
-        if (verifier.storage().certificate(chosen).holds()) {
+        List<CertifiedBatch> certified = block.certificate().certified();
+        CertifiedBatch chosen = certified.get(ThreadLocalRandom.current().nextInt(certified.size()));
+        if (verifier.storage().certificate(block.certificate()).holds()) {
             batches.transactions(chosen, PATIENCE).ifPresent(batch -> chain.sampled(block.height(), idTimes(batch)));
         }
     }

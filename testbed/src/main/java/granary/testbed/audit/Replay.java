@@ -6,8 +6,8 @@ import granary.execution.ledger.Instructions;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.RanBlock;
 import granary.protocol.batch.Piece;
-import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Segment;
@@ -27,8 +27,10 @@ import granary.protocol.verify.Verifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -40,25 +42,25 @@ import org.jspecify.annotations.Nullable;
  * which run one at a time and only as far as the caller has asked.
  */
 public final class Replay implements Machine {
-    private static final int BATCHES_PER_WAVE = Block.MAX_CERTIFICATES;
+    private static final int BATCHES_PER_WAVE = 64;
     private static final int MAX_BATCHES_AHEAD = 8 * BATCHES_PER_WAVE;
-    private static final int MAX_BYTES_AHEAD = 3 * Block.MAX_NAMED_BYTES;
+    private static final int MAX_BYTES_AHEAD = 6 * Block.MAX_WEIGHT * BatchHeader.BYTES_PER_UNIT;
     private static final int BYTES_PER_RUN = 8 << 20;
     private static final int MAX_BLOCKS_AHEAD = 512;
 
     /** One block that has run, with the attestation that an honest executor signs for it. */
     public record Replayed(Attestation attestation, int batches, int voidBatches, int results) {}
 
-    /** One certificate of a block, on its way to becoming transactions. A void batch has none. */
+    /** One batch of a block, on its way to becoming transactions. A void batch has none. */
     private static final class Slot {
-        final AvailabilityCertificate certificate;
-        final long blockMillis;
+        final CertifiedBatch batch;
+        final Block block;
         Instructions transactions = Instructions.NONE;
         boolean done;
 
-        Slot(AvailabilityCertificate certificate, long blockMillis) {
-            this.certificate = certificate;
-            this.blockMillis = blockMillis;
+        Slot(CertifiedBatch batch, Block block) {
+            this.batch = batch;
+            this.block = block;
         }
     }
 
@@ -122,8 +124,8 @@ public final class Replay implements Machine {
 
     private void follow(Verified<Segment> segment) {
         for (Block block : segment.value().blocks()) {
-            List<Slot> slots = block.certificates().stream()
-                    .map(certificate -> new Slot(certificate, block.header().timeMillis()))
+            List<Slot> slots = block.certificate().certified().stream()
+                    .map(batch -> new Slot(batch, block))
                     .toList();
             blocks.add(new Waiting(block.header(), slots));
             unopened.addAll(slots);
@@ -150,29 +152,37 @@ public final class Replay implements Machine {
                 && wave.size() < BATCHES_PER_WAVE
                 && batchesAhead + BATCHES_PER_WAVE <= MAX_BATCHES_AHEAD
                 && bytesAhead < MAX_BYTES_AHEAD
-                && fetching.add(unopened.getFirst().certificate.batch())) {
+                && fetching.add(unopened.getFirst().batch.id())) {
             wave.add(unopened.removeFirst());
-            bytesAhead += wave.getLast().certificate.header().length();
+            bytesAhead += wave.getLast().batch.header().length();
         }
         batchesAhead += wave.size();
         return wave;
     }
 
     private void open(List<Slot> wave) {
-        host.workers().run(() -> wave.stream().collect(Collectors.partitioningBy(this::isCertified)), sorted -> {
+        host.workers().run(() -> byWhetherCertified(wave), sorted -> {
             requireNonNull(sorted.get(true))
-                    .forEach(slot -> pieces.fetch(slot.certificate, fetched -> decode(slot, fetched)));
+                    .forEach(slot -> pieces.fetch(slot.batch, fetched -> decode(slot, fetched)));
             requireNonNull(sorted.get(false)).forEach(this::close);
         });
     }
 
-    private boolean isCertified(Slot slot) {
-        return slot.certificate.header().mayBeOrderedAt(slot.blockMillis)
-                && verifier.storage().certificate(slot.certificate).holds();
+    /** A block's batches share one certificate, which is checked once for the wave. */
+    private Map<Boolean, List<Slot>> byWhetherCertified(List<Slot> wave) {
+        var holds = new HashMap<Long, Boolean>();
+        return wave.stream()
+                .collect(Collectors.partitioningBy(slot ->
+                        slot.batch.header().mayBeOrderedAt(slot.block.header().timeMillis())
+                                && holds.computeIfAbsent(
+                                        slot.block.height(),
+                                        _ -> verifier.storage()
+                                                .certificate(slot.block.certificate())
+                                                .holds())));
     }
 
     private void decode(Slot slot, List<Verified<Piece>> fetched) {
-        host.workers().run(() -> check(slot.certificate.header(), fetched), transactions -> {
+        host.workers().run(() -> check(slot.batch.header(), fetched), transactions -> {
             slot.transactions = transactions;
             close(slot);
         });
@@ -187,7 +197,7 @@ public final class Replay implements Machine {
 
     private void close(Slot slot) {
         slot.done = true;
-        fetching.remove(slot.certificate.batch());
+        fetching.remove(slot.batch.id());
         advance();
     }
 
@@ -204,8 +214,7 @@ public final class Replay implements Machine {
         while (bytesBefore - bytesAhead < BYTES_PER_RUN && isReady(blocks.peekFirst())) {
             Waiting block = blocks.removeFirst();
             batchesAhead -= block.slots().size();
-            block.slots()
-                    .forEach(slot -> bytesAhead -= slot.certificate.header().length());
+            block.slots().forEach(slot -> bytesAhead -= slot.batch.header().length());
             ready.add(block);
         }
         if (!ready.isEmpty()) {

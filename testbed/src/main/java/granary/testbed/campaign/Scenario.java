@@ -35,7 +35,7 @@ record Scenario(String name, List<Blow> blows, boolean leavesQuorums, Optional<B
 
     List<Lie> lies() {
         return blows.stream()
-                .flatMap(blow -> blow.action() instanceof Lying(Lie lie) ? Stream.of(lie) : Stream.empty())
+                .flatMap(blow -> blow.action() instanceof Lying lying ? Stream.of(lying.lie()) : Stream.empty())
                 .toList();
     }
 }

@@ -1,10 +1,12 @@
 package granary.testbed.liar;
 
 import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.CertificateBuilder;
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockBudget;
 import granary.protocol.chain.BlockHeader;
-import granary.protocol.chain.Vote;
-import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ChainMessage.Tip;
@@ -15,20 +17,30 @@ import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.Certified;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
 import granary.protocol.message.OrderingMessage.Proposal;
-import granary.protocol.message.StorageMessage.Available;
+import granary.protocol.message.StorageMessage.Acknowledged;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
- * Proposes on time and votes as it should, but its blocks name no honest disperser's batch, and it forwards none to
- * other leaders. To those who follow the chain or back-fill from it, it shows no block, and says that there is none.
- * As collector it keeps the certificates to itself.
+ * Proposes on time and votes as it should, but its blocks name no honest lane's batch. It fills them with the liars' junk
+ * and dates them ahead, so that the next leaders find the spare used up and not yet refilled. To those who follow the chain
+ * or back-fill from it, it shows no block, and says that there is none. It passes on no certificate of votes.
  */
 final class Censor extends Liar {
-    /** Its own vote for a block that it then replaced would give it away. */
-    private final Recent<Vote, Boolean> replaced = new Recent<>(16);
+    private static final int MAX_JUNK_BATCHES = 4096;
+
+    private final BlockForger forger;
+
+    /** The liars' batches that it has seen in no block, each with its acknowledgements by holder. */
+    private final LinkedHashMap<SignedHeader, Map<Integer, CertificateBuilder.Part>> junk = new LinkedHashMap<>();
+
+    private final Recent<SignedHeader, Boolean> proposed = new Recent<>(MAX_JUNK_BATCHES);
 
     Censor(Scene scene) {
         super(scene);
+        forger = new BlockForger(scene);
     }
 
     @Override
@@ -39,32 +51,67 @@ final class Censor extends Liar {
                 scene.told();
                 scene.send(sender, new Tip(nonce, BlockHeader.first(scene.genesis()), null));
             }
-            default -> scene.deliver(sender, message);
+            default -> {
+                note(sender, message);
+                scene.deliver(sender, message);
+            }
         }
     }
 
     @Override
     void onOutgoing(List<Peer> to, Message message) {
         switch (message) {
-            case Proposal proposal -> scene.send(to, censored(proposal));
-            case Available _, Certified _ -> scene.told();
-            case Cast(var vote) when replaced.has(vote.statement()) -> {}
+            case Proposal proposal -> {
+                scene.told();
+                forger.replace(proposal, scene.uses(Variant.AHEAD), this::fillWithJunk)
+                        .ifPresent(censored -> scene.send(to, censored));
+            }
+            case Certified _ -> scene.told();
+            case Cast(var vote) when forger.hasReplaced(vote.statement()) -> {}
             default -> scene.send(to, message);
         }
     }
 
-    private Proposal censored(Proposal proposal) {
-        Block block = proposal.block();
-        List<AvailabilityCertificate> kept = block.certificates().stream()
-                .filter(certificate ->
-                        scene.plot().isLying(NodeId.storage(certificate.header().disperser())))
-                .toList();
-        if (kept.size() == block.certificates().size()) {
-            return proposal;
+    private void note(Peer sender, Message message) {
+        forger.note(message);
+        if (message instanceof Proposal(Block block, var _)) {
+            forget(block.certificate());
+        } else if (message instanceof Acknowledged(var acknowledgement)
+                && !scene.plot().isLying(sender.principal())) {
+            for (SignedHeader signed : acknowledgement.batches()) {
+                if (scene.plot().isLying(signed.header().disperser()) && !proposed.has(signed)) {
+                    junk.computeIfAbsent(signed, _ -> new TreeMap<>())
+                            .put(acknowledgement.holder(), CertificateBuilder.Part.of(acknowledgement));
+                }
+            }
+            while (junk.size() > MAX_JUNK_BATCHES) {
+                junk.pollFirstEntry();
+            }
         }
-        scene.told();
-        replaced.put(proposal.vote().statement(), true);
-        return Forgery.proposal(
-                scene.identity(), Forgery.instead(block, block.header().timeMillis(), kept));
+    }
+
+    /** Voters refuse a block that draws on the spare while executors are behind, so a full one is not always the worst. */
+    private AvailabilityCertificate fillWithJunk(long timeMillis, BlockBudget budget) {
+        var builder = new CertificateBuilder(scene.genesis().storage());
+        long maxWeight = scene.uses(Variant.JUNK) ? scene.share(Block.MAX_WEIGHT) : 0;
+        junk.forEach((signed, parts) -> {
+            BatchHeader header = signed.header();
+            if (header.mayBeOrderedAt(timeMillis)
+                    && budget.allows(header)
+                    && budget.weight() + header.weight() <= maxWeight
+                    && builder.add(signed, parts.values())) {
+                budget.charge(header);
+            }
+        });
+        AvailabilityCertificate certificate = builder.build();
+        forget(certificate);
+        return certificate;
+    }
+
+    private void forget(AvailabilityCertificate certificate) {
+        for (SignedHeader signed : certificate.batches()) {
+            junk.remove(signed);
+            proposed.put(signed, true);
+        }
     }
 }

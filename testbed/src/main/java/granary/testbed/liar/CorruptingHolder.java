@@ -1,20 +1,23 @@
 package granary.testbed.liar;
 
 import granary.protocol.batch.Piece;
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage.Acknowledged;
+import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.Store;
-import granary.protocol.message.StorageMessage.Stored;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Never serves its own piece as it is, and spoils half of its signatures. It gives the rest, so as to be asked first. */
+/** Never serves or forwards its own piece as it is, and spoils half of its signatures. It gives the rest, so as to be asked first. */
 final class CorruptingHolder extends Liar {
     /** Long enough for the neighbour to have its piece. */
     private static final long BORROW_AFTER_MILLIS = 10;
@@ -40,20 +43,35 @@ final class CorruptingHolder extends Liar {
     void onOutgoing(List<Peer> to, Message message) {
         switch (message) {
             case Pieces(Hash batch, List<Piece> pieces)
-            when !pieces.isEmpty() -> {
+            when !pieces.isEmpty() && spoilsPieces() -> {
                 scene.told();
                 scene.send(to, new Pieces(batch, insteadOf(batch, pieces.getFirst())));
                 previous = pieces.getFirst();
             }
-            case Stored(Hash batch, var _)
-            when scene.random().nextBoolean() -> {
+            case Forwarded(List<Store> stores)
+            when spoilsPieces() -> {
                 scene.told();
-                scene.send(
-                        to,
-                        new Stored(batch, scene.identity().sign(AvailabilityCertificate.held(Forgery.altered(batch)))));
+                scene.send(to, new Forwarded(stores.stream().map(this::spoilt).toList()));
+            }
+            case Acknowledged(Acknowledgement truth)
+            when scene.uses(Variant.BAD_SIGNATURES) && scene.random().nextBoolean() -> {
+                scene.told();
+                Signature ofAnother = scene.sign(
+                        Acknowledgement.held(List.of(Forgery.altered(truth.ids().getFirst()))));
+                scene.send(to, new Acknowledged(new Acknowledgement(truth.batches(), truth.holder(), ofAnother)));
             }
             default -> scene.send(to, message);
         }
+    }
+
+    private boolean spoilsPieces() {
+        return !scene.tactic().variant().equals(Optional.of(Variant.BAD_SIGNATURES));
+    }
+
+    private Store spoilt(Store store) {
+        return new Store(
+                store.signedHeader(),
+                insteadOf(store.signedHeader().header().id(), store.piece()).getFirst());
     }
 
     /** An honest node's piece passes every check, and a reader that counted answers and not pieces would fall short. */

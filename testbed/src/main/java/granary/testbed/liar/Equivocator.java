@@ -1,5 +1,6 @@
 package granary.testbed.liar;
 
+import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.Vote;
 import granary.protocol.crypto.Hash;
@@ -11,6 +12,7 @@ import granary.protocol.message.OrderingMessage.Certified;
 import granary.protocol.message.OrderingMessage.Proposal;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Tells the two halves of the honest orderers different things. As leader it sends each half its own valid block, with
@@ -46,7 +48,7 @@ final class Equivocator extends Liar {
                 backBoth(block);
             }
             case Cast(var vote)
-            when vote.signer() == scene.self().index() ->
+            when vote.signer() == scene.identity().self().index() ->
                 split(scene.peers(), vote.statement().view(), message, cast(opposite(vote.statement())));
             case Certified(var certificate) ->
                 scene.send(
@@ -101,8 +103,16 @@ final class Equivocator extends Liar {
         return new Cast(scene.identity().signed(vote));
     }
 
+    /** The order of a block's batches makes no difference to what they leave of the reservations. */
     private static Block twinOf(Block block) {
-        return Forgery.instead(
-                block, block.header().timeMillis() + 1, block.certificates().reversed());
+        AvailabilityCertificate was = block.certificate();
+        AvailabilityCertificate other = was.batches().size() > 1
+                ? Forgery.reordered(was, was.batches().reversed())
+                : new AvailabilityCertificate(
+                        was.batches(),
+                        Stream.concat(was.others().stream(), Stream.of(block.digest()))
+                                .toList(),
+                        was.groups());
+        return Forgery.instead(block, block.header().timeMillis(), other, block.reservations());
     }
 }

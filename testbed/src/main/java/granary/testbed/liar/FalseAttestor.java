@@ -38,7 +38,7 @@ import java.util.TreeMap;
 /**
  * Signs the same false root as every other liar: that of a ledger with no accounts, so that a read under it is wrong and
  * yet perfectly proven. It gives clients receipts with the opposite outcome, swears that their transfers expired, gives
- * false heights to the other layers, and accuses the dispersers that members use of void batches.
+ * false heights to the orderers, and accuses every lane of void batches.
  */
 final class FalseAttestor extends Liar {
     private static final int ABSENCES_PER_WATCH = 16;
@@ -99,9 +99,7 @@ final class FalseAttestor extends Liar {
     void tick() {
         if (ticks++ % TICKS_BETWEEN_ACCUSATIONS == 0) {
             Genesis genesis = scene.genesis();
-            genesis.disperserRanking()
-                    .subList(0, genesis.preferredDispersers())
-                    .forEach(disperser -> lie(genesis.storage().nodes(), new Voided(disperser.index())));
+            genesis.lanes().forEach(lane -> lie(genesis.storage().nodes(), new Voided(lane)));
         }
     }
 
@@ -179,7 +177,7 @@ final class FalseAttestor extends Liar {
     private Seal sealOf(StateSummary state, Seal truth) {
         Attestation attestation = withState(truth.attestation(), state);
         var signers = new TreeMap<>(signatures.obtain(attestation, TreeMap::new));
-        signers.put(scene.self().index(), scene.identity().sign(attestation));
+        signers.put(scene.identity().self().index(), scene.identity().sign(attestation));
         if (scene.random().nextBoolean()) {
             truth.executors().entries().forEach(entry -> signers.putIfAbsent(entry.signer(), entry.signature()));
         }

@@ -1,100 +1,150 @@
 package granary.testbed.liar;
 
-import granary.protocol.batch.BatchBytes;
 import granary.protocol.batch.BatchCode;
-import granary.protocol.batch.Piece;
 import granary.protocol.codec.Bytes;
-import granary.protocol.crypto.Hash;
-import granary.protocol.crypto.MerklePath;
-import granary.protocol.genesis.Peer;
-import granary.protocol.message.Message;
-import granary.protocol.message.StorageMessage.Available;
-import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Principal;
+import granary.protocol.message.ClientMessage.Submit;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts thin batches for their fixed cost, full ones for their bytes and signatures, and forges certificates for others
- * to check. It keeps some true certificates to itself, so that their pieces lie on disk unordered. It sends executors
- * pieces of batches that do not exist, to fill their memory. Its junk transactions are truly signed,
- * since a void batch would only get it disgraced.
+ * Fills its lane with junk: thin batches for their fixed cost, and full ones for their bytes and signatures. Some flooders
+ * work on the size of certificates instead. They send each holder another batch, or send a batch to so few honest holders
+ * that it needs the {@link FloodingHolder}s' padded acknowledgements. A member floods its disperser as well. The junk is
+ * truly signed, since a void batch would only get the lane suspended.
  */
 final class FloodingDisperser extends Liar {
-    private static final int FULL_BATCH_TRIES = 2;
+    /** Batches that stay unordered use up the lane's places at the holders, so one lane cannot do all of these at once. */
+    private static final List<Variant> SPECIALITIES =
+            List.of(Variant.FULL, Variant.BLOAT, Variant.FULL, Variant.SCATTER);
 
-    private static final int JUNK_PIECE_BYTES = 100_000;
+    private static final int BLOATED_PER_SECOND = 5;
+    private static final int SCATTERED_PER_SECOND = 3;
 
     private final Vigour vigour;
-    private final RogueDispersals dispersals;
-    private final BatchCode code;
-
-    /** Its share of the time that has passed, in milliseconds of the flooders' joint effort. */
-    private long effortMillis;
-
+    private final RogueLane lane;
+    private final Pacing own;
+    private final Pacing shared;
+    private @Nullable Bulk bulk;
     private boolean coding;
+
+    private record Bulk(List<Bytes> transactions, RogueLane.Contents contents) {}
 
     FloodingDisperser(Scene scene, Vigour vigour) {
         super(scene);
         this.vigour = vigour;
-        dispersals = new RogueDispersals(scene);
-        code = scene.identity().verifier().batches().code();
-        effortMillis = scene.random().nextLong(vigour.fullBatchMillis());
+        lane = new RogueLane(scene);
+        own = new Pacing(scene.random());
+        shared = new Pacing(scene.random());
     }
 
-    @Override
-    void onIncoming(Peer sender, Message message) {
-        if (!dispersals.take(sender, message)) {
-            scene.deliver(sender, message);
-        }
+    /** The variant that the flooder's tactic names, or else the one that falls to it among the flooders with a lane. */
+    static Variant specialityOf(Principal flooder, Scene scene) {
+        return scene.plot()
+                .tacticOf(flooder, Lie.FLOOD)
+                .flatMap(Tactic::variant)
+                .orElseGet(() -> SPECIALITIES.get(
+                        Math.floorMod(flooders(scene).toList().indexOf(flooder), SPECIALITIES.size())));
+    }
+
+    private static Stream<Principal> flooders(Scene scene) {
+        return scene.plot().tellersOf(Lie.FLOOD).stream().filter(scene.genesis()::hasLane);
     }
 
     @Override
     void tick() {
-        long beforeMillis = effortMillis;
-        effortMillis += Math.ceilDiv(
-                Turncoat.TICK_MILLIS,
-                Math.max(1, scene.plot().tellersOf(Lie.FLOOD).size()));
-        for (long left = dueSince(beforeMillis, vigour.thinBatchesPerSecond()); left > 0; left--) {
-            disperse(code.encode(BatchBytes.join(List.of(new Junk(scene).transaction(0)))), 1);
-        }
-        for (long left = dueSince(beforeMillis, vigour.forgedCertificatesPerSecond()); left > 0; left--) {
-            scene.told();
-            dispersals.announce(new Available(
-                    Forgery.phantomCertificate(scene, scene.host().clock().wallMillis())));
-        }
-        for (long left = dueSince(beforeMillis, vigour.junkPiecesPerSecond()); left > 0; left--) {
-            scene.told();
-            var piece = new Piece(0, Bytes.wrap(new byte[JUNK_PIECE_BYTES]), MerklePath.EMPTY);
-            scene.send(
-                    scene.genesis().execution().nodes(),
-                    new Pieces(new Hash(effortMillis, left, 0, 0), List.of(piece)));
-        }
-        if (effortMillis / vigour.fullBatchMillis() > beforeMillis / vigour.fullBatchMillis() && !coding) {
-            cutFullBatch();
+        Variant speciality = specialityOf(scene.self(), scene);
+        own.advance(scene, 1);
+        shared.advance(
+                scene,
+                flooders(scene)
+                        .filter(other -> specialityOf(other, scene) == speciality)
+                        .count());
+        switch (speciality) {
+            case BLOAT -> own.repeat(BLOATED_PER_SECOND, 1000, this::bloat);
+            case SCATTER -> own.repeat(SCATTERED_PER_SECOND, 1000, this::scatter);
+            case THIN, FULL, SUBMIT -> floodByQuantity();
+            default -> {}
         }
     }
 
-    private long dueSince(long beforeMillis, int perSecond) {
-        return effortMillis * perSecond / 1000 - beforeMillis * perSecond / 1000;
+    private void floodByQuantity() {
+        if (scene.uses(Variant.THIN)) {
+            own.repeat(vigour.thinBatchesPerSecond(), 1000, () -> disperse(thin()));
+        }
+        if (!scene.uses(Variant.FULL) && !scene.uses(Variant.SUBMIT)) {
+            return;
+        }
+        shared.repeat(1, vigour.fullBatchMillis(), this::makeBulk);
+        Bulk latest = bulk;
+        if (latest == null) {
+            makeBulk();
+        } else if (scene.uses(Variant.FULL)) {
+            shared.repeat(vigour.copies(), vigour.fullBatchMillis(), () -> disperse(latest.contents()));
+        } else {
+            shared.repeat(vigour.copies(), vigour.fullBatchMillis(), () -> submit(latest));
+        }
     }
 
-    private void cutFullBatch() {
-        var junk = new Junk(scene);
+    private RogueLane.Contents thin() {
+        return RogueLane.Contents.of(scene.code(), List.of(new Junk(scene).transaction(0)));
+    }
+
+    private void disperse(RogueLane.Contents contents) {
+        scene.told();
+        lane.disperse(contents);
+    }
+
+    private void bloat() {
+        scene.told();
+        RogueLane.Cut cut = lane.cut(thin());
+        List<NodeId> holders = lane.leastUsefulFirst(cut.signed().header().id());
+        lane.send(
+                cut, holders.stream().limit(scene.genesis().storage().quorum()).toList());
+    }
+
+    private void scatter() {
+        scene.told();
+        RogueLane.Contents contents = thin();
+        scene.genesis().storage().nodes().forEach(holder -> lane.send(lane.cut(contents), List.of(holder)));
+    }
+
+    private void makeBulk() {
+        if (coding) {
+            return;
+        }
         coding = true;
+        var junk = new Junk(scene);
+        BatchCode code = scene.code();
         scene.host()
                 .workers()
                 .runInBackground(
-                        () -> code.encode(BatchBytes.join(junk.fullBatch(vigour.transactionBytes()))), coded -> {
+                        () -> {
+                            List<Bytes> transactions = junk.fullBatch(vigour.transactionBytes());
+                            return new Bulk(transactions, RogueLane.Contents.of(code, transactions));
+                        },
+                        made -> {
                             coding = false;
-                            disperse(coded, FULL_BATCH_TRIES);
+                            bulk = made;
+                            if (scene.uses(Variant.SUBMIT)) {
+                                submit(made);
+                            }
                         });
     }
 
-    private void disperse(BatchCode.Coded coded, int tries) {
-        scene.told();
-        dispersals.disperse(coded, coded.batch().length(), tries, available -> {
-            if (scene.random().nextInt(8) != 0) {
-                dispersals.announce(available);
-            }
-        });
+    /** The disperser's lane has no reservation, and its honest members wait behind whatever it takes from this one. */
+    private void submit(Bulk junk) {
+        if (scene.self() instanceof MemberId(int member)) {
+            scene.genesis()
+                    .disperserOf(member)
+                    .filter(scene.host().network()::hasRoom)
+                    .ifPresent(disperser -> {
+                        scene.told();
+                        scene.send(disperser, new Submit(junk.transactions()));
+                    });
+        }
     }
 }

@@ -3,7 +3,8 @@ package granary.testbed.liar;
 import granary.protocol.batch.BatchBytes;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.codec.Bytes;
-import granary.protocol.port.Identity;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
@@ -14,20 +15,22 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * Transactions that a node can make with no member's key: truly signed, with its own, for an account that does not exist.
+ * Transactions that a liar can make with no account's key: truly signed, with its own, for an account that does not exist.
  * They void no batch, so every executor must check each one, refuse it, and remember that it did.
  */
 final class Junk {
     private static final long NO_SUCH_ACCOUNT = Long.MAX_VALUE;
 
-    private final Identity identity;
+    private final Genesis genesis;
+    private final Signer signer;
     private final long nowMillis;
     private final RandomGenerator random;
 
     /** The junk has its own randomness, so it can be handed to a task. */
     Junk(Scene scene) {
-        identity = scene.identity();
-        nowMillis = scene.host().clock().wallMillis();
+        genesis = scene.genesis();
+        signer = scene.insider().signer();
+        nowMillis = scene.wallMillis();
         random = new SplittableRandom(scene.random().nextLong());
     }
 
@@ -35,19 +38,19 @@ final class Junk {
         var memo = new byte[memoBytes];
         random.nextBytes(memo);
         Body body = Body.transfer(
-                identity.genesis(),
+                genesis,
                 TransactionId.at(nowMillis, random),
-                identity.signer().publicKey(),
+                signer.publicKey(),
                 new Operation.Transfer(NO_SUCH_ACCOUNT, 0, 1),
                 Bytes.wrap(memo));
-        return Transaction.signAlone(identity.genesis(), body, identity.signer())
-                .bytes();
+        return Transaction.signAlone(genesis, body, signer).bytes();
     }
 
     /** As many as a batch can hold, which exempts it from the batch rate. */
     List<Bytes> fullBatch(int transactionBytes) {
-        int memoBytes = transactionBytes - transaction(0).length();
-        int count = BatchHeader.MAX_LENGTH / (transactionBytes + BatchBytes.OVERHEAD_PER_TRANSACTION);
+        int memoBytes = Math.max(0, transactionBytes - transaction(0).length());
+        int count =
+                Math.min(BatchHeader.MAX_WEIGHT, BatchHeader.MAX_LENGTH / BatchBytes.lengthOf(transaction(memoBytes)));
         return Stream.generate(() -> transaction(memoBytes)).limit(count).toList();
     }
 }

@@ -12,20 +12,23 @@ abstract class Liar {
         this.scene = scene;
     }
 
-    /** A message for the honest node. */
+    /** A message for the honest machine. */
     void onIncoming(Peer sender, Message message) {
         scene.deliver(sender, message);
     }
 
-    /** A message from the honest node. */
+    /** A message from the honest machine. */
     void onOutgoing(List<Peer> to, Message message) {
         scene.send(to, message);
     }
 
-    /** Every {@link Turncoat#TICK_MILLIS}, for lies that wait for no message. */
+    /** Every {@link LiarChain#TICK_MILLIS}, for lies that wait for no message. */
     void tick() {}
 
-    /** What becomes of a message from the honest node once the lie is switched off. */
+    /** The lie has been switched off. */
+    void onEnd() {}
+
+    /** What becomes of a message from the honest machine once the lie is switched off. */
     Message inHindsight(Message message) {
         return message;
     }

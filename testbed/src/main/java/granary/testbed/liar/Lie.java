@@ -1,25 +1,38 @@
 package granary.testbed.liar;
 
 import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Principal;
 import java.util.List;
 
-/** The lies that a node can be made to tell, each with the figures in which honest parties show that they met it. */
+/** The lies that a node or a member can be made to tell, each with the figures in which honest parties show that they met it. */
 public enum Lie {
     WITHHOLD("storage", "withhold", "pieces.overdue", "pieces.refused"),
-    CORRUPT("storage", "corrupt", "blamed.bad-piece"),
+    CORRUPT("storage", "corrupt", "blamed.bad-piece", "blamed.bad-signature"),
     SIGN_WITHOUT_STORING("storage", "sign-without-storing", "pieces.refused"),
     DISPERSER_WITHHOLD("disperser", "withhold", "pieces.overdue", "client.dispersers_left"),
     BAD_ENCODING("disperser", "bad-encoding", "void_batches"),
     FLOOD("disperser", "flood", "pieces_deferred"),
+    HOARD("disperser", "hoard", "pieces_deferred"),
     EQUIVOCATE("ordering", "equivocate", "blamed.equivocation"),
     SILENT("ordering", "silent", "views.timed_out", "views.cut_short"),
-    CENSOR("ordering", "censor", "views.left_out"),
-    SLOW_LEADER("ordering", "slow-leader", "views.late"),
-    UNCERTIFIED("ordering", "uncertified", "blamed.uncertified", "blamed.bad-proposal", "blamed.not-finalized"),
+    CENSOR("ordering", "censor"),
+    SLOW_LEADER("ordering", "slow-leader"),
+    STALL("ordering", "stall", "views.timed_out"),
+    UNCERTIFIED(
+            "ordering",
+            "uncertified",
+            "blamed.uncertified",
+            "blamed.bad-proposal",
+            "blamed.overdrawn",
+            "blamed.not-finalized"),
     FALSE_ROOT("execution", "false-root", "blamed.false-root"),
     STALE_READ("execution", "stale-read", "blamed.stale-read", "client.watches_widened"),
     BAD_SNAPSHOT("execution", "bad-snapshot", "blamed.bad-snapshot", "snapshot.stalled_requests"),
     FALSE_ENTRIES("execution", "false-entries", "blamed.false-entries", "blamed.withheld-entries", "blamed.bad-proof");
+
+    /** The lies that a member's client can tell, in its own lane. */
+    public static final List<Lie> OF_MEMBERS = List.of(BAD_ENCODING, FLOOD, HOARD);
 
     private final String role;
     private final String title;
@@ -50,6 +63,68 @@ public enum Lie {
         };
     }
 
+    public boolean mayBeToldBy(Principal teller) {
+        return teller instanceof NodeId node ? node.layer() == layer() : OF_MEMBERS.contains(this);
+    }
+
+    public List<Variant> variants() {
+        return switch (this) {
+            case WITHHOLD -> List.of(Variant.SILENT, Variant.LATE_REFUSAL, Variant.SOME_ORDERERS);
+            case CORRUPT -> List.of(Variant.BAD_PIECES, Variant.BAD_SIGNATURES);
+            case SIGN_WITHOUT_STORING -> List.of(Variant.SINGLY, Variant.PADDED);
+            case DISPERSER_WITHHOLD ->
+                List.of(
+                        Variant.BARE_QUORUM,
+                        Variant.ONE_SHORT,
+                        Variant.DAWDLE,
+                        Variant.DROP,
+                        Variant.PART,
+                        Variant.SOME_ORDERERS);
+            case BAD_ENCODING ->
+                List.of(
+                        Variant.PARITY_PIECE,
+                        Variant.PADDING,
+                        Variant.SIGNATURE,
+                        Variant.PLAIN_PIECE,
+                        Variant.MALFORMED,
+                        Variant.FALSE_WORK);
+            case FLOOD ->
+                List.of(
+                        Variant.THIN,
+                        Variant.FULL,
+                        Variant.SCATTER,
+                        Variant.BLOAT,
+                        Variant.SUBMIT,
+                        Variant.PHANTOMS,
+                        Variant.PIECES);
+            case HOARD -> List.of(Variant.ONE_SHORT, Variant.POSTDATED);
+            case CENSOR -> List.of(Variant.EMPTY, Variant.JUNK, Variant.AHEAD);
+            case SLOW_LEADER -> List.of(Variant.LATE, Variant.AHEAD, Variant.HIDE);
+            case STALL -> List.of(Variant.LATE, Variant.AHEAD, Variant.HIDE, Variant.TIMEOUT);
+            case UNCERTIFIED ->
+                List.of(
+                        Variant.NO_SIGNATURES,
+                        Variant.FORGED,
+                        Variant.ONE_SHORT,
+                        Variant.REPEATED,
+                        Variant.EXPIRED,
+                        Variant.OVERDRAWN);
+            case STALE_READ -> List.of(Variant.NO_RESULTS, Variant.PART, Variant.DAWDLE);
+            case EQUIVOCATE, SILENT, FALSE_ROOT, BAD_SNAPSHOT, FALSE_ENTRIES -> List.of();
+        };
+    }
+
+    /** Of a {@link Tactic} that names none. The late lies leave time for the honest steps that must follow. */
+    public int usualPercent() {
+        return switch (this) {
+            case DISPERSER_WITHHOLD, STALE_READ -> 55;
+            case SLOW_LEADER, STALL -> 80;
+            case CENSOR -> 50;
+            case HOARD -> 30;
+            default -> 100;
+        };
+    }
+
     /** Its name in a {@link Plot}, where the two roles of a storage node must not be confused. */
     public String switchName() {
         return role.equals("disperser") ? "lie:disperser-" + title : "lie:" + title;
@@ -62,7 +137,7 @@ public enum Lie {
 
     /**
      * A {@code blamed} figure or a void batch shows a lie for certain. The others count what a slow or unlucky node can
-     * cause too, because silence cannot be told from slowness.
+     * cause too, because silence cannot be told from slowness. A lie that breaks no rule has none.
      */
     public List<String> caughtFigures() {
         return caughtFigures;

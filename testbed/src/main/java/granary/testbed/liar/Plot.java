@@ -1,26 +1,46 @@
 package granary.testbed.liar;
 
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Principal;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Which switches are on in which nodes: {@link #ISOLATE}, and each lie's {@link Lie#switchName}. Immutable. */
-public record Plot(SortedMap<NodeId, SortedSet<String>> switches) {
-    public static final Plot NONE = new Plot(new TreeMap<>());
+/** Which switches are on in which nodes and members: {@link #ISOLATE}, and each {@link Tactic#switchName}. Immutable. */
+public final class Plot {
+    public static final Plot NONE = new Plot(Map.of());
 
     /** Cuts a node off from the clients, and from every node that is not isolated too. */
     public static final String ISOLATE = "isolate";
 
-    public Plot {
-        switches = Collections.unmodifiableSortedMap(new TreeMap<>(switches));
+    private static final String MEMBER = "member:";
+
+    private record Switches(SortedSet<String> names, Map<Lie, Tactic> tactics) {}
+
+    private static final Switches OFF = new Switches(Collections.emptySortedSet(), Map.of());
+
+    private final Map<Principal, Switches> byOwner;
+
+    /** In one order, however the plot came about, so that the liars agree on who does what. */
+    private final List<Principal> owners;
+
+    private Plot(Map<Principal, Switches> byOwner) {
+        this.byOwner = byOwner;
+        owners = byOwner.keySet().stream()
+                .sorted(Comparator.comparing(Principal::encode, Arrays::compareUnsigned))
+                .toList();
     }
 
     /** Undoes {@link #toString}. */
@@ -28,56 +48,84 @@ public record Plot(SortedMap<NodeId, SortedSet<String>> switches) {
         Plot plot = NONE;
         for (String line : text.lines().toList()) {
             List<String> words = List.of(line.split(" ", -1));
-            plot = plot.with(NodeId.parse(words.getFirst()), words.subList(1, words.size()));
+            String owner = words.getFirst();
+            plot = plot.with(
+                    owner.startsWith(MEMBER)
+                            ? new MemberId(Integer.parseInt(owner.substring(MEMBER.length())))
+                            : NodeId.parse(owner),
+                    words.subList(1, words.size()));
         }
         return plot;
     }
 
-    /** This plot, but with exactly these switches on in that node. */
-    public Plot with(NodeId node, Collection<String> on) {
-        var changed = new TreeMap<>(switches);
-        changed.remove(node);
-        for (String name : on) {
-            if (!name.equals(ISOLATE)
-                    && Stream.of(Lie.values())
-                            .noneMatch(lie -> lie.layer() == node.layer()
-                                    && lie.switchName().equals(name))) {
-                throw new IllegalArgumentException(node + " has no switch named " + name);
+    /** This plot, but with exactly these switches on in that node or member. */
+    public Plot with(Principal owner, Collection<String> on) {
+        var names = new TreeSet<>(on);
+        var tactics = new EnumMap<Lie, Tactic>(Lie.class);
+        for (String name : names) {
+            if (!name.equals(ISOLATE)) {
+                Tactic tactic = Stream.of(Lie.values())
+                        .filter(lie -> lie.mayBeToldBy(owner))
+                        .flatMap(lie -> Tactic.parse(lie, lie.switchName(), name).stream())
+                        .findFirst()
+                        .orElseThrow(() -> new IllegalArgumentException(owner + " has no switch named " + name));
+                tactics.put(tactic.lie(), tactic);
             }
         }
-        if (!on.isEmpty()) {
-            changed.put(node, Collections.unmodifiableSortedSet(new TreeSet<>(on)));
-        }
+        var changed = new HashMap<>(byOwner);
+        changed.compute(
+                owner, (_, _) -> on.isEmpty() ? null : new Switches(Collections.unmodifiableSortedSet(names), tactics));
         return new Plot(changed);
     }
 
-    public SortedSet<String> switchesOf(Peer peer) {
-        SortedSet<String> on = peer instanceof NodeId node ? switches.get(node) : null;
-        return on == null ? Collections.emptySortedSet() : on;
+    /** The nodes that have a switch on. */
+    public List<NodeId> nodes() {
+        return owners.stream()
+                .filter(NodeId.class::isInstance)
+                .map(NodeId.class::cast)
+                .toList();
     }
 
-    public boolean isolates(Peer peer) {
-        return switchesOf(peer).contains(ISOLATE);
+    public SortedSet<String> switchesOf(Principal owner) {
+        return byOwner.getOrDefault(owner, OFF).names();
     }
 
-    public boolean tells(Peer peer, Lie lie) {
-        return switchesOf(peer).contains(lie.switchName());
+    public boolean isolates(Principal owner) {
+        return switchesOf(owner).contains(ISOLATE);
     }
 
-    /** Whether the peer tells any lie at all. */
-    public boolean isLying(Peer peer) {
-        return switchesOf(peer).size() > (isolates(peer) ? 1 : 0);
+    public Optional<Tactic> tacticOf(Principal owner, Lie lie) {
+        return Optional.ofNullable(byOwner.getOrDefault(owner, OFF).tactics().get(lie));
     }
 
-    public List<NodeId> tellersOf(Lie lie) {
-        return switches.keySet().stream().filter(node -> tells(node, lie)).toList();
+    public boolean tells(Principal owner, Lie lie) {
+        return tacticOf(owner, lie).isPresent();
     }
 
-    /** One line for each node that has a switch on. */
+    /** Whether it tells any lie at all. */
+    public boolean isLying(Principal owner) {
+        return !byOwner.getOrDefault(owner, OFF).tactics().isEmpty();
+    }
+
+    public List<Principal> tellersOf(Lie lie) {
+        return owners.stream().filter(owner -> tells(owner, lie)).toList();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Plot that && byOwner.equals(that.byOwner);
+    }
+
+    @Override
+    public int hashCode() {
+        return owners.hashCode();
+    }
+
+    /** One line for each node or member that has a switch on. */
     @Override
     public String toString() {
-        return switches.entrySet().stream()
-                .map(entry -> entry.getKey() + " " + String.join(" ", entry.getValue()) + "\n")
+        return owners.stream()
+                .map(owner -> owner + " " + String.join(" ", switchesOf(owner)) + "\n")
                 .collect(Collectors.joining());
     }
 }

@@ -4,6 +4,7 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ClientMessage.Absent;
 import granary.protocol.message.ClientMessage.Accounts;
+import granary.protocol.message.ClientMessage.BlockResults;
 import granary.protocol.message.ClientMessage.Found;
 import granary.protocol.message.ClientMessage.Lookup;
 import granary.protocol.message.ClientMessage.Outcomes;
@@ -17,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Forges nothing, and tells clients only old news. It answers a read with what was once truly sealed, and sends those
- * who watch every new seal, so that it seems to be working, but never a result.
+ * who watch every new seal, so that it seems to be working. Results it hides, or shows only the first of, or sends as late
+ * as it can without losing the client.
  */
 final class StaleExecutor extends Liar {
     /** Clients refuse a much older seal out of hand, whatever they have seen saved. */
     private static final long MAX_AGE_MILLIS = 20_000;
+
+    private static final long TURN_MILLIS = 4000;
 
     /** Only small answers are worth keeping. */
     private static final int MAX_KEPT_ACCOUNTS = 64;
@@ -70,10 +74,27 @@ final class StaleExecutor extends Liar {
             case Outcomes(Seal seal, var blocks)
             when !blocks.isEmpty() -> {
                 scene.told();
-                scene.send(to, new Outcomes(seal, List.of()));
+                tell(to, seal, blocks);
             }
             case Absent _ -> scene.told();
             default -> scene.send(to, message);
+        }
+    }
+
+    private void tell(List<Peer> to, Seal seal, List<BlockResults> blocks) {
+        BlockResults first = blocks.getFirst();
+        switch (scene.variant(scene.wallMillis() / TURN_MILLIS, Lie.STALE_READ.variants())) {
+            case PART ->
+                scene.send(
+                        to,
+                        new Outcomes(
+                                seal,
+                                List.of(new BlockResults(
+                                        first.block(), first.results().subList(0, 1)))));
+            case DAWDLE ->
+                scene.sendAfter(
+                        scene.share(scene.genesis().timing().receiptDeadlineMillis()), to, new Outcomes(seal, blocks));
+            default -> scene.send(to, new Outcomes(seal, List.of()));
         }
     }
 

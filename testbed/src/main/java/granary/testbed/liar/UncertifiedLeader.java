@@ -1,8 +1,11 @@
 package granary.testbed.liar;
 
 import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockBudget;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Segment;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
@@ -14,31 +17,21 @@ import granary.protocol.message.Message;
 import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.History;
 import granary.protocol.message.OrderingMessage.Proposal;
-import granary.protocol.message.StorageMessage.Available;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Slips a batch that may not be ordered into each of its blocks, and all the liars vote to notarize and finalize that.
+ * Slips a batch that may not be ordered into each of its blocks, or misstates the reservations, and all the liars vote to notarize and finalize that.
  * To followers, and to orderers that refill, it offers such blocks as if they were final, and a tip that does not exist.
  */
 final class UncertifiedLeader extends Liar {
-    /** So that the block stays within its limits, whatever is added. */
-    private static final int TRUE_CERTIFICATES_KEPT = 4;
-
     private static final long TIP_EXAGGERATION = 1_000_000;
-
-    private enum Flaw {
-        NO_SIGNATURES,
-        FORGED_SIGNATURES,
-        ONE_SIGNATURE_SHORT,
-        REPEATED,
-        EXPIRED
-    }
 
     /** What the liars proposed in their own views. */
     private final Recent<Long, Proposal> backed = new Recent<>(16);
+
+    private final BlockForger forger;
 
     private @Nullable AvailabilityCertificate oldest;
     private @Nullable AvailabilityCertificate newest;
@@ -46,14 +39,15 @@ final class UncertifiedLeader extends Liar {
 
     UncertifiedLeader(Scene scene) {
         super(scene);
-        turns = scene.self().index();
+        turns = scene.identity().self().index();
+        forger = new BlockForger(scene);
     }
 
     @Override
     void onIncoming(Peer sender, Message message) {
-        if (message instanceof Available(var certificate) && !scene.plot().tells(sender, Lie.FLOOD)) {
-            oldest = oldest == null ? certificate : oldest;
-            newest = certificate;
+        if (message instanceof Proposal(Block block, var _) && !scene.isAccomplice(sender) && !block.isEmpty()) {
+            oldest = oldest == null ? block.certificate() : oldest;
+            newest = block.certificate();
         } else if (message instanceof Proposal proposal && scene.isAccomplice(sender)) {
             backed.put(proposal.block().header().view(), proposal);
             scene.send(
@@ -61,6 +55,7 @@ final class UncertifiedLeader extends Liar {
                     new Cast(scene.identity().signed(proposal.vote().statement())));
             voteToFinalize(proposal.block());
         }
+        forger.note(message);
         scene.deliver(sender, message);
     }
 
@@ -103,7 +98,7 @@ final class UncertifiedLeader extends Liar {
     }
 
     private Segment forged(Block wanted, Segment segment) {
-        Block block = flawed(wanted, scene.random().nextInt(Flaw.values().length));
+        Block block = flawed(wanted, scene.random().nextInt());
         return new Segment(List.of(block), List.of(), finalizationOf(block.header(), segment.finalization()));
     }
 
@@ -116,40 +111,87 @@ final class UncertifiedLeader extends Liar {
         };
     }
 
+    /** Made from a true certificate where it can be, which a voter may well remember having checked. */
     private Block flawed(Block block, int turn) {
         scene.told();
         long timeMillis = block.header().timeMillis();
-        AvailabilityCertificate model =
-                block.certificates().isEmpty() ? newest : block.certificates().getLast();
-        var certificates = new ArrayList<>(block.certificates().stream()
-                .filter(other -> !other.equals(model))
-                .limit(TRUE_CERTIFICATES_KEPT)
-                .toList());
-        certificates.addAll(
-                model == null
-                        ? List.of(Forgery.phantomCertificate(scene, timeMillis))
-                        : spoil(model, Flaw.values()[turn % Flaw.values().length], timeMillis));
-        return Forgery.instead(block, timeMillis, certificates);
+        Variant flaw = scene.variant(turn, Lie.UNCERTIFIED.variants());
+        AvailabilityCertificate model = block.isEmpty() ? newest : block.certificate();
+        if (flaw == Variant.OVERDRAWN) {
+            // It claims that its batches cost nothing or, if they leave all buckets full, that the spare is used up.
+            var misstated = block.reservations().equals(Reservations.FULL)
+                    ? new Reservations(1000 * Block.MAX_WEIGHT, List.of())
+                    : Reservations.FULL;
+            return Forgery.instead(block, timeMillis, block.certificate(), misstated);
+        }
+        AvailabilityCertificate spoilt = model == null || flaw == Variant.NO_SIGNATURES
+                ? new AvailabilityCertificate(Forgery.phantomHeaders(scene, 1, timeMillis), List.of(), List.of())
+                : spoil(model, flaw, timeMillis);
+        return Forgery.instead(block, timeMillis, spoilt, closing(block, spoilt));
     }
 
-    /** Made from a true certificate where it can be, which a voter may well remember having checked. */
-    private List<AvailabilityCertificate> spoil(AvailabilityCertificate model, Flaw flaw, long timeMillis) {
-        List<Signatures.Entry> holders = model.holders().entries();
-        int oneShort = Math.min(holders.size(), scene.genesis().storage().quorum() - 1);
+    private AvailabilityCertificate spoil(AvailabilityCertificate model, Variant flaw, long timeMillis) {
+        int quorum = scene.genesis().storage().quorum();
+        SignedHeader first = model.batches().getFirst();
         return switch (flaw) {
-            case NO_SIGNATURES ->
-                List.of(new AvailabilityCertificate(
-                        Forgery.phantomHeader(scene, timeMillis), new Signatures(List.of())));
-            case FORGED_SIGNATURES ->
-                List.of(new AvailabilityCertificate(
-                        model.signedHeader(),
-                        Forgery.inEveryName(model.signedHeader().signature(), oneShort + 1)));
-            case ONE_SIGNATURE_SHORT ->
-                List.of(new AvailabilityCertificate(
-                        model.signedHeader(), new Signatures(holders.subList(0, oneShort))));
-            case REPEATED -> List.of(model, model);
+            case FORGED ->
+                new AvailabilityCertificate(
+                        List.of(first),
+                        List.of(),
+                        List.of(new AvailabilityCertificate.Group(
+                                List.of(0), Forgery.inEveryName(first.signature(), quorum))));
+            case ONE_SHORT ->
+                onlySignedBy(
+                        model,
+                        model.certified().getFirst().holders().stream()
+                                .limit(quorum - 1L)
+                                .toList());
             case EXPIRED ->
-                oldest != null && oldest.header().expiryMillis() < timeMillis ? List.of(oldest) : List.of(model, model);
+                oldest != null && oldest.batches().getFirst().header().expiryMillis() < timeMillis
+                        ? oldest
+                        : repeated(model);
+            default -> repeated(model);
         };
+    }
+
+    /** By turns the batches of an earlier block, and one batch twice in this one. */
+    private AvailabilityCertificate repeated(AvailabilityCertificate model) {
+        if (newest != null && scene.random().nextBoolean()) {
+            return newest;
+        }
+        SignedHeader first = model.batches().getFirst();
+        AvailabilityCertificate once = Forgery.reordered(model, List.of(first));
+        return new AvailabilityCertificate(
+                List.of(first, first),
+                once.others(),
+                once.groups().stream()
+                        .map(group -> new AvailabilityCertificate.Group(
+                                group.names().stream()
+                                        .map(name -> name == 0 ? 0 : name + 1)
+                                        .toList(),
+                                group.holders()))
+                        .toList());
+    }
+
+    private static AvailabilityCertificate onlySignedBy(AvailabilityCertificate model, List<Integer> holders) {
+        var groups = new ArrayList<AvailabilityCertificate.Group>();
+        for (AvailabilityCertificate.Group group : model.groups()) {
+            List<Signatures.Entry> kept = group.holders().entries().stream()
+                    .filter(entry -> holders.contains(entry.signer()))
+                    .toList();
+            if (!kept.isEmpty()) {
+                groups.add(new AvailabilityCertificate.Group(group.names(), new Signatures(kept)));
+            }
+        }
+        return new AvailabilityCertificate(model.batches(), model.others(), groups);
+    }
+
+    /** True where the parent is known, so that nothing but the intended flaw can be what stops the block. */
+    private Reservations closing(Block block, AvailabilityCertificate certificate) {
+        return forger.budgetOf(block.header().parent(), block.header().timeMillis())
+                .filter(budget -> budget.chargeAll(
+                        certificate.batches().stream().map(SignedHeader::header).toList()))
+                .map(BlockBudget::closing)
+                .orElse(block.reservations());
     }
 }

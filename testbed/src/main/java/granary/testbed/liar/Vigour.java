@@ -1,24 +1,39 @@
 package granary.testbed.liar;
 
 /**
- * How hard flooders work. They share these rates, so that a test measures the ledger and not its own machine.
+ * How hard flooders and hoarders work. Flooders share the making of full batches, so that a test measures the ledger and
+ * not its own machine.
  *
+ * @param thinBatchesPerSecond in each flooder's lane
+ * @param phantomsPerSecond acknowledgements of batches that do not exist, from all flooding holders together
+ * @param junkPiecesPerSecond to each executor, from all flooding holders together
+ * @param fullBatchMillis between two full batches of new junk
+ * @param copies how often each of those is dispersed, under a new header each time, which costs the flooder no signing
+ * @param hoardedBatches in each hoarder's lane, between two releases
  * @param transactionBytes of the junk in full batches. Each has a signature of its own for every executor to check
  */
 public record Vigour(
         int thinBatchesPerSecond,
-        int forgedCertificatesPerSecond,
+        int phantomsPerSecond,
         int junkPiecesPerSecond,
         long fullBatchMillis,
+        int copies,
+        int hoardedBatches,
         int transactionBytes) {
-    /** Three times the batch rate that holders allow to all dispersers together, and the bytes of a harvest peak. */
-    public static final Vigour REAL = new Vigour(180, 40, 20, 250, 500);
+    /** Just over each lane's quotas, with full batches to nearly the whole of the standard capacity. */
+    public static final Vigour REAL = new Vigour(15, 40, 20, 250, 16, 66, 500);
 
     /** Still over the quota, but fewer bytes: in the simulator one thread does the work of every node. */
-    public static final Vigour SIMULATED = new Vigour(80, 5, 5, 5000, 8000);
+    public static final Vigour SIMULATED = new Vigour(30, 5, 5, 2500, 2, 6, 8000);
 
     public Vigour withTransactionBytes(int bytes) {
         return new Vigour(
-                thinBatchesPerSecond, forgedCertificatesPerSecond, junkPiecesPerSecond, fullBatchMillis, bytes);
+                thinBatchesPerSecond,
+                phantomsPerSecond,
+                junkPiecesPerSecond,
+                fullBatchMillis,
+                copies,
+                hoardedBatches,
+                bytes);
     }
 }

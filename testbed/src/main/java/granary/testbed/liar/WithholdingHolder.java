@@ -1,14 +1,24 @@
 package granary.testbed.liar;
 
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage.Acknowledged;
+import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
 import java.util.List;
 
-/** Keeps its pieces and signs for them, but serves none. Mostly it says nothing; sometimes it refuses, late. */
+/**
+ * Keeps its pieces and signs for them, but serves none and forwards none. Mostly it says nothing; sometimes it refuses,
+ * late. At times it acknowledges only to f + 1 orderers, so that the leaders disagree about what is certified.
+ */
 final class WithholdingHolder extends Liar {
     private static final int MAX_LATE_MILLIS = 1000;
+    private static final long TURN_MILLIS = 2000;
+    private static final List<Variant> ANSWERS =
+            List.of(Variant.SILENT, Variant.SILENT, Variant.SILENT, Variant.LATE_REFUSAL);
+    private static final List<Variant> AUDIENCES = List.of(Variant.SILENT, Variant.SILENT, Variant.SOME_ORDERERS);
 
     WithholdingHolder(Scene scene) {
         super(scene);
@@ -18,9 +28,9 @@ final class WithholdingHolder extends Liar {
     void onIncoming(Peer sender, Message message) {
         if (message instanceof PieceRequest request) {
             scene.told();
-            if (scene.random().nextInt(4) == 0) {
+            if (scene.variant(scene.random().nextInt(), ANSWERS) == Variant.LATE_REFUSAL) {
                 scene.sendAfter(
-                        scene.random().nextInt(MAX_LATE_MILLIS),
+                        scene.random().nextLong(1 + scene.share(MAX_LATE_MILLIS)),
                         List.of(sender),
                         new Pieces(request.batch(), List.of()));
             }
@@ -32,10 +42,19 @@ final class WithholdingHolder extends Liar {
     /** The node inside hears no request, so these are pieces that it sends unasked. */
     @Override
     void onOutgoing(List<Peer> to, Message message) {
-        if (message instanceof Pieces) {
-            scene.told();
-        } else {
-            scene.send(to, message);
+        switch (message) {
+            case Pieces _, Forwarded _ -> scene.told();
+            case Acknowledged _
+            when scene.variant(scene.wallMillis() / TURN_MILLIS, AUDIENCES) == Variant.SOME_ORDERERS -> {
+                scene.told();
+                int faults = scene.genesis().ordering().faults();
+                scene.send(
+                        to.stream()
+                                .filter(peer -> peer instanceof NodeId node && node.index() <= faults)
+                                .toList(),
+                        message);
+            }
+            default -> scene.send(to, message);
         }
     }
 }

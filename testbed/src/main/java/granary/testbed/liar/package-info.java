@@ -1,7 +1,7 @@
 /**
- * Nodes that lie on demand.
+ * Nodes and members that lie on demand.
  *
- * <p>A {@link granary.testbed.liar.Turncoat} stands between an honest node and its network, and holds that node's key. It
+ * <p>A {@link granary.testbed.liar.LiarChain} stands between an honest node or client and its network, and holds its key. It
  * does nothing until the {@link granary.testbed.liar.Plot} gives it a {@link granary.testbed.liar.Lie} to tell. Each lie
  * is one small class that drops, delays, rewrites or invents messages. The honest node inside never knows, and goes on
  * as well as it can when the lie ends.

@@ -1,9 +1,9 @@
 package granary.testbed.local;
 
-import granary.client.GranaryClient;
 import granary.execution.index.Indexing;
 import granary.member.node.NodeConfig;
 import granary.protocol.crypto.Ed25519;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
@@ -38,8 +38,6 @@ import java.util.stream.Stream;
 public final class Trial {
     /** In place of a first port: whichever are free on this machine, for a rehearsal on it. */
     public static final int FREE_PORTS = 0;
-
-    private static final int RANKINGS_TRIED = 2000;
 
     private final List<TrialHost> hosts;
     private final NetworkPlan plan;
@@ -124,32 +122,29 @@ public final class Trial {
         }
     }
 
-    /**
-     * A disperser sends about four times what it takes in, so two on one host would fill its link. Their ranking is
-     * drawn from the hash of genesis, so we try creation times a millisecond apart.
-     */
+    /** A disperser sends about four times what it takes in, so no host gets a second while another has none. */
     private Genesis withDispersersApart(List<Committee> committees, OpeningAccounts.Pin accounts) {
-        long nowMillis = System.currentTimeMillis();
         List<Member> founders = members.members();
-        Comparator<Genesis> byHostsUsed = Comparator.<Genesis>comparingLong(genesis ->
-                        hostsAmong(genesis.disperserRanking().stream().limit(genesis.preferredDispersers())))
-                .thenComparingLong(genesis -> hostsAmong(firstChoicesOfDisperser(genesis)));
-        return IntStream.range(0, RANKINGS_TRIED)
-                .mapToObj(earlier ->
-                        new Genesis("trial", nowMillis - earlier, Timing.STANDARD, founders, committees, accounts))
-                .max(byHostsUsed)
-                .orElseThrow();
-    }
-
-    private static Stream<NodeId> firstChoicesOfDisperser(Genesis genesis) {
-        return IntStream.range(0, genesis.preferredDispersers())
-                .boxed()
-                .flatMap(member -> GranaryClient.firstChoices(genesis, member).stream())
-                .filter(node -> node.layer() == Layer.STORAGE);
-    }
-
-    private long hostsAmong(Stream<NodeId> nodes) {
-        return nodes.map(this::hostOf).distinct().count();
+        List<NodeId> storage = placement.keySet().stream()
+                .filter(node -> node.layer() == Layer.STORAGE)
+                .toList();
+        List<NodeId> dispersers = storage.stream()
+                .sorted(Comparator.comparingLong(node -> storage.stream()
+                        .limit(node.index())
+                        .filter(other -> hostOf(other).equals(hostOf(node)))
+                        .count()))
+                .limit(Capacity.STANDARD_DISPERSERS)
+                .toList();
+        Capacity standard = Capacity.standard(founders.size(), storage.size());
+        var capacity = new Capacity(
+                standard.perSecond(),
+                standard.reservations(),
+                IntStream.range(0, founders.size())
+                        .mapToObj(member ->
+                                dispersers.get(member % dispersers.size()).index())
+                        .toList());
+        return new Genesis(
+                "trial", System.currentTimeMillis(), Timing.STANDARD, capacity, founders, committees, accounts);
     }
 
     private void createNode(Genesis genesis, NodeId node, Layout layout, boolean sharedMachine) throws IOException {

@@ -5,6 +5,7 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Hash;
@@ -12,21 +13,24 @@ import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.Signatures;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
- * The chain of a ledger that is never idle: a block on every beat, naming a batch from each preferred disperser. A quorum
+ * The chain of a ledger that is never idle: a block on every beat, naming a batch from each disperser. A quorum
  * really signs each finalization. The availability certificates have the true size but random signatures, which nobody
  * who refills looks at: the finalization vouches for them.
  */
 final class GeneratedChain {
     static final long BEAT_MILLIS = 100;
 
-    /** 120 million transfers of 500 bytes a day, in forty batches a second. */
-    private static final int BATCH_BYTES = 17_400;
+    /** 120 million transfers a day. */
+    private static final int TRANSFERS_PER_BLOCK = 139;
+
+    private static final int TRANSFER_BYTES = 500;
 
     record Finalized(Block block, VoteCertificate finalization) {}
 
@@ -46,10 +50,7 @@ final class GeneratedChain {
         var blocks = new ArrayList<Block>();
         while (blocks.size() < count) {
             long timeMillis = head.timeMillis() + BEAT_MILLIS;
-            List<AvailabilityCertificate> certificates = IntStream.range(0, genesis.preferredDispersers())
-                    .mapToObj(disperser -> certificate(disperser, timeMillis))
-                    .toList();
-            blocks.add(Block.after(head, head.view() + 1, timeMillis, certificates));
+            blocks.add(Block.after(head, head.view() + 1, timeMillis, certificate(timeMillis), Reservations.FULL));
             head = blocks.getLast().header();
         }
         return blocks.parallelStream().map(this::finalized).toList();
@@ -65,14 +66,24 @@ final class GeneratedChain {
         return new Finalized(block, new VoteCertificate(vote, new Signatures(voters)));
     }
 
-    private AvailabilityCertificate certificate(int disperser, long cutMillis) {
-        long expiryMillis = cutMillis + genesis.timing().batchLifetimeMillis();
-        var header = new BatchHeader(disperser, BATCH_BYTES, Hash.at(noise(Hash.BYTES), 0), cutMillis, expiryMillis);
+    private AvailabilityCertificate certificate(long cutMillis) {
+        List<SignedHeader> batches = genesis.dispersers().stream()
+                .map(disperser -> batch(disperser, cutMillis))
+                .toList();
         List<Signatures.Entry> holders = IntStream.range(0, genesis.storage().quorum())
                 .mapToObj(holder -> new Signatures.Entry(holder, Signature.of(noise(Signature.BYTES))))
                 .toList();
-        return new AvailabilityCertificate(
-                new SignedHeader(header, Signature.of(noise(Signature.BYTES))), new Signatures(holders));
+        var all = new AvailabilityCertificate.Group(
+                IntStream.range(0, batches.size()).boxed().toList(), new Signatures(holders));
+        return new AvailabilityCertificate(batches, List.of(), List.of(all));
+    }
+
+    private SignedHeader batch(NodeId disperser, long cutMillis) {
+        long expiryMillis = cutMillis + genesis.timing().batchLifetimeMillis();
+        int work = TRANSFERS_PER_BLOCK / genesis.dispersers().size();
+        var header = new BatchHeader(
+                disperser, work * TRANSFER_BYTES, work, Hash.at(noise(Hash.BYTES), 0), cutMillis, expiryMillis);
+        return new SignedHeader(header, Signature.of(noise(Signature.BYTES)));
     }
 
     private byte[] noise(int length) {

@@ -34,7 +34,7 @@ import java.util.stream.Stream;
  */
 public final class TestGenesis {
     /** Short enough for a run of some seconds to outlast the id window and a batch's lifetime. */
-    public static final Timing SHORT_TIMING = new Timing(8_000, 1_000, 4_000);
+    public static final Timing SHORT_TIMING = Timing.STANDARD.withWindows(8_000, 1_000, 4_000);
 
     public static final int MEMBERS = 5;
     public static final int ACCOUNTS = 50;

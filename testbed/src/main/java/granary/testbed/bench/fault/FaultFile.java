@@ -3,12 +3,14 @@ package granary.testbed.bench.fault;
 import granary.protocol.genesis.Layer;
 import granary.testbed.bench.load.CsvInput;
 import granary.testbed.liar.Lie;
+import granary.testbed.liar.Tactic;
 import granary.testbed.local.NetworkPlan;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
@@ -83,13 +85,19 @@ public final class FaultFile {
             case Target.Range range -> actionsOn(range.role());
             case Target.Leader _ -> actionsOn(Role.ORDERING);
             case Target.MemberRange _ ->
-                lies().filter(lie -> lie.role() == Role.DISPERSER)
+                lies().filter(lying -> Lie.OF_MEMBERS.contains(lying.lie()))
                         .<Action>map(lie -> lie)
                         .toList();
         };
         for (Action action : possible) {
             if (action.word().equals(line.text("action"))) {
                 return action;
+            }
+            if (action instanceof Lying usual) {
+                Optional<Tactic> tactic = Tactic.parse(usual.lie(), usual.word(), line.text("action"));
+                if (tactic.isPresent()) {
+                    return new Lying(tactic.get());
+                }
             }
         }
         List<String> words = possible.stream().map(Action::word).distinct().toList();

@@ -77,7 +77,7 @@ public final class FaultedNode {
         }
         var switches = new TreeSet<String>();
         for (Action action : open) {
-            switches.add(action instanceof Lying(var lie) ? lie.switchName() : action.word());
+            switches.add(action instanceof Lying(var tactic) ? tactic.switchName() : action.word());
         }
         controls.setSwitches(switches);
     }

@@ -25,16 +25,20 @@ public enum Role {
         return layer;
     }
 
-    List<NodeId> nodes(Genesis genesis) {
+    public List<NodeId> nodes(Genesis genesis) {
         return this == DISPERSER
                 ? mostNeededFirst(genesis)
                 : genesis.committee(layer).nodes();
     }
 
-    /** The storage nodes that clients use, and then those that clients would turn to, in that order. */
+    /**
+     * The dispersers in use, and then the other storage nodes. Clients turn to none of those, and the plain pieces fall to
+     * all holders alike, so the failure of one hurts as much as that of another.
+     */
     private static List<NodeId> mostNeededFirst(Genesis genesis) {
-        Stream<NodeId> inUse = genesis.disperserRanking().stream().limit(genesis.preferredDispersers());
-        return Stream.concat(inUse, genesis.fallBackDispersers().stream()).toList();
+        return Stream.concat(genesis.dispersers().stream(), genesis.storage().nodes().stream())
+                .distinct()
+                .toList();
     }
 
     @Override

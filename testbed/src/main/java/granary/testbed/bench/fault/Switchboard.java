@@ -30,8 +30,8 @@ public final class Switchboard {
     private synchronized void write() {
         Plot plot = Objects.requireNonNull(wanted.get());
         if (!plot.equals(written)) {
-            var readers = new TreeSet<>(plot.switches().keySet());
-            readers.addAll(written.switches().keySet());
+            var readers = new TreeSet<>(plot.nodes());
+            readers.addAll(written.nodes());
             readers.forEach(node -> new PlotFile(dataDirs.apply(node)).write(plot));
             written = plot;
         }

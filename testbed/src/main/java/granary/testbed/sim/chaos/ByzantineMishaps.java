@@ -2,20 +2,24 @@ package granary.testbed.sim.chaos;
 
 import granary.client.ClientMachine;
 import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.state.AccountRange;
 import granary.testbed.liar.Lie;
+import granary.testbed.liar.Tactic;
 import granary.testbed.sim.Links;
 import granary.testbed.sim.SimClient;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Nodes and clients that stop being honest. They never recover, and go on after the storm. */
 final class ByzantineMishaps {
-    /** A flood costs as much to simulate as many whole runs. */
+    /** A flood or a hoard costs as much to simulate as many whole runs. */
     private static final int FLOOD_RARITY = 4;
 
     private ByzantineMishaps() {}
@@ -31,10 +35,29 @@ final class ByzantineMishaps {
     /** One of the named lies, told by as many conspirators as the layer can bear. Half the time they never stop. */
     static void lie(Storm storm) {
         Lie lie = storm.anyLie();
-        if (lie == Lie.FLOOD && storm.random().nextInt(FLOOD_RARITY) != 0) {
+        if (!isCostly(lie) || storm.random().nextInt(FLOOD_RARITY) == 0) {
+            tell(storm, lie);
+        }
+    }
+
+    /** Any number of members tell a lie. No layer's budget bounds how many may. */
+    static void lyingMembers(Storm storm) {
+        Lie lie = storm.oneOf(Lie.OF_MEMBERS);
+        if (isCostly(lie) && storm.random().nextInt(FLOOD_RARITY) != 0) {
             return;
         }
-        tell(storm, lie);
+        Tactic tactic = Tactic.draw(lie, storm.random());
+        // Member 0 stays out of it, so that somebody is left to whom the ledger owes its service.
+        List<MemberId> others =
+                IntStream.range(1, TestGenesis.MEMBERS).mapToObj(MemberId::new).toList();
+        List<MemberId> liars = storm.someOf(others, storm.random().nextInt(1, TestGenesis.MEMBERS));
+        liars.forEach(liar -> storm.conspiracy().begin(tactic, liar));
+        storm.repairLater(
+                "lie " + tactic, () -> liars.forEach(liar -> storm.conspiracy().end(lie, liar)));
+    }
+
+    private static boolean isCostly(Lie lie) {
+        return lie == Lie.FLOOD || lie == Lie.HOARD;
     }
 
     static void tell(Storm storm, Lie lie) {
@@ -45,8 +68,9 @@ final class ByzantineMishaps {
             node.markFaulty();
             liars.add(node);
         });
-        liars.forEach(liar -> storm.conspiracy().begin(lie, liar));
-        if (lie == Lie.FLOOD || storm.random().nextBoolean()) {
+        Tactic tactic = Tactic.draw(lie, storm.random());
+        liars.forEach(liar -> storm.conspiracy().begin(tactic, liar));
+        if (isCostly(lie) || storm.random().nextBoolean()) {
             storm.repairLater(
                     "lie " + lie, () -> liars.forEach(liar -> storm.conspiracy().end(lie, liar)));
         }
@@ -69,8 +93,10 @@ final class ByzantineMishaps {
     /** A member's client that submits, watches and reads, but whose messages are garbled. */
     static void garblingClient(Storm storm) {
         World world = storm.world();
-        SimClient<ClientMachine> client =
-                world.startClient(0, host -> new ClientMachine(world.keys().verifier(), 0, host));
+        SimClient<ClientMachine> client = world.startClient(
+                0,
+                host -> new ClientMachine(
+                        world.keys().verifier(), 0, world.keys().memberSigner(0), host));
         storm.record("garbling-client", client);
         Garbler.possess(client, storm);
         for (int call = 0; call < 5; call++) {

@@ -1,7 +1,6 @@
 package granary.testbed.sim.chaos;
 
 import granary.client.Answer;
-import granary.execution.Appetite;
 import granary.execution.ExecutionTuning;
 import granary.execution.archive.Checkpointer;
 import granary.execution.catchup.Learner;
@@ -35,14 +34,7 @@ public final class ChaosRun {
     private static final List<ExecutionTuning> TUNINGS = List.of(
             ExecutionTuning.STANDARD,
             ExecutionTuning.BRISK,
-            new ExecutionTuning(
-                    3,
-                    2,
-                    8,
-                    new Checkpointer.Period(2, 10),
-                    new Learner.Limits(6, 2_000),
-                    Appetite.Limits.STANDARD,
-                    Indexing.KEEP));
+            new ExecutionTuning(3, 2, 8, new Checkpointer.Period(2, 10), new Learner.Limits(6, 2_000), Indexing.KEEP));
 
     private final long seed;
     private final Sizes sizes;

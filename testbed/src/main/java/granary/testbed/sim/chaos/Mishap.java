@@ -31,6 +31,7 @@ enum Mishap {
     RUSH(ProcessMishaps::rush),
     TWINS(ByzantineMishaps::twins),
     LIE(ByzantineMishaps::lie),
+    LYING_MEMBERS(ByzantineMishaps::lyingMembers),
     ORPHANING_LEADER(ByzantineMishaps::orphaningLeader),
     GARBLING_NODE(ByzantineMishaps::garblingNode),
     GARBLING_CLIENT(ByzantineMishaps::garblingClient);

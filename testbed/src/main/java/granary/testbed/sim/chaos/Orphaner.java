@@ -1,6 +1,8 @@
 package granary.testbed.sim.chaos;
 
+import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockBudget;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Vote;
 import granary.protocol.crypto.Hash;
@@ -14,7 +16,6 @@ import granary.testbed.sim.SimProcess;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -25,7 +26,7 @@ import java.util.Set;
 final class Orphaner implements Observer {
     private final SimNode leader;
     private final Storm storm;
-    private final Map<Hash, BlockHeader> proposed = new HashMap<>();
+    private final Map<Hash, Block> proposed = new HashMap<>();
     private final Set<Message> forgeries = new HashSet<>();
 
     private Orphaner(SimNode leader, Storm storm) {
@@ -43,7 +44,7 @@ final class Orphaner implements Observer {
     @Override
     public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
         if (message instanceof OrderingMessage.Proposal proposal) {
-            proposed.put(proposal.block().digest(), proposal.block().header());
+            proposed.put(proposal.block().digest(), proposal.block());
         }
     }
 
@@ -55,12 +56,21 @@ final class Orphaner implements Observer {
             return false;
         }
         BlockHeader header = honest.block().header();
-        BlockHeader parent = proposed.get(header.parent());
-        BlockHeader grandparent = parent == null ? null : proposed.get(parent.parent());
+        Block parent = proposed.get(header.parent());
+        Block grandparent = parent == null ? null : proposed.get(parent.header().parent());
         if (grandparent == null) {
             return false;
         }
-        Block block = Block.after(grandparent, header.view(), header.timeMillis(), List.of());
+        var budget = new BlockBudget(
+                storm.world().genesis().capacity(),
+                grandparent.reservations(),
+                header.timeMillis() - grandparent.header().timeMillis());
+        Block block = Block.after(
+                grandparent.header(),
+                header.view(),
+                header.timeMillis(),
+                AvailabilityCertificate.EMPTY,
+                budget.closing());
         var forgery = new OrderingMessage.Proposal(
                 block, leader.identity().signed(Vote.toNotarize(header.view(), block.digest())));
         forgeries.add(forgery);

@@ -180,7 +180,7 @@ final class Storm {
     private static boolean isPromise(Message message) {
         return message instanceof OrderingMessage.Proposal
                 || message instanceof OrderingMessage.Cast
-                || message instanceof StorageMessage.Stored
+                || message instanceof StorageMessage.Acknowledged
                 || message instanceof ExecutionMessage.Attested;
     }
 

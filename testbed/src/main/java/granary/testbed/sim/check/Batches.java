@@ -1,7 +1,6 @@
 package granary.testbed.sim.check;
 
 import granary.protocol.batch.Piece;
-import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Hash;
@@ -83,8 +82,8 @@ final class Batches implements Observer {
     }
 
     /** A void batch counts as empty. */
-    List<Transaction> transactionsOf(AvailabilityCertificate certificate) {
-        return open(certificate.batch()) instanceof Verified<List<Transaction>> valid ? valid.value() : List.of();
+    List<Transaction> transactionsOf(Hash batch) {
+        return open(batch) instanceof Verified<List<Transaction>> valid ? valid.value() : List.of();
     }
 
     private Verdict<List<Transaction>> open(Hash batch) {

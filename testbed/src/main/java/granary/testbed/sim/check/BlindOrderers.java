@@ -29,6 +29,7 @@ final class BlindOrderers implements Observer {
     private static boolean carriesTransactions(Message message) {
         return message instanceof ClientMessage.Submit
                 || message instanceof StorageMessage.Store
+                || message instanceof StorageMessage.Forwarded
                 || message instanceof StorageMessage.Pieces
                 || message instanceof OperatorMessage.EvidenceItem(long _, Evidence.VoidBatch _);
     }

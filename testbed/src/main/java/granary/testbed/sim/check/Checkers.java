@@ -1,6 +1,6 @@
 package granary.testbed.sim.check;
 
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
@@ -44,11 +44,12 @@ public final class Checkers {
         votes.onVote(honestVotes::onVote);
         votes.onQuorum(chain::onQuorum);
         chain.onFinal(ordered::onFinal);
+        chain.onFinal(new KeptReservations(world.genesis())::onFinal);
         chain.onFinal(pieces::onFinal);
         chain.onFinal(block -> model.run(
                 block.header(),
-                block.certificates().stream()
-                        .flatMap(certificate -> batches.transactionsOf(certificate).stream())
+                block.batches().stream()
+                        .flatMap(batch -> batches.transactionsOf(batch.id()).stream())
                         .toList()));
         // Those that gather facts come before those that judge by them.
         List.of(
@@ -90,10 +91,10 @@ public final class Checkers {
         return FairBlame.evidenceKeptBy(node);
     }
 
-    /** The certificate of the batch in which the transaction ran. */
-    public AvailabilityCertificate certificateOf(Receipt receipt) {
-        return chain.block(receipt.height()).certificates().stream()
-                .filter(certificate -> batches.transactionsOf(certificate).stream()
+    /** The batch in which the transaction ran. */
+    public CertifiedBatch batchOf(Receipt receipt) {
+        return chain.block(receipt.height()).certificate().certified().stream()
+                .filter(batch -> batches.transactionsOf(batch.id()).stream()
                         .anyMatch(transaction -> transaction.key().equals(receipt.key())))
                 .findFirst()
                 .orElseThrow();

@@ -1,13 +1,16 @@
 package granary.testbed.sim.check;
 
 import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Principal;
 import granary.protocol.locker.EvidenceLocker;
 import granary.protocol.message.OperatorMessage;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.Fault;
 import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimClient;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.Violation;
@@ -18,7 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** No honest node is blamed by another, and the evidence that honest nodes keep is true and convicts only the faulty. */
+/** No honest node or member is blamed by an honest process, and the evidence that honest nodes keep is true and convicts only the faulty. */
 final class FairBlame implements Observer {
     /** Slowness and bad luck can look like these, so they are counted and prove nothing. */
     private static final Set<Fault> CIRCUMSTANTIAL = EnumSet.of(Fault.OVER_QUOTA, Fault.STALE_READ);
@@ -33,10 +36,10 @@ final class FairBlame implements Observer {
 
     @Override
     public void blamed(SimProcess accuser, Peer accused, Fault fault) {
-        if (accuser.isHonest() && accused instanceof NodeId node && !CIRCUMSTANTIAL.contains(fault)) {
+        if (accuser.isHonest() && !CIRCUMSTANTIAL.contains(fault)) {
             Violation.unless(
-                    mayBeAccused(node, fault == Fault.EQUIVOCATION),
-                    () -> accuser + " blames honest " + node + " for " + fault);
+                    mayBeAccused(accused.principal(), fault == Fault.EQUIVOCATION),
+                    () -> accuser + " blames honest " + accused + " for " + fault);
         }
     }
 
@@ -71,7 +74,15 @@ final class FairBlame implements Observer {
         }
     }
 
-    private boolean mayBeAccused(NodeId node, boolean ofVotingTwice) {
-        return !world.node(node).isHonest() || (ofVotingTwice && votes.forgottenThroughView(node) > 0);
+    /** All of a member's clients have the same key, so the member answers for each of them. */
+    private boolean mayBeAccused(Principal accused, boolean ofVotingTwice) {
+        return switch (accused) {
+            case NodeId node -> !world.node(node).isHonest() || (ofVotingTwice && votes.forgottenThroughView(node) > 0);
+            case MemberId(int member) ->
+                world.processes().stream()
+                        .anyMatch(process -> process instanceof SimClient<?> client
+                                && client.member() == member
+                                && !client.isHonest());
+        };
     }
 }

@@ -1,7 +1,7 @@
 package granary.testbed.sim.check;
 
 import granary.protocol.batch.Piece;
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.chain.Block;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Layer;
@@ -49,16 +49,10 @@ final class KeptPieces implements Observer {
 
     @Override
     public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
-        if (message instanceof StorageMessage.Stored(Hash batch, var _)
+        if (message instanceof StorageMessage.Acknowledged(Acknowledgement acknowledgement)
                 && from instanceof SimNode node
                 && node.isHonest()) {
-            checkPromise(node, batch);
-        } else if (message instanceof StorageMessage.Available(AvailabilityCertificate certificate)
-                && from instanceof SimNode node
-                && node.isHonest()
-                && node.isIn(Layer.STORAGE)
-                && certificate.holders().includes(node.id().index())) {
-            checkPromise(node, certificate.batch());
+            acknowledgement.ids().forEach(batch -> checkPromise(node, batch));
         }
     }
 
@@ -89,7 +83,7 @@ final class KeptPieces implements Observer {
     }
 
     void onFinal(Block block) {
-        block.certificates().forEach(certificate -> checkRecoverable(certificate.batch()));
+        block.batches().forEach(batch -> checkRecoverable(batch.id()));
     }
 
     void checkAllRecoverable() {

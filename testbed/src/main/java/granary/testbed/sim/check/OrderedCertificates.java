@@ -1,16 +1,20 @@
 package granary.testbed.sim.check;
 
 import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.crypto.Hash;
 import granary.protocol.verify.StorageVerifier;
 import granary.protocol.verify.Verifier;
 import granary.testbed.sim.Violation;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** A final block names only valid availability certificates, each within its lifetime, and none for a second time. */
+/** A final block has a valid availability certificate, and names each batch within its lifetime, and none for a second time. */
 final class OrderedCertificates {
     private final StorageVerifier verifier;
     private final int quorum;
@@ -36,16 +40,31 @@ final class OrderedCertificates {
     }
 
     void onFinal(Block block) {
-        for (AvailabilityCertificate certificate : block.certificates()) {
-            String named = "block " + block.height() + " names " + certificate.header();
+        AvailabilityCertificate certificate = block.certificate();
+        Map<Hash, Set<Integer>> holders = holdersIn(certificate);
+        Violation.unless(
+                verifier.certificate(certificate).holds(),
+                () -> "block " + block.height() + " is without a valid certificate");
+        for (BatchHeader batch : block.batches()) {
+            String named = "block " + block.height() + " names " + batch;
             Violation.unless(
-                    certificate.holders().count() >= quorum
-                            && verifier.certificate(certificate).holds(),
+                    holders.getOrDefault(batch.id(), Set.of()).size() >= quorum,
                     () -> named + " without a valid certificate");
-            Violation.unless(
-                    certificate.header().mayBeOrderedAt(block.header().timeMillis()),
-                    () -> named + " outside its lifetime");
-            Violation.unless(orderedAtHeight.put(certificate.batch(), block.height()) == null, () -> named + " again");
+            Violation.unless(batch.mayBeOrderedAt(block.header().timeMillis()), () -> named + " outside its lifetime");
+            Violation.unless(orderedAtHeight.put(batch.id(), block.height()) == null, () -> named + " again");
         }
+    }
+
+    /** A holder counts once for a batch, however many of its acknowledgements name it. */
+    private static Map<Hash, Set<Integer>> holdersIn(AvailabilityCertificate certificate) {
+        List<Hash> table = certificate.table();
+        var holders = new HashMap<Hash, Set<Integer>>();
+        for (AvailabilityCertificate.Group group : certificate.groups()) {
+            for (int name : group.names()) {
+                Set<Integer> ofBatch = holders.computeIfAbsent(table.get(name), _ -> new HashSet<>());
+                group.holders().entries().forEach(entry -> ofBatch.add(entry.signer()));
+            }
+        }
+        return holders;
     }
 }

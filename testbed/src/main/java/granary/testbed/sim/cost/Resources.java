@@ -4,6 +4,7 @@ import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.testbed.bench.fault.Role;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -72,7 +73,7 @@ public final class Resources {
         return switch (process) {
             case NodeId node ->
                 switch (node.layer()) {
-                    case STORAGE -> genesis.disperserRanking().indexOf(node) % SHARED_MACHINES;
+                    case STORAGE -> Role.DISPERSER.nodes(genesis).indexOf(node) % SHARED_MACHINES;
                     case ORDERING -> (genesis.storage().size() + node.index()) % SHARED_MACHINES;
                     case EXECUTION -> SHARED_MACHINES + CLIENT_MACHINES + node.index();
                 };

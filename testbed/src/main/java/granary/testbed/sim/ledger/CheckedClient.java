@@ -46,8 +46,10 @@ public final class CheckedClient {
     CheckedClient(World world, int member, Checkers checkers) {
         answers = checkers.answers();
         reads = checkers.reads();
-        process =
-                world.startClient(member, host -> new ClientMachine(world.keys().verifier(), member, host));
+        process = world.startClient(
+                member,
+                host -> new ClientMachine(
+                        world.keys().verifier(), member, world.keys().memberSigner(member), host));
     }
 
     public SimProcess process() {

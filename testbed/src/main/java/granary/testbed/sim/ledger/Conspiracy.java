@@ -1,14 +1,25 @@
 package granary.testbed.sim.ledger;
 
+import granary.client.ClientMachine;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.Principal;
 import granary.protocol.port.NodeMachine;
+import granary.protocol.verify.Verifier;
+import granary.testbed.liar.Insider;
+import granary.testbed.liar.LiarChain;
 import granary.testbed.liar.Lie;
 import granary.testbed.liar.Plot;
+import granary.testbed.liar.Tactic;
 import granary.testbed.liar.Turncoat;
 import granary.testbed.liar.Vigour;
+import granary.testbed.sim.SimClient;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.World;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -18,6 +29,7 @@ public final class Conspiracy {
     private final World world;
     private final Vigour vigour;
     private final Set<SimNode> enlisted = new HashSet<>();
+    private final Map<MemberId, SimClient<LiarChain<ClientMachine>>> clients = new HashMap<>();
     private Plot plot = Plot.NONE;
 
     public Conspiracy(World world) {
@@ -40,10 +52,32 @@ public final class Conspiracy {
         }
     }
 
+    /** Starts one more client of the member, unless it has been enlisted before. It stays honest until it is told to lie. */
+    public SimClient<LiarChain<ClientMachine>> enlist(MemberId member) {
+        return clients.computeIfAbsent(member, this::startClient);
+    }
+
     /** The node counts as faulty from now on, even after the lie has ended. */
     public void begin(Lie lie, SimNode node) {
+        begin(Tactic.usual(lie), node);
+    }
+
+    public void begin(Tactic tactic, SimNode node) {
         node.markFaulty();
-        turn(node, lie.switchName(), true);
+        turn(node, tactic.switchName(), true);
+    }
+
+    /** The member lies from its enlisted client, and counts as faulty from now on. */
+    public void begin(Tactic tactic, MemberId member) {
+        turn(member, tactic.switchName(), true);
+        SimClient<LiarChain<ClientMachine>> client = enlist(member);
+        client.markFaulty();
+        client.start();
+        client.run(() -> client.machine().followPlot());
+    }
+
+    public void end(Lie lie, MemberId member) {
+        turn(member, lie.switchName(), false);
     }
 
     public void end(Lie lie, SimNode node) {
@@ -60,8 +94,8 @@ public final class Conspiracy {
     }
 
     public long told(Lie lie) {
-        return world.nodes().stream()
-                .mapToLong(node -> node.monitor().figure(lie.toldFigure()))
+        return world.processes().stream()
+                .mapToLong(process -> process.monitor().figure(lie.toldFigure()))
                 .sum();
     }
 
@@ -74,13 +108,32 @@ public final class Conspiracy {
     }
 
     private void turn(SimNode node, String name, boolean on) {
-        var switches = new TreeSet<>(plot.switchesOf(node.id()));
-        switches.remove(name);
+        turn(node.id(), name, on);
+        enlist(node);
+    }
+
+    /** A lie is told in one way at a time, so its switch replaces any other of the same lie. */
+    private void turn(Principal owner, String name, boolean on) {
+        var switches = new TreeSet<>(plot.switchesOf(owner));
+        String stem = name.split("[/@]", 2)[0];
+        switches.removeIf(other -> other.split("[/@]", 2)[0].equals(stem));
         if (on) {
             switches.add(name);
         }
-        setSwitches(node, switches);
-        world.note(node + " turns " + name + (on ? " on" : " off"));
-        enlist(node);
+        plot = plot.with(owner, switches);
+        world.note(owner + " turns " + name + (on ? " on" : " off"));
+    }
+
+    private SimClient<LiarChain<ClientMachine>> startClient(MemberId member) {
+        Verifier verifier = world.keys().verifier();
+        Signer signer = world.keys().memberSigner(member.index());
+        return world.startClient(
+                member.index(),
+                host -> new LiarChain<>(
+                        new Insider(member, signer, verifier),
+                        host,
+                        () -> plot,
+                        vigour,
+                        tapped -> new ClientMachine(verifier, member.index(), signer, tapped)));
     }
 }

@@ -100,9 +100,9 @@ public final class Simulation {
         return clients.get(TestGenesis.memberOf(account));
     }
 
-    /** The storage node at this place in the clients' ranking. */
+    /** One of the storage nodes that disperse for members. The first is that of member 0. */
     public SimNode disperser(int rank) {
-        return world.node(world.genesis().disperserRanking().get(rank));
+        return world.node(world.genesis().dispersers().get(rank));
     }
 
     /** The leader of the highest view that any orderer is in. */
@@ -119,8 +119,7 @@ public final class Simulation {
 
     /** The storage nodes that certified the batch in which the transaction ran. */
     public Stream<SimNode> signersOf(Answer.Saved saved) {
-        return checkers.certificateOf(saved.receipt()).holders().entries().stream()
-                .map(entry -> world.node(NodeId.storage(entry.signer())));
+        return checkers.batchOf(saved.receipt()).holders().stream().map(holder -> world.node(NodeId.storage(holder)));
     }
 
     /** A signed transfer with a new id. */

@@ -2,6 +2,7 @@ package granary.testbed.sim.load;
 
 import granary.execution.ExecutionTuning;
 import granary.execution.index.Indexing;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.Timing;
 import granary.testbed.liar.Vigour;
 import granary.testbed.local.NetworkPlan;
@@ -63,10 +64,10 @@ public final class LoadRun {
         keys.genesis()
                 .nodes()
                 .forEach(node -> world.create(node, Simulation.honestProgram(keys, node.layer(), tuning)));
-        members = IntStream.range(0, MEMBERS)
-                .mapToObj(member -> new MemberLoad(world, plan, meter, log, member))
-                .toList();
         conspiracy = new Conspiracy(world, Vigour.REAL.withTransactionBytes(plan.transactionBytes()));
+        members = IntStream.range(0, MEMBERS)
+                .mapToObj(member -> new MemberLoad(world, plan, meter, log, conspiracy.enlist(new MemberId(member))))
+                .toList();
         faults = new SimFaults(world, plan, conspiracy, this::clientOf);
         plan.faults().forEach(fault -> leftOut.addAll(fault.target().members()));
     }

@@ -8,6 +8,7 @@ import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
+import granary.testbed.liar.LiarChain;
 import granary.testbed.sim.SimClient;
 import granary.testbed.sim.World;
 import granary.testbed.sim.cost.WorkMeter;
@@ -27,25 +28,24 @@ final class MemberLoad {
     private final LoadPlan plan;
     private final WorkMeter meter;
     private final WaitLog log;
-    private final SimClient<ClientMachine> process;
+    private final SimClient<LiarChain<ClientMachine>> process;
     private final RandomGenerator random;
     private final Queue<WaitLog.Row> waiting = new ArrayDeque<>();
     private final int memoBytes;
     private long zeroMicros;
     private int underWay;
 
-    MemberLoad(World world, LoadPlan plan, WorkMeter meter, WaitLog log, int member) {
+    MemberLoad(World world, LoadPlan plan, WorkMeter meter, WaitLog log, SimClient<LiarChain<ClientMachine>> process) {
         this.world = world;
         this.plan = plan;
         this.meter = meter;
         this.log = log;
         random = new SplittableRandom(world.random().nextLong());
-        process =
-                world.startClient(member, host -> new ClientMachine(world.keys().verifier(), member, host));
+        this.process = process;
         memoBytes = plan.transactionBytes() - transaction(0).bytes().length();
     }
 
-    SimClient<ClientMachine> process() {
+    SimClient<LiarChain<ClientMachine>> process() {
         return process;
     }
 
@@ -77,7 +77,9 @@ final class MemberLoad {
             WaitLog.Row row = waiting.remove();
             process.run(() -> {
                 meter.sentOrAnswered();
-                process.machine().submit(transaction(memoBytes), TIMEOUT_MILLIS, answer -> onAnswer(row, answer));
+                process.machine()
+                        .honest()
+                        .submit(transaction(memoBytes), TIMEOUT_MILLIS, answer -> onAnswer(row, answer));
             });
         }
     }

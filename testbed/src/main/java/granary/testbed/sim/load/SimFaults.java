@@ -1,5 +1,6 @@
 package granary.testbed.sim.load;
 
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.testbed.bench.fault.Action;
 import granary.testbed.bench.fault.FaultedNode;
@@ -7,6 +8,8 @@ import granary.testbed.bench.fault.LinkFault;
 import granary.testbed.bench.fault.Lying;
 import granary.testbed.bench.fault.PlannedFault;
 import granary.testbed.bench.fault.Target;
+import granary.testbed.liar.Tactic;
+import granary.testbed.sim.SimClient;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.World;
@@ -40,7 +43,7 @@ final class SimFaults {
             if (fault.action() instanceof LinkFault) {
                 continue;
             }
-            if (!fault.target().members().isEmpty()) {
+            if (!fault.target().members().isEmpty() && !(fault.action() instanceof Lying)) {
                 throw new IllegalArgumentException(
                         "the simulator cannot do " + fault.action().word() + " to a member");
             }
@@ -74,6 +77,10 @@ final class SimFaults {
             setLink(victim);
             return;
         }
+        if (action instanceof Lying(Tactic tactic) && victim instanceof SimClient<?> client) {
+            conspiracy.begin(tactic, new MemberId(client.member()));
+            return;
+        }
         if (action instanceof Lying) {
             victim.markFaulty();
         }
@@ -84,6 +91,8 @@ final class SimFaults {
         if (action instanceof LinkFault slowing) {
             linkFaultsOf(victim).remove(slowing);
             setLink(victim);
+        } else if (action instanceof Lying lying && victim instanceof SimClient<?> client) {
+            conspiracy.end(lying.lie(), new MemberId(client.member()));
         } else {
             Objects.requireNonNull(nodes.get(victim)).end(action);
         }

@@ -54,7 +54,7 @@ export async function blocksPage(below, signal) {
   return [
     banner,
     heading('Blocks', {
-      lead: 'The final chain. A block holds certificates for batches, and never a transaction.',
+      lead: 'The final chain. A block holds one certificate for its batches, and never a transaction.',
       aside: pager,
     }),
     h(

@@ -75,7 +75,7 @@ function batched(batch, { place, transaction_count: inBatch }) {
   return step(
     'Batched',
     null,
-    `Node ${batch.disperser} put it at place ${number(place + 1)} of ${number(inBatch)} in a batch of ${bytes(batch.bytes)},
+    `Disperser ${batch.disperser} put it at place ${number(place + 1)} of ${number(inBatch)} in a batch of ${bytes(batch.bytes)},
      and coded that into ${batch.committee} pieces. Any ${batch.pieces_needed} rebuild it.`,
     facts([['Batch', h('code', batch.id)]]),
   );
@@ -95,7 +95,7 @@ function ordered({ block }) {
     'Ordered',
     `${dateTime(block.time)}, ledger time`,
     [
-      `Node ${block.leader} put the certificate in `,
+      `Node ${block.leader} put the batch and its certificate in `,
       blockLink(block.height, `block ${number(block.height)}`),
       `. ${finality(block)}`,
     ],

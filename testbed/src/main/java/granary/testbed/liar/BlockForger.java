@@ -1,0 +1,73 @@
+package granary.testbed.liar;
+
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockBudget;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Vote;
+import granary.protocol.crypto.Hash;
+import granary.protocol.message.Message;
+import granary.protocol.message.OrderingMessage.BlockBody;
+import granary.protocol.message.OrderingMessage.Proposal;
+import java.util.Optional;
+import java.util.function.BiFunction;
+
+/** Lets a leader propose another valid block than the honest node inside has made. */
+final class BlockForger {
+    /** Voters accept a block that is dated a second after their clocks. */
+    private static final long MAX_AHEAD_MILLIS = 1000;
+
+    private final Scene scene;
+    private final Recent<Hash, Block> seen = new Recent<>(32);
+
+    /** By the honest node's vote. Passed on, that vote would convict the liar of proposing twice. */
+    private final Recent<Vote, Optional<Proposal>> replaced = new Recent<>(16);
+
+    BlockForger(Scene scene) {
+        this.scene = scene;
+    }
+
+    /** A block's reservations follow from its parent's, so the forger must see the blocks that come in. */
+    void note(Message message) {
+        switch (message) {
+            case Proposal(Block block, var _) -> seen.put(block.digest(), block);
+            case BlockBody(Block block) -> seen.put(block.digest(), block);
+            default -> {}
+        }
+    }
+
+    /** Of a block at that time. It is empty if the forger has not seen the parent. */
+    Optional<BlockBudget> budgetOf(Hash parent, long timeMillis) {
+        return Optional.ofNullable(seen.get(parent))
+                .map(block -> new BlockBudget(
+                        scene.genesis().capacity(),
+                        block.reservations(),
+                        timeMillis - block.header().timeMillis()));
+    }
+
+    boolean hasReplaced(Vote vote) {
+        return replaced.has(vote);
+    }
+
+    /**
+     * The same answer every time for one proposal. It is empty if the forger has not seen the parent.
+     *
+     * @param ahead whether to date the block as far ahead as voters allow. That spends the ledger time by which the
+     *     following blocks' buckets would have been refilled
+     * @param contents is given the block's time and budget, and must charge the budget with what it returns
+     */
+    Optional<Proposal> replace(
+            Proposal honest, boolean ahead, BiFunction<Long, BlockBudget, AvailabilityCertificate> contents) {
+        return replaced.obtain(honest.vote().statement(), () -> {
+            BlockHeader was = honest.block().header();
+            long timeMillis = Math.max(was.timeMillis(), ahead ? scene.wallMillis() + MAX_AHEAD_MILLIS : 0);
+            return budgetOf(was.parent(), timeMillis).map(budget -> {
+                AvailabilityCertificate certificate = contents.apply(timeMillis, budget);
+                Proposal forged = Forgery.proposal(
+                        scene.identity(), Forgery.instead(honest.block(), timeMillis, certificate, budget.closing()));
+                note(forged);
+                return forged;
+            });
+        });
+    }
+}
