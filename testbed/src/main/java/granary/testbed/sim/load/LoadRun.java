@@ -32,7 +32,7 @@ public final class LoadRun {
     static final int MEMBERS = NetworkPlan.MEMBERS;
 
     /** The figure in which whoever disperses counts the bytes of its batches. */
-    private static final String DISPERSED_BYTES = "bytes_cut";
+    private static final String DISPERSED_BYTES = "dispersed_bytes";
 
     private static final int ACCOUNTS = 100 * MEMBERS;
     private static final long OPENING_BALANCE = 1_000_000_000_000L;
