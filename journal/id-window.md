@@ -54,9 +54,40 @@ blocks serve both cases, and may be repeated without harm. Cutting each second 6
 An id leaves memory only when the checkpoint that indexed it is durable. So it is always in one place or the other, and
 an absence is never signed about an id that is in neither.
 
-## Limits
+## The heap follows from genesis
 
-Once the window has taken a third of the heap that is spare for it, results are paced so that it fits ([the attack review](bugs/attack-review.md)).
+At first each executor paced the ledger by its own heap: it held blocks back, and then told storage to stop
+([the attack review](bugs/attack-review.md)). That acts on batches before they are certified, and a liar can certify first and
+release later. On that protocol, in the simulator with a window of 30 s and a pace that should have kept it under 10,500 ids, two
+dispersers certified 80 batches in 20 s, told nobody, and then released them. The window reached **80,000 ids**. Blocks are final, so a
+real executor would have died again at each restart.
+
+So the bound is now a rule of the chain. Voters refuse a block that overdraws `BlockBudget`, a result takes at least one unit of weight,
+and `HeapRequirement` adds up what follows. The pacing and the executors' trading of limits are gone. `HoardTest` runs the same attack,
+also with leaders that ignore the budget.
+
+Ids stay for longer than the window of 300 s: up to 5 s more for one that ran early, 1 s for its bucket, and then until a checkpoint has
+indexed them. That last part is bounded by count and not by time, because no block starts while four checkpoints' worth of results
+wait behind the one that is being written. For the standard genesis the sum is 23.0 million.
+
+Measured by `HeapCost` after a full collection, with an executor's collector and 21 million ids:
+
+| | Bytes each | Allowed |
+|---|---:|---:|
+| A founding account's id, spread evenly | 64 | |
+| An opened account's id, spread evenly, or all in one second | 72 | |
+| The same, with each table just doubled | 77 | |
+| The same, with each table's slots just over half a region or a whole one | 89 | 90 |
+| A founding account, with its tree and its opening | 211 | 220 |
+| An account with eight keys and the longest asset code | 506 | 512 |
+
+We had reckoned with 64 for an id, which is right only for honest members. The working memory, 1,024 MiB and 8 for each member, is a sum
+of the bounds in the code and was not measured. Neither was the collector's quarter.
+
+The register at every member's limit is now the largest part, and an honest ledger uses little of it. We count it all the same: an
+operator who is told to watch a gauge has no bound. On a shared machine the heap still starts at what an honest peak fills.
+
+## Limits
 
 A member who puts a whole window's ids into one second makes one large table, whose doubling pauses the executor, and bins
 of about 2 MB. Both are bounded, and neither was measured. Stored results and their index are never pruned: 69 bytes a

@@ -2,14 +2,18 @@ package granary.cli.operate;
 
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.TermsOptions;
 import granary.member.ceremony.Description;
 import granary.member.ceremony.DescriptionFile;
+import granary.member.ceremony.LaneChoices;
 import granary.member.ceremony.MemberFolder;
+import granary.member.ceremony.NetworkTerms;
 import granary.member.ceremony.Proposal;
 import granary.member.ceremony.Review;
 import granary.member.ceremony.Secrets;
 import granary.member.ceremony.SignatureFile;
 import granary.member.ceremony.Site;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.SignedGenesis;
@@ -122,6 +126,21 @@ public final class CeremonyCommand {
                 description = "For genesis.json and accounts.bin.")
         Path out;
 
+        @Mixin
+        TermsOptions terms;
+
+        @Option(
+                names = "--reservation",
+                paramLabel = "MEMBER=N",
+                description = "Transfers a second that are kept for a member (default: equal shares). May be repeated.")
+        Map<String, Integer> reservations = new TreeMap<>();
+
+        @Option(
+                names = "--disperser",
+                paramLabel = "MEMBER=NODE",
+                description = "A member's disperser, such as storage:3, or 'own' for its own lane. May be repeated.")
+        Map<String, String> dispersers = new TreeMap<>();
+
         @Override
         public Integer call() {
             Path file = out.resolve("genesis.json");
@@ -130,7 +149,8 @@ public final class CeremonyCommand {
             }
             List<Description> members =
                     descriptions.stream().map(DescriptionFile::read).toList();
-            Proposal proposal = Proposal.assemble(members, System.currentTimeMillis());
+            Proposal proposal = Proposal.assemble(
+                    members, terms.givenOr(NetworkTerms.STANDARD), lanes(), System.currentTimeMillis());
             try {
                 Files.createDirectories(out);
             } catch (IOException e) {
@@ -143,6 +163,22 @@ public final class CeremonyCommand {
                     List.of(),
                     "Assembled the genesis of %d members. Its hash is%n  %s%nSend both files in %s to every member."
                             .formatted(members.size(), proposal.genesis().network(), out));
+        }
+
+        private LaneChoices lanes() {
+            var indices = new TreeMap<String, Integer>();
+            dispersers.forEach((member, node) -> indices.put(member, disperserIndex(node)));
+            return new LaneChoices(reservations, indices);
+        }
+
+        private static int disperserIndex(String node) {
+            if (node.equals("own")) {
+                return Capacity.OWN_LANE;
+            }
+            if (!node.matches("storage:[0-9]{1,4}")) {
+                throw new SetupException("a disperser is a storage node, such as storage:3, or 'own', and not " + node);
+            }
+            return NodeId.parse(node).index();
         }
     }
 

@@ -3,6 +3,7 @@ package granary.cli.operate;
 import granary.cli.folder.DemoLedger;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.TermsOptions;
 import granary.client.Answer;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.SetupException;
@@ -54,6 +55,9 @@ public final class UpCommand implements Callable<Integer> {
             description = "A key for each account (the default), or one for all of a member's.")
     @Nullable
     Signing signing;
+
+    @Mixin
+    TermsOptions terms;
 
     @Option(names = "--data", paramLabel = "DIR", description = "Move the nodes' data under this folder first, once.")
     @Nullable
@@ -114,8 +118,14 @@ public final class UpCommand implements Callable<Integer> {
         if (!givenOr(plan).equals(plan)) {
             network.close();
             throw new SetupException(("the ledger in %s was created with --size %s --accounts %d --opening-balance %d"
-                            + " --signing %s. Leave these options out to resume it, or choose another --dir.")
-                    .formatted(network.dir(), plan.size(), plan.accounts(), plan.openingBalance(), plan.signing()));
+                            + " --signing %s %s. Leave these options out to resume it, or choose another --dir.")
+                    .formatted(
+                            network.dir(),
+                            plan.size(),
+                            plan.accounts(),
+                            plan.openingBalance(),
+                            plan.signing(),
+                            plan.terms().asOptions()));
         }
         if (liars && network.launcher() != Launcher.TESTBED) {
             network.close();
@@ -132,7 +142,8 @@ public final class UpCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(accounts, otherwise.accounts()),
                 Objects.requireNonNullElse(openingBalance, otherwise.openingBalance()),
                 Objects.requireNonNullElse(signing, otherwise.signing()),
-                otherwise.indexed());
+                otherwise.indexed(),
+                terms.givenOr(otherwise.terms()));
     }
 
     private int report(LocalNetwork network, Answer first) {

@@ -2,6 +2,7 @@ package granary.cli.trial;
 
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.TermsOptions;
 import granary.runtime.SetupException;
 import granary.testbed.bench.Bench;
 import granary.testbed.bench.BenchOptions;
@@ -52,6 +53,9 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--index", description = "Have executors keep the index of entries, as those of 'up' do.")
     private @Nullable Boolean indexed;
+
+    @Mixin
+    TermsOptions terms;
 
     @Option(names = "--rate", paramLabel = "N", description = "Generated transfers a second (default: 1000).")
     private @Nullable Double rate;
@@ -160,7 +164,8 @@ public final class BenchCommand implements Callable<Integer> {
                 Optional.ofNullable(accounts),
                 Optional.ofNullable(openingBalance),
                 Optional.ofNullable(signing),
-                Optional.ofNullable(indexed));
+                Optional.ofNullable(indexed),
+                terms::givenOr);
         return new BenchOptions(
                 common.dir(),
                 out.toAbsolutePath().normalize(),

@@ -2,6 +2,8 @@ package granary.cli.trial;
 
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.TermsOptions;
+import granary.member.ceremony.NetworkTerms;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.SetupException;
@@ -53,13 +55,22 @@ public final class TrialCommand implements Callable<Integer> {
             description = "The nodes take the ports from here up (default: 7001). 0 finds free ones on this machine.")
     int firstPort = 7001;
 
+    @Mixin
+    TermsOptions terms;
+
     @Option(names = "--liars", description = "Run the testbed's nodes, which 'node lie' can turn.")
     boolean liars;
 
     @Override
     public Integer call() {
         List<TrialHost> hosts = TrialHost.readAll(hostsFile);
-        var plan = new NetworkPlan(TrialHost.sizeOf(hosts), accounts, openingBalance, signing, false);
+        var plan = new NetworkPlan(
+                TrialHost.sizeOf(hosts),
+                accounts,
+                openingBalance,
+                signing,
+                false,
+                terms.givenOr(NetworkTerms.STANDARD));
         var trial = new Trial(hosts, plan, liars ? Launcher.TESTBED : Launcher.PRODUCTION);
         Genesis genesis;
         try {
@@ -81,11 +92,16 @@ public final class TrialCommand implements Callable<Integer> {
         var text = new StringBuilder();
         nodes.forEach((host, own) ->
                 text.append("  %-12s  %s%n".formatted(host, own.isEmpty() ? "load" : String.join(" ", own))));
-        return text + """
+        return text
+                + """
 
-                The dispersers are %s.
+                %s
                 Copy each folder of %s to its host, and there run: granary up --dir FOLDER
-                """.formatted(String.join(" ", dispersers), out);
+                """.formatted(
+                                dispersers.isEmpty()
+                                        ? "Each member disperses for itself."
+                                        : "The dispersers are " + String.join(" ", dispersers) + ".",
+                                out);
     }
 
     private static List<String> words(List<NodeId> nodes) {

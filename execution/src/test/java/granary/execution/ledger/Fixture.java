@@ -31,16 +31,16 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A genesis and unsigned transactions, which will do because the ledger leaves signatures to its caller. */
-final class Fixture {
+public final class Fixture {
     static final Timing TIMING = Timing.STANDARD.withWindows(8_000, 1_000, 4_000);
     static final long START_MILLIS = 1_800_000_000_000L;
 
     final OpeningAccounts opening;
-    final Genesis genesis;
+    public final Genesis genesis;
 
     private final RandomGenerator random = new SplittableRandom(1);
 
-    Fixture(List<Long> balances) {
+    public Fixture(List<Long> balances) {
         this(balances, 1);
     }
 

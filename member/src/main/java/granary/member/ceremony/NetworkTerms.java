@@ -21,6 +21,12 @@ public record NetworkTerms(int capacity, int dispersers, long tickMillis, long d
         MalformedException.require(dispersers >= 0, "the number of dispersers cannot be negative");
     }
 
+    /** As the command line spells them. */
+    public String asOptions() {
+        return "--capacity %d --dispersers %d --tick %d --delay-bound %d"
+                .formatted(capacity, dispersers, tickMillis, delayMillis);
+    }
+
     public Timing timing() {
         return Timing.STANDARD.withPace(tickMillis, delayMillis);
     }

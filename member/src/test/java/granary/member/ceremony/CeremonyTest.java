@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.member.node.Address;
 import granary.member.node.NodeConfig;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,6 +60,28 @@ class CeremonyTest {
                 .contains("2 accounts, numbered 4 to 5, holding 1,000 in all", "storage:2     at Mill.example:7101")
                 .contains("The 8 accounts open with 4,000 minor units");
         assertThat(review.warnings()).isEmpty();
+    }
+
+    @Test
+    void theReviewShowsTheChosenCapacityLanesAndPace() {
+        var lanes = new LaneChoices(Map.of("Mill", 6000), Map.of("Silo", 3, "Bank", Capacity.OWN_LANE));
+
+        var review = new Review(
+                Proposal.assemble(descriptions(), new NetworkTerms(10_000, 2, 200, 80), lanes, NOW_MILLIS), NOW_MILLIS);
+
+        assertThat(review.proposal().genesis().capacity())
+                .isEqualTo(new Capacity(10_000, List.of(1000, 1000, 6000, 1000), List.of(Capacity.OWN_LANE, 2, 0, 3)));
+        assertThat(review.inWords())
+                .contains("6,000 transfers a second reserved, sent first through storage:0", "sent in its own lane")
+                .contains("up to 10,000 transfers a second, of which 9,000 are reserved")
+                .contains("A tick lasts 200 ms", "at most 80 ms", "Each executor needs a heap of");
+        assertThat(review.warnings()).isEmpty();
+    }
+
+    @Test
+    void aReservationMustBeAMembersAndLeaveTheOthersSomething() {
+        assertThatThrownBy(() -> withReservation("Nobody", 1)).hasMessageContaining("no member is called Nobody");
+        assertThatThrownBy(() -> withReservation("Mill", 63_000)).hasMessageContaining("leave nothing");
     }
 
     @Test
@@ -214,6 +238,11 @@ class CeremonyTest {
 
     private Proposal honest() {
         return withBankAs(own);
+    }
+
+    private Proposal withReservation(String member, int perSecond) {
+        var lanes = new LaneChoices(Map.of(member, perSecond), Map.of());
+        return Proposal.assemble(descriptions(), NetworkTerms.STANDARD, lanes, NOW_MILLIS);
     }
 
     private Proposal withBankAs(Description description) {

@@ -3,6 +3,7 @@ package granary.member.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import granary.execution.HeapRequirement;
 import granary.execution.index.Indexing;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;
@@ -117,6 +118,17 @@ class NodeConfigTest {
             assertThatThrownBy(files::identity).isInstanceOf(MalformedException.class);
             assertThat(GenesisFile.read(file).network()).isEqualTo(GENESIS.network());
         }
+    }
+
+    @Test
+    void anExecutorWithTooSmallAHeapSaysWhatItNeeds() {
+        Genesis genesis = genesis("harvest");
+        long neededMib = HeapRequirement.of(genesis).mebibytes();
+
+        assertThatThrownBy(() -> ProductionNode.requireHeap(genesis, (neededMib << 20) - 1))
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining("a heap of %,d MiB".formatted(neededMib));
+        ProductionNode.requireHeap(genesis, neededMib << 20);
     }
 
     private void assertRefused(String toml, String... complaints) {

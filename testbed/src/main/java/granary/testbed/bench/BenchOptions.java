@@ -1,5 +1,6 @@
 package granary.testbed.bench;
 
+import granary.member.ceremony.NetworkTerms;
 import granary.protocol.transaction.Transaction;
 import granary.runtime.SetupException;
 import granary.testbed.bench.load.LoadShape;
@@ -7,6 +8,7 @@ import granary.testbed.local.NetworkPlan;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * What to run.
@@ -45,7 +47,8 @@ public record BenchOptions(
             Optional<Integer> accounts,
             Optional<Long> openingBalance,
             Optional<NetworkPlan.Signing> signing,
-            Optional<Boolean> indexed) {
+            Optional<Boolean> indexed,
+            UnaryOperator<NetworkTerms> terms) {
 
         NetworkPlan freshPlan(boolean readsEntries) {
             return new NetworkPlan(
@@ -53,7 +56,8 @@ public record BenchOptions(
                     accounts.orElse(2_000_000),
                     openingBalance.orElse(1_000_000_000_000L),
                     signing.orElse(NetworkPlan.Signing.EACH),
-                    indexed.orElse(readsEntries));
+                    indexed.orElse(readsEntries),
+                    terms.apply(NetworkTerms.STANDARD));
         }
 
         void requireMetBy(NetworkPlan running) {
@@ -62,6 +66,10 @@ public record BenchOptions(
             requireSame("--opening-balance", openingBalance, running.openingBalance());
             requireSame("--signing", signing, running.signing());
             requireSame("--index", indexed, running.indexed());
+            if (!terms.apply(running.terms()).equals(running.terms())) {
+                throw new SetupException("the running network has %s. Leave these options out, or give another --dir"
+                        .formatted(running.terms().asOptions()));
+            }
         }
 
         private static <T> void requireSame(String option, Optional<T> wished, T actual) {

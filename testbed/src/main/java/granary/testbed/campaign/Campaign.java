@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -105,7 +106,8 @@ public record Campaign(
                 Optional.of(scale.accounts()),
                 Optional.of(OPENING_BALANCE),
                 Optional.of(NetworkPlan.Signing.EACH),
-                Optional.of(true));
+                Optional.of(true),
+                UnaryOperator.identity());
         return new BenchOptions(
                 dir,
                 out.resolve(part.name()),

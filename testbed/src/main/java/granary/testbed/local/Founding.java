@@ -10,7 +10,6 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.OpeningAccounts;
 import granary.protocol.genesis.Seat;
-import granary.protocol.genesis.Timing;
 import granary.runtime.KeyFile;
 import granary.runtime.NodeFiles;
 import granary.runtime.NodeHost;
@@ -51,7 +50,13 @@ final class Founding {
         var members = new DemoMembers(plan, keys);
         OpeningAccounts accounts = members.openingAccounts();
         var genesis = new Genesis(
-                "local", created.toEpochMilli(), Timing.STANDARD, members.members(), committees(ports), accounts.pin());
+                "local",
+                created.toEpochMilli(),
+                plan.terms().timing(),
+                plan.terms().sharedEqually(NetworkPlan.MEMBERS, plan.size().of(Layer.STORAGE)),
+                members.members(),
+                committees(ports),
+                accounts.pin());
         GenesisFile.writeAccounts(accounts, layout.genesis());
         GenesisFile.write(members.sign(genesis), layout.genesis());
         genesis.nodes().parallelStream().forEach(node -> createNode(genesis, node));

@@ -1,5 +1,6 @@
 package granary.testbed.local;
 
+import granary.member.ceremony.NetworkTerms;
 import granary.protocol.genesis.Layer;
 import granary.runtime.SetupException;
 import java.util.Locale;
@@ -9,7 +10,8 @@ import java.util.Locale;
  *
  * @param indexed whether executors keep the index behind statements and feeds
  */
-public record NetworkPlan(Size size, int accounts, long openingBalance, Signing signing, boolean indexed) {
+public record NetworkPlan(
+        Size size, int accounts, long openingBalance, Signing signing, boolean indexed, NetworkTerms terms) {
     /** 40 cooperatives, 4 banks and the exchange. */
     public static final int MEMBERS = 45;
 
@@ -61,9 +63,12 @@ public record NetworkPlan(Size size, int accounts, long openingBalance, Signing 
         if (openingBalance < 0) {
             throw new SetupException("the opening balance cannot be negative");
         }
+        // These refuse what no genesis could hold, before any file is made.
+        terms.timing();
+        terms.sharedEqually(MEMBERS, size.of(Layer.STORAGE));
     }
 
     public NetworkPlan(Size size, int accounts, long openingBalance, Signing signing) {
-        this(size, accounts, openingBalance, signing, true);
+        this(size, accounts, openingBalance, signing, true, NetworkTerms.STANDARD);
     }
 }

@@ -13,7 +13,6 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.OpeningAccounts;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.SignedGenesis;
-import granary.protocol.genesis.Timing;
 import granary.runtime.KeyFile;
 import granary.runtime.NodeFiles;
 import granary.runtime.NodeHost;
@@ -133,18 +132,19 @@ public final class Trial {
                         .limit(node.index())
                         .filter(other -> hostOf(other).equals(hostOf(node)))
                         .count()))
-                .limit(Capacity.STANDARD_DISPERSERS)
+                .limit(plan.terms().dispersers())
                 .toList();
-        Capacity standard = Capacity.standard(founders.size(), storage.size());
+        Capacity standard = plan.terms().sharedEqually(founders.size(), storage.size());
         var capacity = new Capacity(
                 standard.perSecond(),
                 standard.reservations(),
                 IntStream.range(0, founders.size())
-                        .mapToObj(member ->
-                                dispersers.get(member % dispersers.size()).index())
+                        .mapToObj(member -> dispersers.isEmpty()
+                                ? Capacity.OWN_LANE
+                                : dispersers.get(member % dispersers.size()).index())
                         .toList());
         return new Genesis(
-                "trial", System.currentTimeMillis(), Timing.STANDARD, capacity, founders, committees, accounts);
+                "trial", System.currentTimeMillis(), plan.terms().timing(), capacity, founders, committees, accounts);
     }
 
     private void createNode(Genesis genesis, NodeId node, Layout layout, boolean sharedMachine) throws IOException {

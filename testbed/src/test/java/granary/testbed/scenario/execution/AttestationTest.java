@@ -135,7 +135,7 @@ class AttestationTest {
                 .isEqualTo(LongStream.rangeClosed(1, tip)
                         .mapToObj(height -> layer.blockAt(height).attestation())
                         .toList());
-        assertThat(layer.chain.storage().getFirst().received())
+        assertThat(layer.chain.orderers().getFirst().received())
                 .contains(new Puppet.Received(honest.id(), new ExecutionMessage.Progress(tip)));
     }
 

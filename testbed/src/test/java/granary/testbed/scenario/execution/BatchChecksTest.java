@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.execution.ledger.RanBlock;
 import granary.protocol.batch.BatchCode;
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.batch.Piece;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.SignedHeader;
+import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.crypto.Signature;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.StorageMessage;
@@ -17,15 +21,19 @@ import granary.protocol.state.Outcome;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Fault;
+import granary.testbed.sim.SimMonitor;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.Size;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.World;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** An executor believes neither the orderers nor storage about a batch. */
 class BatchChecksTest {
+    private static final Signature NO_SIGNATURE = Signature.of(new byte[Signature.BYTES]);
+
     private final ExecutionLayer layer = new ExecutionLayer(1, new TestGenesis(new Size(4, 60, 4)));
     private final World world = layer.world;
     private final ScriptedChain chain = layer.chain;
@@ -33,46 +41,126 @@ class BatchChecksTest {
     private final Transaction skipped = layer.transfer(1, 2, 500);
 
     @Test
-    void batchWithThirtyNineSignaturesIsSkippedAndNotWaitedFor() {
-        AvailabilityCertificate oneShort = withSigners(layer.certify(skipped), 39);
+    void certificateWithThirtyNineSignaturesHasAllItsBatchesSkippedAndNotWaitedFor() {
+        List<SignedHeader> batches = List.of(layer.disperse(skipped), layer.disperse(layer.transfer(1, 2, 7)));
 
-        expectOnlyTheSoundBatchToRun(oneShort);
+        layer.order(chain.certificate(batches, 39), List.of());
+        expectOnlyTheSoundBatchToRun();
 
-        assertThat(requestedBatches()).doesNotContain(oneShort.batch());
-        assertThat(layer.executors()).allMatch(node -> node.monitor().figure("alarm.uncertified_batch") == 1);
+        assertThat(requestedBatches())
+                .doesNotContain(
+                        batches.getFirst().header().id(),
+                        batches.getLast().header().id());
+        assertThat(layer.executors()).allMatch(node -> node.monitor().figure("alarm.uncertified_batch") == 2);
     }
 
     @Test
-    void checkOfAnAnnouncedCertificateDoesNotCoverOtherBytesInTheBlock() {
-        AvailabilityCertificate genuine = layer.certify(skipped);
-        announce(genuine);
-        assertThat(requestedBatches()).contains(genuine.batch());
+    void checkOfAForwardedBatchDoesNotStandInForItsCertificate() {
+        SignedHeader genuine = layer.disperse(skipped);
+        forward(genuine);
+        assertThat(layer.executors()).allMatch(node -> node.monitor().figure("unordered_weight") > 0);
 
-        expectOnlyTheSoundBatchToRun(withSigners(genuine, 39));
+        layer.order(chain.certificate(List.of(genuine), 39), List.of());
+
+        expectOnlyTheSoundBatchToRun();
     }
 
     @Test
-    void invalidAnnouncementDoesNotSpoilTheGenuineCertificate() {
-        AvailabilityCertificate genuine = layer.certify(sound);
-        announce(withSigners(genuine, 39));
+    void forwardedHeaderWithAForgedSignatureDoesNotSpoilTheGenuineBatch() {
+        SignedHeader genuine = layer.disperse(sound);
+        forward(new SignedHeader(genuine.header(), NO_SIGNATURE));
 
         layer.order(List.of(genuine), List.of(sound));
         layer.awaitReady();
 
         assertThat(layer.executors())
-                .allMatch(node -> node.monitor().hasBlamed(NodeId.storage(0), Fault.TOO_FEW_SIGNATURES));
+                .allMatch(node ->
+                        node.monitor().blames().stream().anyMatch(blame -> blame.fault() == Fault.BAD_SIGNATURE));
     }
 
     @Test
-    void announcedBatchIsFetchedBeforeItIsOrdered() {
-        AvailabilityCertificate certificate = layer.certify(sound);
-        announce(certificate);
+    void voidBatchUnderAForgedHeaderConvictsNobody() {
+        SignedHeader signed = chain.disperse(new MemberId(2), wronglyCoded(), world.wallMillis());
+
+        forward(new SignedHeader(signed.header(), NO_SIGNATURE));
+
+        assertThat(layer.inquirer(0).evidenceOf(layer.executor(1))).isEmpty();
+        assertThat(chain.storage().get(7).received(ExecutionMessage.Voided.class))
+                .isEmpty();
+    }
+
+    @Test
+    void falseForwardedPieceIsBlamedOnItsHolderAndTheBatchStillRuns() {
+        SignedHeader genuine = layer.disperse(sound);
+        NodeId liar = holderOfFirstPiece(genuine);
+        world.links()
+                .rewrite(envelope -> envelope.message() instanceof StorageMessage.Forwarded(var stores)
+                                && envelope.from().equals(world.node(liar))
+                        ? new StorageMessage.Forwarded(List.of(falsified(stores.getFirst())))
+                        : envelope.message());
+
+        forward(genuine);
+        layer.order(List.of(genuine), List.of(sound));
+        layer.awaitReady();
+
+        assertThat(layer.executors())
+                .allMatch(node -> node.monitor().blames().equals(List.of(new SimMonitor.Blame(liar, Fault.BAD_PIECE))));
+    }
+
+    @Test
+    void forwardedBatchIsCheckedBeforeItIsOrdered() {
+        SignedHeader batch = layer.disperse(sound);
+        forward(batch);
         world.links().drop(envelope -> envelope.carries(StorageMessage.Pieces.class));
 
-        long height = layer.order(List.of(certificate), List.of(sound)).height();
+        long height = layer.order(List.of(batch), List.of(sound)).height();
 
         assertThat(layer.inquirer(0).receiptFrom(layer.executor(0), sound).height())
                 .isEqualTo(height);
+        assertThat(layer.executors()).allMatch(node -> node.monitor().figure("batches_without_head_start") == 0);
+    }
+
+    @Test
+    void onlyThePiecesThatWereNotForwardedAreFetched() {
+        SignedHeader batch = layer.disperse(sound);
+        SimNode silent = world.node(holderOfFirstPiece(batch));
+        world.links()
+                .drop(envelope -> envelope.from().equals(silent) && envelope.carries(StorageMessage.Forwarded.class));
+        forward(batch);
+
+        layer.order(List.of(batch), List.of(sound));
+        layer.awaitReady();
+
+        assertThat(requestedBatches()).hasSize(layer.executors().size());
+    }
+
+    @Test
+    void laneWhoseBatchesAreNeverOrderedUsesUpOnlyItsOwnHeadStart() {
+        for (int tick = 0; tick < 10; tick++) {
+            chain.forward(Stream.generate(() -> chain.disperse(
+                            new MemberId(1), chain.encode(List.of(layer.transfer(1, 2, 1))), world.wallMillis()))
+                    .limit(50)
+                    .toList());
+            world.runFor(100);
+        }
+        assertThat(layer.executors())
+                .allMatch(node -> node.monitor().figure("unordered_weight") == 2 * BatchHeader.MAX_WEIGHT);
+
+        forwardedBatchIsCheckedBeforeItIsOrdered();
+
+        world.runFor(world.genesis().timing().batchLifetimeMillis() + 1000);
+        assertThat(layer.executors()).allMatch(node -> node.monitor().figure("unordered_weight") == 0);
+    }
+
+    @Test
+    void piecesThatComeAfterTheirBlockAreNotCheckedAgain() {
+        SignedHeader batch = layer.disperse(sound);
+        layer.order(List.of(batch), List.of(sound));
+        layer.awaitReady();
+
+        forward(batch);
+
+        assertThat(layer.executors()).allMatch(node -> node.monitor().figure("unordered_weight") == 0);
     }
 
     @Test
@@ -80,31 +168,46 @@ class BatchChecksTest {
         BatchCode.Coded coded = chain.encode(List.of(skipped));
         long lifetimeMillis = world.genesis().timing().batchLifetimeMillis();
 
-        expectOnlyTheSoundBatchToRun(chain.certify(coded, world.wallMillis() - lifetimeMillis - 1));
-        expectOnlyTheSoundBatchToRun(chain.certify(coded, world.wallMillis() + 100));
+        expectOnlyTheSoundBatchToRun(chain.disperse(coded, world.wallMillis() - lifetimeMillis - 1));
+        expectOnlyTheSoundBatchToRun(chain.disperse(coded, world.wallMillis() + 100));
 
         assertThat(layer.executors()).allMatch(node -> node.monitor().figure("alarm.uncertified_batch") == 2);
     }
 
     @Test
     void wronglyCodedBatchIsVoid() {
-        BatchCode.Coded honest = chain.encode(List.of(skipped));
-        byte[][] pieces = honest.pieces().stream()
-                .map(piece -> piece.data().array().clone())
-                .toArray(byte[][]::new);
-        pieces[59][0] ^= 1;
-
-        expectOnlyTheSoundBatchToRun(
-                chain.certify(BatchCode.commit(honest.batch().array(), pieces), world.wallMillis()));
+        expectOnlyTheSoundBatchToRun(chain.disperse(wronglyCoded(), world.wallMillis()));
 
         expectTheDisperserToBeConvicted(Fault.BAD_CODING);
     }
 
     @Test
-    void forgedSignatureVoidsItsBatchAlthoughATrueOneForTheSameRootCameFirst() {
-        var forged = new Authorisation(Signature.of(new byte[Signature.BYTES]), 0, 1, MerklePath.EMPTY);
+    void voidBatchThatWasForwardedConvictsItsDisperserOnce() {
+        SignedHeader batch = chain.disperse(wronglyCoded(), world.wallMillis());
+        forward(batch);
 
-        expectOnlyTheSoundBatchToRun(layer.certify(skipped, Transaction.of(skipped.body(), List.of(forged))));
+        expectOnlyTheSoundBatchToRun(batch);
+
+        expectTheDisperserToBeConvicted(Fault.BAD_CODING);
+    }
+
+    @Test
+    void batchThatUnderstatesItsWorkIsVoid() {
+        BatchCode.Coded coded = chain.encode(List.of(skipped, layer.transfer(1, 2, 7)));
+        long nowMillis = world.wallMillis();
+        var header = new BatchHeader(
+                NodeId.storage(0), coded.batch().length(), 1, coded.root(), nowMillis, nowMillis + 1000);
+
+        expectOnlyTheSoundBatchToRun(chain.disperse(header, coded));
+
+        expectTheDisperserToBeConvicted(Fault.FALSE_WORK);
+    }
+
+    @Test
+    void forgedSignatureVoidsItsBatchAlthoughATrueOneForTheSameRootCameFirst() {
+        var forged = new Authorisation(NO_SIGNATURE, 0, 1, MerklePath.EMPTY);
+
+        expectOnlyTheSoundBatchToRun(layer.disperse(skipped, Transaction.of(skipped.body(), List.of(forged))));
 
         expectTheDisperserToBeConvicted(Fault.BAD_SIGNATURE);
     }
@@ -124,17 +227,30 @@ class BatchChecksTest {
 
     @Test
     void sameBatchNamedTwiceRunsOnce() {
-        AvailabilityCertificate certificate = layer.certify(sound);
+        List<SignedHeader> batch = List.of(layer.disperse(sound));
 
-        RanBlock block = layer.order(List.of(certificate, withSigners(certificate, 41), certificate), List.of(sound));
+        layer.order(batch, List.of(sound));
+        layer.order(chain.certificate(batch, 41), List.of(sound));
+        layer.awaitReady();
+        RanBlock block = layer.order(batch, List.of(sound));
 
         assertThat(layer.inquirer(0).balanceFrom(layer.executor(0), 4, block.height()))
                 .isEqualTo(TestGenesis.OPENING_BALANCE + 1);
     }
 
-    private void expectOnlyTheSoundBatchToRun(AvailabilityCertificate bad) {
-        long height =
-                layer.order(List.of(bad, layer.certify(sound)), List.of(sound)).height();
+    @Test
+    void certificateThatNamesABatchTwiceIsInvalid() {
+        SignedHeader batch = layer.disperse(skipped);
+
+        layer.order(List.of(batch, batch), List.of());
+
+        expectOnlyTheSoundBatchToRun();
+    }
+
+    private void expectOnlyTheSoundBatchToRun(SignedHeader... bad) {
+        List<SignedHeader> batches =
+                Stream.concat(Stream.of(bad), Stream.of(layer.disperse(sound))).toList();
+        long height = layer.order(batches, List.of(sound)).height();
         layer.awaitReady();
         Inquirer client = layer.inquirer(0);
         assertThat(client.balanceFrom(layer.executor(0), 2, height)).isEqualTo(TestGenesis.OPENING_BALANCE);
@@ -150,17 +266,34 @@ class BatchChecksTest {
                 .hasSize(4);
     }
 
-    private void announce(AvailabilityCertificate certificate) {
-        chain.storage()
-                .getFirst()
-                .sendToAll(world.genesis().execution().nodes(), new StorageMessage.Available(certificate));
-        world.runFor(100);
+    /** Runs on until the next block, at which the executors bring their figures up to date. */
+    private void forward(SignedHeader batch) {
+        chain.forward(List.of(batch));
+        world.runFor(2 * ExecutionLayer.BLOCK_MILLIS);
     }
 
-    private AvailabilityCertificate withSigners(AvailabilityCertificate certificate, int signers) {
-        return new AvailabilityCertificate(
-                certificate.signedHeader(),
-                world.keys().signedBy(Layer.STORAGE, signers, AvailabilityCertificate.held(certificate.batch())));
+    private BatchCode.Coded wronglyCoded() {
+        BatchCode.Coded honest = chain.encode(List.of(skipped));
+        byte[][] pieces = honest.pieces().stream()
+                .map(piece -> piece.data().array().clone())
+                .toArray(byte[][]::new);
+        pieces[59][0] ^= 1;
+        return BatchCode.commit(honest.batch().array(), pieces);
+    }
+
+    private NodeId holderOfFirstPiece(SignedHeader batch) {
+        BatchCode code = world.keys().verifier().batches().code();
+        return world.genesis().storage().nodes().stream()
+                .filter(node -> code.pieceOf(node.index(), batch.header().id()) == 0)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static StorageMessage.Store falsified(StorageMessage.Store store) {
+        Piece piece = store.piece();
+        byte[] data = piece.data().array().clone();
+        data[0] ^= 1;
+        return new StorageMessage.Store(store.signedHeader(), new Piece(piece.index(), Bytes.wrap(data), piece.path()));
     }
 
     private List<Hash> requestedBatches() {

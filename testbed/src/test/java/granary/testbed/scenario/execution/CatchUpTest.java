@@ -3,7 +3,7 @@ package granary.testbed.scenario.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.execution.ledger.RanBlock;
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.chain.Block;
 import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ExecutionMessage;
@@ -185,13 +185,21 @@ class CatchUpTest {
     }
 
     @Test
-    void blockWhoseResultsFillSeveralPartsIsFetchedWhole() {
-        List<Transaction> crowd =
-                Stream.generate(() -> layer.transfer(3, 4, 1)).limit(20_000).toList();
-        List<AvailabilityCertificate> halves = Stream.of(crowd.subList(0, 10_000), crowd.subList(10_000, 20_000))
-                .map(half -> layer.certify(half.toArray(Transaction[]::new)))
+    void fullestBlockIsFetchedWholeAmongResultsThatFillSeveralChunks() {
+        List<Transaction> crowd = Stream.generate(() -> layer.transfer(3, 4, 1))
+                .limit(Block.MAX_WEIGHT)
                 .toList();
-        assertThat(layer.order(halves, crowd).results().bytes().length())
+        List<Transaction> more = Stream.generate(() -> layer.transfer(3, 4, 1))
+                .limit(20_000 - Block.MAX_WEIGHT)
+                .toList();
+        assertThat(layer.order(crowd.toArray(Transaction[]::new))
+                                .results()
+                                .bytes()
+                                .length()
+                        + layer.order(more.toArray(Transaction[]::new))
+                                .results()
+                                .bytes()
+                                .length())
                 .isGreaterThan(ExecutionMessage.Chunk.MAX_PART_BYTES);
         runUnderLoad(10_000);
 
@@ -199,7 +207,8 @@ class CatchUpTest {
         layer.awaitReady();
 
         assertThat(learner.monitor().figure("snapshot.adopted")).isEqualTo(1);
-        assertThat(client.receiptFrom(learner, crowd.getLast()).position()).isEqualTo(19_999);
+        assertThat(client.receiptFrom(learner, crowd.getLast()).position()).isEqualTo(Block.MAX_WEIGHT - 1);
+        assertThat(client.receiptFrom(learner, more.getLast()).position()).isEqualTo(more.size() - 1);
     }
 
     @Test

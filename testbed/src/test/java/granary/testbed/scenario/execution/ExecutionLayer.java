@@ -6,7 +6,10 @@ import granary.execution.ExecutionNode;
 import granary.execution.ExecutionTuning;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.RanBlock;
+import granary.protocol.batch.BatchBytes;
 import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
@@ -22,6 +25,7 @@ import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.Size;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.World;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -109,25 +113,46 @@ final class ExecutionLayer implements Observer {
         return world.keys().transfer(idAt(world.wallMillis()), from, to, amount);
     }
 
-    AvailabilityCertificate certify(Transaction... transactions) {
-        return chain.certify(chain.encode(List.of(transactions)), world.wallMillis());
+    SignedHeader disperse(Transaction... transactions) {
+        return chain.disperse(chain.encode(List.of(transactions)), world.wallMillis());
     }
 
+    /** Finalizes a block of these, in as many batches as they need. */
     RanBlock order(Transaction... transactions) {
-        return order(List.of(certify(transactions)), List.of(transactions));
+        var batches = new ArrayList<SignedHeader>();
+        var batch = new ArrayList<Transaction>();
+        int length = 0;
+        int work = 0;
+        for (Transaction transaction : transactions) {
+            length += BatchBytes.lengthOf(transaction.bytes());
+            work += BatchBytes.workOf(transaction);
+            if (BatchHeader.weightOf(length, work) > BatchHeader.MAX_WEIGHT) {
+                batches.add(disperse(batch.toArray(Transaction[]::new)));
+                batch.clear();
+                length = BatchBytes.lengthOf(transaction.bytes());
+                work = BatchBytes.workOf(transaction);
+            }
+            batch.add(transaction);
+        }
+        batches.add(disperse(batch.toArray(Transaction[]::new)));
+        return order(batches, List.of(transactions));
     }
 
-    /** Finalizes a block of these certificates, in which the executors should find just these transactions. */
-    RanBlock order(List<AvailabilityCertificate> certificates, List<Transaction> expected) {
+    RanBlock order(List<SignedHeader> batches, List<Transaction> expected) {
+        return order(chain.certificate(batches), expected);
+    }
+
+    /** Finalizes a block with this certificate, in which the executors should find just these transactions. */
+    RanBlock order(AvailabilityCertificate certificate, List<Transaction> expected) {
         long timeMillis = Math.max(world.wallMillis(), chain.tip().timeMillis() + 1);
-        RanBlock block = reference.apply(chain.append(timeMillis, certificates), expected);
+        RanBlock block = reference.apply(chain.append(timeMillis, certificate), expected);
         ran.put(block.height(), block);
         return block;
     }
 
     /** Moves ledger time on with an empty block. Later blocks follow it by a millisecond each. */
     void orderAt(long timeMillis) {
-        RanBlock block = reference.apply(chain.append(timeMillis, List.of()), List.of());
+        RanBlock block = reference.apply(chain.append(timeMillis, AvailabilityCertificate.EMPTY), List.of());
         ran.put(block.height(), block);
     }
 

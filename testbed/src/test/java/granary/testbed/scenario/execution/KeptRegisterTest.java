@@ -62,7 +62,8 @@ class KeptRegisterTest {
     private final World world = layer.world;
     private final Verifier verifier = world.keys().verifier();
     private final SimNode learner = layer.executor(6);
-    private final SimClient<ClientMachine> client = world.startClient(0, host -> new ClientMachine(verifier, 0, host));
+    private final SimClient<ClientMachine> client = world.startClient(
+            0, host -> new ClientMachine(verifier, 0, world.keys().memberSigner(0), host));
 
     @Test
     void holdsSurviveAPowerCutAndExpireAfterIt() {

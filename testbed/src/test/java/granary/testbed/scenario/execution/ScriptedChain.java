@@ -3,19 +3,23 @@ package granary.testbed.scenario.execution;
 import granary.protocol.batch.BatchBytes;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
+import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Segment;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Hash;
-import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Principal;
+import granary.protocol.genesis.Statement;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.transaction.Transaction;
@@ -26,6 +30,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Plays ordering and storage, so that a test decides what is final, with what time, and who hands over pieces. */
 final class ScriptedChain {
@@ -38,6 +43,7 @@ final class ScriptedChain {
 
     private final World world;
     private final BatchCode code;
+    private final List<Puppet> orderers = new ArrayList<>();
     private final List<Puppet> storage = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
     private final Map<Hash, BatchCode.Coded> batches = new HashMap<>();
@@ -56,6 +62,10 @@ final class ScriptedChain {
         return tip;
     }
 
+    List<Puppet> orderers() {
+        return orderers;
+    }
+
     List<Puppet> storage() {
         return storage;
     }
@@ -65,19 +75,68 @@ final class ScriptedChain {
                 BatchBytes.join(transactions.stream().map(Transaction::bytes).toList()));
     }
 
-    /** A certificate from storage node 0, for a batch that lives from that time on. */
-    AvailabilityCertificate certify(BatchCode.Coded coded, long cutMillis) {
-        long expiryMillis = cutMillis + world.genesis().timing().batchLifetimeMillis();
-        var header = new BatchHeader(0, coded.batch().length(), coded.root(), cutMillis, expiryMillis);
-        batches.put(header.id(), coded);
-        Signature cut = world.keys().identity(NodeId.storage(0)).sign(SignedHeader.cut(header.id()));
-        return new AvailabilityCertificate(
-                new SignedHeader(header, cut),
-                world.keys().quorum(Layer.STORAGE, AvailabilityCertificate.held(header.id())));
+    /** A batch in the lane of storage node 0, which lives from that time on. Every storage node will serve it. */
+    SignedHeader disperse(BatchCode.Coded coded, long cutMillis) {
+        return disperse(NodeId.storage(0), coded, cutMillis);
     }
 
-    BlockHeader append(long timeMillis, List<AvailabilityCertificate> certificates) {
-        Block block = Block.after(tip, tip.view() + 1, timeMillis, certificates);
+    SignedHeader disperse(Principal lane, BatchCode.Coded coded, long cutMillis) {
+        int work = BatchBytes.split(coded.batch().array()).stream()
+                .mapToInt(BatchBytes::workOf)
+                .sum();
+        long expiryMillis = cutMillis + world.genesis().timing().batchLifetimeMillis();
+        return disperse(
+                new BatchHeader(lane, coded.batch().length(), work, coded.root(), cutMillis, expiryMillis), coded);
+    }
+
+    SignedHeader disperse(BatchHeader header, BatchCode.Coded coded) {
+        batches.put(header.id(), coded);
+        Statement cut = SignedHeader.cut(header.id());
+        return new SignedHeader(
+                header,
+                switch (header.disperser()) {
+                    case NodeId node -> world.keys().identity(node).sign(cut);
+                    case MemberId(int member) ->
+                        world.keys().memberSigner(member).sign(world.genesis().bytesToSign(cut));
+                });
+    }
+
+    AvailabilityCertificate certificate(List<SignedHeader> certified) {
+        return certificate(certified, world.genesis().storage().quorum());
+    }
+
+    /** The first so many storage nodes each acknowledge all the batches at once. */
+    AvailabilityCertificate certificate(List<SignedHeader> certified, int signers) {
+        if (certified.isEmpty()) {
+            return AvailabilityCertificate.EMPTY;
+        }
+        Statement held = Acknowledgement.held(
+                certified.stream().map(signed -> signed.header().id()).toList());
+        var group = new AvailabilityCertificate.Group(
+                IntStream.range(0, certified.size()).boxed().toList(),
+                world.keys().signedBy(Layer.STORAGE, signers, held));
+        return new AvailabilityCertificate(certified, List.of(), List.of(group));
+    }
+
+    /** Each storage node sends the executors those of its pieces that are plain, as honest ones do once a tick. */
+    void forward(List<SignedHeader> taken) {
+        for (int holder = 0; holder < storage.size(); holder++) {
+            var plain = new ArrayList<StorageMessage.Store>();
+            for (SignedHeader signed : taken) {
+                Piece piece = pieceOf(holder, signed.header().id());
+                if (piece.index() < code.piecesNeeded()) {
+                    plain.add(new StorageMessage.Store(signed, piece));
+                }
+            }
+            if (!plain.isEmpty()) {
+                storage.get(holder).sendToAll(world.genesis().execution().nodes(), new StorageMessage.Forwarded(plain));
+            }
+        }
+    }
+
+    /** Executors do not look at reservations, so these blocks keep none. */
+    BlockHeader append(long timeMillis, AvailabilityCertificate certificate) {
+        Block block = Block.after(tip, tip.view() + 1, timeMillis, certificate, Reservations.FULL);
         blocks.add(block);
         tip = block.header();
         answerWaiting();
@@ -86,6 +145,7 @@ final class ScriptedChain {
 
     private void playOrderer(NodeId id) {
         Puppet orderer = world.puppet(id);
+        orderers.add(orderer);
         orderer.on(
                 ChainMessage.TipRequest.class,
                 (follower, request) -> orderer.send(
@@ -100,12 +160,16 @@ final class ScriptedChain {
     private void playStorage(NodeId id) {
         Puppet node = world.puppet(id);
         node.on(StorageMessage.PieceRequest.class, (asker, request) -> {
-            Piece piece = batches.get(request.batch()).pieces().get(code.pieceOf(id.index(), request.batch()));
+            Piece piece = pieceOf(id.index(), request.batch());
             long delayMillis = request.expiryMillis() < world.wallMillis() ? EXPIRED_BATCH_DELAY_MILLIS : 0;
             world.after(
                     delayMillis, () -> node.send(asker, new StorageMessage.Pieces(request.batch(), List.of(piece))));
         });
         storage.add(node);
+    }
+
+    private Piece pieceOf(int holder, Hash batch) {
+        return batches.get(batch).pieces().get(code.pieceOf(holder, batch));
     }
 
     private void answerWaiting() {

@@ -72,7 +72,10 @@ final class Office {
                     ExecutionTuning.BRISK.with(requireNonNull(choices.get(node.id())))));
         }
         ledger.start().awaitReady();
-        client = world.startClient(0, host -> new ClientMachine(world.keys().verifier(), 0, host));
+        client = world.startClient(
+                0,
+                host -> new ClientMachine(
+                        world.keys().verifier(), 0, world.keys().memberSigner(0), host));
     }
 
     static Office withKeepers(long seed) {

@@ -1,0 +1,39 @@
+package granary.cli.terminal;
+
+import static java.util.Objects.requireNonNullElse;
+
+import granary.member.ceremony.NetworkTerms;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of every command that founds a network. */
+public final class TermsOptions {
+    @Option(
+            names = "--capacity",
+            paramLabel = "N",
+            description = "The most transfers a second, from which an executor's heap follows (default: 70000).")
+    private @Nullable Integer capacity;
+
+    @Option(
+            names = "--dispersers",
+            paramLabel = "N",
+            description = "Storage nodes that disperse for members; 0 puts each member in its own lane (default: 9).")
+    private @Nullable Integer dispersers;
+
+    @Option(names = "--tick", paramLabel = "MS", description = "How often batches and blocks are made (default: 100).")
+    private @Nullable Long tickMillis;
+
+    @Option(
+            names = "--delay-bound",
+            paramLabel = "MS",
+            description = "The longest that an honest message should take, handling included (default: 50).")
+    private @Nullable Long delayMillis;
+
+    public NetworkTerms givenOr(NetworkTerms otherwise) {
+        return new NetworkTerms(
+                requireNonNullElse(capacity, otherwise.capacity()),
+                requireNonNullElse(dispersers, otherwise.dispersers()),
+                requireNonNullElse(tickMillis, otherwise.tickMillis()),
+                requireNonNullElse(delayMillis, otherwise.delayMillis()));
+    }
+}

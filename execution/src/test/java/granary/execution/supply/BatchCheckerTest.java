@@ -1,0 +1,67 @@
+package granary.execution.supply;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.execution.ledger.Fixture;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.SignedHeader;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signature;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.port.Workers;
+import granary.protocol.verify.Verifier;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** No task ever ends here, so these count how many are begun. */
+class BatchCheckerTest implements Workers {
+    private final BatchChecker checker =
+            new BatchChecker(new Verifier(new Fixture(List.of(0L)).genesis, Ed25519.SCHEME), this, _ -> {});
+    private int begun;
+
+    @Test
+    void anOrderedBatchBeginsAtOnceBehindAnyNumberOfUnorderedOnes() {
+        addUnordered(100, BatchHeader.MAX_WEIGHT);
+        int unordered = begun;
+
+        checker.add(new BatchChecker.Ordered(new Delivery(Hash.ZERO), signed(1), List.of()));
+        checker.dispatch();
+
+        assertThat(unordered).isBetween(1, 4);
+        assertThat(begun).isEqualTo(unordered + 1);
+    }
+
+    @Test
+    void thinBatchesShareATask() {
+        addUnordered(16, 1);
+
+        assertThat(begun).isEqualTo(1);
+    }
+
+    @Override
+    public <T> void run(Supplier<T> task, Consumer<T> done) {
+        begun++;
+    }
+
+    @Override
+    public <T> void runInBackground(Supplier<T> task, Consumer<T> done) {
+        throw new AssertionError("learners could hold up a batch there");
+    }
+
+    private void addUnordered(int batches, int work) {
+        for (int batch = 1; batch <= batches; batch++) {
+            var delivery = new Delivery(new Hash(batch, 0, 0, 0));
+            checker.add(new BatchChecker.Unordered(delivery, signed(work), NodeId.storage(0), new TreeMap<>()));
+        }
+        checker.dispatch();
+    }
+
+    private static SignedHeader signed(int work) {
+        return new SignedHeader(
+                new BatchHeader(NodeId.storage(0), 1, work, Hash.ZERO, 0, 0), Signature.of(new byte[Signature.BYTES]));
+    }
+}
