@@ -82,7 +82,7 @@ final class Holder {
         }
         BatchHeader header = store.signedHeader().header();
         quotas.charge(key, header);
-        boolean forwarded = store.piece().index() < identity.genesis().piecesNeeded()
+        boolean forwarded = identity.verifier().batches().code().isForwarded(store.piece().index())
                 && quotas.unorderedWeight(header.disperser()) <= MAX_FORWARDED_WEIGHT;
         arrivals.add(new Arrival(sender, key, store, forwarded));
     }

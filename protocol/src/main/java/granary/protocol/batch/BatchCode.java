@@ -82,6 +82,14 @@ public class BatchCode {
         return (storageNode + Math.floorMod(batch.word0(), total)) % total;
     }
 
+    /**
+     * Whether the holder of this piece sends it to the executors unasked. The plain pieces are, and a fifth as many again,
+     * so that one slow holder does not cost every executor a round trip.
+     */
+    public boolean isForwarded(int piece) {
+        return piece < needed + needed / 5;
+    }
+
     public int piecesNeeded() {
         return needed;
     }
