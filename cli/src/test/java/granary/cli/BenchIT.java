@@ -91,6 +91,9 @@ class BenchIT {
         assertThat(summary.get("signatures").asInt())
                 .as("a retry is not signed again")
                 .isEqualTo(260);
+        assertThat(summary.get("transaction_bytes").asLong()).isEqualTo(260 * 500);
+        assertThat(summary.get("dispersed_bytes").asLong()).isGreaterThanOrEqualTo(260 * 500);
+        assertThat(summary.get("disk_bytes").get("storage").asLong()).isGreaterThan(260 * 500);
         assertThat(summary.get("faults")).hasSize(4);
         assertThat(summary.get("not_ready")).isEmpty();
         assertThat(folder.resolve("out/report.html"))
@@ -100,6 +103,30 @@ class BenchIT {
         assertThat(folder.resolve("network")).doesNotExist();
         assertThat(ProcessHandle.current().children().filter(ProcessHandle::isAlive))
                 .isEmpty();
+    }
+
+    @Test
+    void linksAndTheirFaultsHoldUpRealNodesAndMembers() throws IOException {
+        Files.writeString(folder.resolve("faults.csv"), """
+                at_ms,action,target,duration_ms
+                0,delay:700,member:0,2000
+                2000,delay:1000,execution:0-3,2000
+                """);
+
+        bench("--accounts 500 --rate 200 --duration 3 --links 40:100 --faults @faults.csv");
+
+        assertThat(table("transfers.csv")).allSatisfy(row -> {
+            long dueMillis = Long.parseLong(row[DUE]) / 1000;
+            long savedMillis = Long.parseLong(row[SAVED]) / 1000;
+            // Member to storage, to ordering, to execution, and back.
+            assertThat(savedMillis - dueMillis).isGreaterThanOrEqualTo(4 * 20);
+            if (dueMillis > 500 && Long.parseLong(row[1]) % 45 == 0) {
+                assertThat(savedMillis).isGreaterThanOrEqualTo(Math.min(dueMillis + 700, 2000));
+            }
+            if (dueMillis > 2500) {
+                assertThat(savedMillis).isGreaterThanOrEqualTo(dueMillis + 1000);
+            }
+        });
     }
 
     @Test

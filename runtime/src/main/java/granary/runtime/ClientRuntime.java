@@ -17,12 +17,27 @@ import java.util.function.Predicate;
 public final class ClientRuntime implements AutoCloseable {
     private final EventLoopGroup loops;
     private final Pools pools;
-    private final Set<HostedClient<?>> clients = ConcurrentHashMap.newKeySet();
+    private final Set<HostedClient<?>> clients;
+    private final ClientHooks hooks;
 
     public ClientRuntime(int threads) {
         loops = Transport.eventLoops("client", threads);
         pools = Pools.forClients(threads);
+        clients = ConcurrentHashMap.newKeySet();
+        hooks = ClientHooks.NONE;
         SignatureWarmUp.start();
+    }
+
+    private ClientRuntime(ClientRuntime shared, ClientHooks hooks) {
+        loops = shared.loops;
+        pools = shared.pools;
+        clients = shared.clients;
+        this.hooks = hooks;
+    }
+
+    /** This same runtime, but clients that are started through the result have these hooks. Closing either closes both. */
+    public ClientRuntime with(ClientHooks hooks) {
+        return new ClientRuntime(this, hooks);
     }
 
     /**
@@ -32,7 +47,7 @@ public final class ClientRuntime implements AutoCloseable {
      */
     public <M extends Machine> HostedClient<M> host(
             Genesis genesis, Signer clientKey, Predicate<NodeId> dialed, Function<Host, M> factory) {
-        var client = new HostedClient<M>(loops.next(), pools, genesis, clientKey);
+        var client = new HostedClient<M>(loops.next(), pools, genesis, clientKey, hooks);
         clients.add(client);
         var _ = client.ended().whenComplete((_, _) -> clients.remove(client));
         client.begin(dialed, factory);

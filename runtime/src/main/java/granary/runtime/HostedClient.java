@@ -27,22 +27,26 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HostedClient.class);
 
     private final EventLoop loop;
+    private final ClientHooks hooks;
     private final Life life;
     private final Links links;
     private final Figures figures = new Figures();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final AtomicBoolean ending = new AtomicBoolean();
     private @Nullable M machine;
+    /** The machine itself, unless a hook has wrapped it. */
+    private @Nullable Machine outermost;
 
-    HostedClient(EventLoop loop, Pools pools, Genesis genesis, Signer clientKey) {
+    HostedClient(EventLoop loop, Pools pools, Genesis genesis, Signer clientKey, ClientHooks hooks) {
         this.loop = loop;
+        this.hooks = hooks;
         life = new Life(loop, pools, this::end);
-        links = new Links(loop, genesis, clientKey, pools.handshakes(), figures, new Listener());
+        links = new Links(loop, genesis, clientKey, pools.handshakes(), hooks.connections(), figures, new Listener());
     }
 
     /** Runs the event on the machine's thread, after those posted before it. Dropped if the machine has ended. */
     public void post(Consumer<M> event) {
-        life.execute(() -> tell(event));
+        life.execute(() -> event.accept(Objects.requireNonNull(machine)));
     }
 
     public SortedMap<String, Long> figures() {
@@ -62,8 +66,11 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
 
     void begin(Predicate<NodeId> dialed, Function<Host, M> factory) {
         life.execute(() -> {
-            machine = factory.apply(life.host(links, figures));
-            machine.start();
+            outermost = hooks.wrap(life.host(links, figures), host -> {
+                machine = factory.apply(host);
+                return machine;
+            });
+            outermost.start();
             links.open(dialed);
         });
     }
@@ -87,8 +94,8 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
         });
     }
 
-    private void tell(Consumer<M> event) {
-        life.attempt(() -> event.accept(Objects.requireNonNull(machine)));
+    private void tell(Consumer<Machine> event) {
+        life.attempt(() -> event.accept(Objects.requireNonNull(outermost)));
     }
 
     private final class Listener implements LinkListener {

@@ -14,6 +14,7 @@ import granary.runtime.disk.DataFolder;
 import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.GroupCommitDisk;
 import granary.runtime.disk.Store;
+import granary.runtime.link.ConnectionHook;
 import granary.runtime.link.Transport;
 import granary.runtime.metrics.OperatorPort;
 import granary.runtime.monitor.Figures;
@@ -68,6 +69,7 @@ public final class NodeHost implements AutoCloseable {
     private NodeHost(
             Identity identity,
             DataFolder folder,
+            ConnectionHook hook,
             Function<DataFolder, Store> opener,
             BiFunction<Host, Disk, NodeMachine> factory,
             Consumer<Throwable> onFailure) {
@@ -77,7 +79,7 @@ public final class NodeHost implements AutoCloseable {
         this.factory = factory;
         this.onFailure = onFailure;
         pools = Pools.forNode(identity.self().layer());
-        slot = new NodeSlot(loop, identity, pools, figures);
+        slot = new NodeSlot(loop, identity, pools, hook, figures);
     }
 
     /**
@@ -108,7 +110,14 @@ public final class NodeHost implements AutoCloseable {
             Path dataDir,
             BiFunction<Host, Disk, NodeMachine> factory,
             Consumer<Throwable> onFailure) {
-        return start(identity, dataDir, addressInGenesis(identity), DataFolder::open, factory, onFailure);
+        return start(
+                identity,
+                dataDir,
+                addressInGenesis(identity),
+                ConnectionHook.NONE,
+                DataFolder::open,
+                factory,
+                onFailure);
     }
 
     static InetSocketAddress addressInGenesis(Identity identity) {
@@ -120,11 +129,12 @@ public final class NodeHost implements AutoCloseable {
             Identity identity,
             Path dataDir,
             InetSocketAddress address,
+            ConnectionHook hook,
             Function<DataFolder, Store> opener,
             BiFunction<Host, Disk, NodeMachine> factory,
             Consumer<Throwable> onFailure) {
         DataFolder folder = hold(dataDir, identity.self());
-        var host = new NodeHost(identity, folder, opener, factory, onFailure);
+        var host = new NodeHost(identity, folder, hook, opener, factory, onFailure);
         try {
             host.checkFirstRecordWithoutWriting();
             host.slot.links().listen(identity.self(), address);

@@ -8,6 +8,7 @@ import granary.protocol.port.Identity;
 import granary.protocol.port.NodeMachine;
 import granary.protocol.port.UnreadableDataException;
 import granary.runtime.disk.DataFolder;
+import granary.runtime.link.ConnectionHook;
 import granary.runtime.metrics.OperatorPort;
 import granary.runtime.monitor.DefaultLogging;
 import java.net.InetAddress;
@@ -30,9 +31,10 @@ public final class NodeProcess {
     private NodeProcess() {}
 
     /** At the node's address in genesis, and with its operator's at the usual place. */
-    public static void run(Identity identity, Path dataDir, BiFunction<Host, Disk, NodeMachine> factory)
+    public static void run(
+            Identity identity, Path dataDir, ConnectionHook hook, BiFunction<Host, Disk, NodeMachine> factory)
             throws InterruptedException {
-        run(identity, dataDir, NodeHost.addressInGenesis(identity), usualOperatorAddress(identity), factory);
+        run(identity, dataDir, NodeHost.addressInGenesis(identity), usualOperatorAddress(identity), hook, factory);
     }
 
     public static InetSocketAddress usualOperatorAddress(Identity identity) {
@@ -47,6 +49,7 @@ public final class NodeProcess {
             Path dataDir,
             InetSocketAddress address,
             InetSocketAddress operatorAddress,
+            ConnectionHook hook,
             BiFunction<Host, Disk, NodeMachine> factory)
             throws InterruptedException {
         DefaultLogging.includeNews();
@@ -54,7 +57,7 @@ public final class NodeProcess {
         NodeHost host;
         try {
             host = NodeHost.start(
-                    identity, dataDir, address, DataFolder::open, factory, cause -> stopAtOnce(self, cause));
+                    identity, dataDir, address, hook, DataFolder::open, factory, cause -> stopAtOnce(self, cause));
         } catch (UnreadableDataException e) {
             stopAtOnce(self, e);
             return;

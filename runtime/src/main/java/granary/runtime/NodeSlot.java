@@ -11,6 +11,7 @@ import granary.protocol.message.OperatorMessage.StatusRequest;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
 import granary.protocol.port.NodeMachine;
+import granary.runtime.link.ConnectionHook;
 import granary.runtime.link.LinkListener;
 import granary.runtime.link.Links;
 import granary.runtime.metrics.Subject.Connections;
@@ -41,10 +42,10 @@ final class NodeSlot implements LinkListener {
 
     private record Occupant(Life life, NodeMachine machine) {}
 
-    NodeSlot(EventLoop loop, Identity identity, Pools pools, Figures figures) {
+    NodeSlot(EventLoop loop, Identity identity, Pools pools, ConnectionHook hook, Figures figures) {
         this.self = identity.self();
         this.figures = figures;
-        links = new Links(loop, identity.genesis(), identity.signer(), pools.handshakes(), figures, this);
+        links = new Links(loop, identity.genesis(), identity.signer(), pools.handshakes(), hook, figures, this);
         rollCall = new RollCall(loop, links);
     }
 

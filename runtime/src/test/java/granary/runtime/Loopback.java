@@ -21,6 +21,7 @@ import granary.protocol.port.NodeMachine;
 import granary.protocol.verify.Verifier;
 import granary.runtime.disk.DataFolder;
 import granary.runtime.disk.Store;
+import granary.runtime.link.ConnectionHook;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -97,7 +98,13 @@ public final class Loopback implements AutoCloseable {
         var failure = new CompletableFuture<Throwable>();
         BiFunction<Host, Disk, NodeMachine> factory = (host, disk) -> new Probe(host, disk, lives::add);
         NodeHost host = NodeHost.start(
-                identity(node), dataDir, NodeHost.addressInGenesis(identity(node)), opener, factory, failure::complete);
+                identity(node),
+                dataDir,
+                NodeHost.addressInGenesis(identity(node)),
+                ConnectionHook.NONE,
+                opener,
+                factory,
+                failure::complete);
         hosts.add(host);
         return new Node(host, lives, failure);
     }

@@ -95,6 +95,7 @@ final class Dispersal {
     void start() {
         host.monitor().count("batches_cut", 1);
         host.monitor().count("bytes_cut", signedHeader.header().length());
+        host.monitor().count("dispersed_bytes", signedHeader.header().length());
         deliveries.forEach((holder, delivery) -> send(holder, delivery, startedMillis));
     }
 

@@ -11,6 +11,7 @@ import granary.testbed.bench.load.Share;
 import granary.testbed.bench.measure.TransferLog;
 import granary.testbed.bench.report.RecordFiles;
 import granary.testbed.bench.report.Summary;
+import granary.testbed.link.LinkConditions;
 import granary.testbed.local.NetworkPlan;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -82,6 +83,12 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--faults", paramLabel = "FILE", description = "Faults to inject: at_ms,action,target,duration_ms.")
     private @Nullable Path faults;
+
+    @Option(
+            names = "--links",
+            paramLabel = "RTT_MS:MBIT",
+            description = "Give every node and every member a link with this round trip, and this rate each way.")
+    private @Nullable String links;
 
     @Option(
             names = "--warmup",
@@ -167,6 +174,7 @@ public final class BenchCommand implements Callable<Integer> {
                 wishes,
                 source(),
                 Optional.ofNullable(faults),
+                Optional.ofNullable(links).map(LinkConditions::parse),
                 Optional.ofNullable(warmUp),
                 readsPerSecond,
                 tradesPerSecond,

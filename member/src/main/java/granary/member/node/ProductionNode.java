@@ -14,6 +14,7 @@ import granary.protocol.port.NodeMachine;
 import granary.runtime.NodeFiles;
 import granary.runtime.NodeProcess;
 import granary.runtime.SetupException;
+import granary.runtime.link.ConnectionHook;
 import granary.storage.StorageNode;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -48,7 +49,12 @@ public final class ProductionNode {
         InetSocketAddress metrics =
                 config.metrics().map(Address::resolve).orElseGet(() -> NodeProcess.usualOperatorAddress(identity));
         NodeProcess.run(
-                identity, files.dataDir(), listen.resolve(), metrics, machine(identity, files, config.indexing()));
+                identity,
+                files.dataDir(),
+                listen.resolve(),
+                metrics,
+                ConnectionHook.NONE,
+                machine(identity, files, config.indexing()));
     }
 
     public static BiFunction<Host, Disk, NodeMachine> machine(Identity identity, NodeFiles files, Indexing indexing) {

@@ -70,7 +70,7 @@ final class Dialer {
             }
             dialLater();
         });
-        Handshake.begin(channel, links.tls(), true, peer -> admit(peer, channel), this::complain);
+        Handshake.begin(channel, links, true, peer -> admit(peer, channel), this::complain);
     }
 
     private void admit(Peer peer, Channel channel) {

@@ -69,7 +69,7 @@ final class Doorway {
             unproven.remove(channel);
             links.admit(peer, channel);
         };
-        Handshake.begin(channel, links.tls(), false, proved, reason -> refused(from.getAddress(), reason));
+        Handshake.begin(channel, links, false, proved, reason -> refused(from.getAddress(), reason));
     }
 
     /** Refusing the newcomer would let anybody shut the door by standing in it. */

@@ -31,8 +31,10 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     }
 
     /** A connection that the other end merely closes is neither proved nor failed. */
-    static void begin(Channel channel, Tls tls, boolean dialing, Consumer<Peer> proved, Consumer<String> failed) {
+    static void begin(Channel channel, Links links, boolean dialing, Consumer<Peer> proved, Consumer<String> failed) {
         Transport.tune(channel);
+        links.hook().opened(channel);
+        Tls tls = links.tls();
         SslHandler ssl = tls.handler(dialing, channel.alloc());
         channel.pipeline().addLast(ssl, new Handshake(tls, ssl, proved, failed));
     }

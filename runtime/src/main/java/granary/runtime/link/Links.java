@@ -39,6 +39,7 @@ public final class Links implements Network {
     private final EventLoop loop;
     private final Genesis genesis;
     private final Tls tls;
+    private final ConnectionHook hook;
     private final Monitor monitor;
     private final LinkListener listener;
     private final ThrottledLog log = new ThrottledLog(LOG);
@@ -57,10 +58,12 @@ public final class Links implements Network {
             Genesis genesis,
             Signer signer,
             Executor handshakes,
+            ConnectionHook hook,
             Monitor monitor,
             LinkListener listener) {
         this.loop = loop;
         this.genesis = genesis;
+        this.hook = hook;
         this.monitor = monitor;
         this.listener = listener;
         tls = new Tls(genesis, signer, handshakes);
@@ -159,6 +162,10 @@ public final class Links implements Network {
 
     Tls tls() {
         return tls;
+    }
+
+    ConnectionHook hook() {
+        return hook;
     }
 
     boolean isClosed() {

@@ -74,7 +74,8 @@ public final class Bench {
             progress.accept("preparing the load");
             Programme programme = Programme.of(options, venue, rendezvous.share());
             ShareRecord.clear(options.out());
-            try (var members = new Members(venue.network(), rendezvous.share(), options.transactionBytes())) {
+            try (var members =
+                    new Members(venue.network(), rendezvous.share(), options.transactionBytes(), programme.links())) {
                 var switchboard = new Switchboard(venue.network()::dataDir);
                 var share = new Run(options, programme, director, venue, members, switchboard, progress);
                 share.perform(rendezvous).write(share.log(), options.out());
@@ -85,8 +86,8 @@ public final class Bench {
 
     private RunRecord perform(Programme programme, Venue venue) throws TimeoutException, IOException {
         progress.accept(venue.isFresh() ? "starting a fresh network" : "using the network running in " + options.dir());
-        venue.open();
-        try (var members = new Members(venue.network(), Share.ALL, options.transactionBytes())) {
+        venue.open(programme.links());
+        try (var members = new Members(venue.network(), Share.ALL, options.transactionBytes(), programme.links())) {
             var switchboard = new Switchboard(venue.network()::dataDir);
             var started = new Run(options, programme, director, venue, members, switchboard, progress);
             run = started;

@@ -3,6 +3,7 @@ package granary.testbed.bench;
 import granary.protocol.transaction.Transaction;
 import granary.runtime.SetupException;
 import granary.testbed.bench.load.LoadShape;
+import granary.testbed.link.LinkConditions;
 import granary.testbed.local.NetworkPlan;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.Optional;
 /**
  * What to run.
  *
+ * @param links of every node and every member; empty for plain loopback
  * @param warmUpSeconds empty to choose by the network's size
  * @param tradesPerSecond of the side load, or 0 for none
  * @param patience how long to wait for one more outcome, once the load and the faults are over
@@ -21,6 +23,7 @@ public record BenchOptions(
         Wishes network,
         Source source,
         Optional<Path> faults,
+        Optional<LinkConditions> links,
         Optional<Double> warmUpSeconds,
         double readsPerSecond,
         double tradesPerSecond,

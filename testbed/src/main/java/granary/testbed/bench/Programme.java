@@ -2,23 +2,30 @@ package granary.testbed.bench;
 
 import granary.runtime.SetupException;
 import granary.testbed.bench.fault.FaultFile;
+import granary.testbed.bench.fault.FaultedMember;
 import granary.testbed.bench.fault.LinkFault;
+import granary.testbed.bench.fault.Lying;
 import granary.testbed.bench.fault.PlannedFault;
+import granary.testbed.bench.fault.Target;
 import granary.testbed.bench.load.Load;
 import granary.testbed.bench.load.LoadGenerator;
 import granary.testbed.bench.load.Share;
 import granary.testbed.bench.load.TangledLoad;
 import granary.testbed.bench.load.TraceFile;
+import granary.testbed.link.LinkConditions;
 import granary.testbed.local.NetworkPlan;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
  * All that a run will do, read and checked before anything starts.
  *
  * @param loadMicros how long the load is meant to last
+ * @param links how every link is while no fault slows it; empty if the run needs no emulated links
  */
-record Programme(Load load, long loadMicros, double warmUpSeconds, List<PlannedFault> faults) {
+record Programme(
+        Load load, long loadMicros, double warmUpSeconds, List<PlannedFault> faults, Optional<LinkConditions> links) {
     /** Below the first, too little code gets hot. The second is the most that the ledger is meant to carry. */
     private static final double MIN_WARM_UP_RATE = 500;
 
@@ -33,34 +40,42 @@ record Programme(Load load, long loadMicros, double warmUpSeconds, List<PlannedF
         if (!venue.isFresh() && venue.network().isTrial() && !faults.isEmpty()) {
             throw new SetupException("the nodes of a trial are on other hosts, so --faults cannot reach them");
         }
-        if (!venue.isFresh() && faults.stream().anyMatch(PlannedFault::needsSwitchboard)) {
-            throw new SetupException("the nodes running in " + options.dir()
-                    + " are production nodes, which cannot lie or isolate themselves. Give another --dir");
+        if (!venue.isFresh()
+                && (options.links().isPresent() || faults.stream().anyMatch(PlannedFault::needsSwitchboard))) {
+            throw new SetupException(
+                    "the nodes running in " + options.dir()
+                            + " are production nodes, which cannot lie, isolate themselves or slow their links. Give another --dir");
         }
-        if (faults.stream()
-                .anyMatch(fault -> fault.action() instanceof LinkFault
-                        || !fault.target().members().isEmpty())) {
-            throw new SetupException("bench cannot yet slow a link or strike a member");
+        for (PlannedFault fault : faults) {
+            if (fault.target() instanceof Target.MemberRange
+                    && fault.action() instanceof Lying(var lie)
+                    && !FaultedMember.LIES.contains(lie)) {
+                throw new SetupException(
+                        "a member cannot yet tell " + fault.action().word());
+            }
         }
+        boolean slowsLinks = faults.stream().anyMatch(fault -> fault.action() instanceof LinkFault);
+        Optional<LinkConditions> links =
+                options.links().or(() -> Optional.of(LinkConditions.PERFECT).filter(_ -> slowsLinks));
         double warmUp = options.warmUpSeconds().orElse(plan.size() == NetworkPlan.Size.FULL ? 55.0 : 10.0);
         return switch (options.source()) {
             case BenchOptions.Recorded(var trace) -> {
                 Load load = TraceFile.read(trace);
-                yield new Programme(load, load.lastMicros(), warmUp, faults);
+                yield new Programme(load, load.lastMicros(), warmUp, faults, links);
             }
             case BenchOptions.Generated(var shape, long seed) -> {
                 Load load = new LoadGenerator(plan.accounts(), seed, share).generate(shape, plan.openingBalance());
-                yield new Programme(load, (long) (shape.seconds() * 1e6), warmUp, faults);
+                yield new Programme(load, (long) (shape.seconds() * 1e6), warmUp, faults, links);
             }
             case BenchOptions.Tangled(double rate, double seconds, long seed) -> {
                 Load load = new TangledLoad(plan.accounts(), plan.openingBalance(), seed).generate(rate, seconds);
-                yield new Programme(load, (long) (seconds * 1e6), warmUp, faults);
+                yield new Programme(load, (long) (seconds * 1e6), warmUp, faults, links);
             }
         };
     }
 
     Programme endingAt(long micros) {
-        return new Programme(load, Math.min(loadMicros, micros), warmUpSeconds, faults);
+        return new Programme(load, Math.min(loadMicros, micros), warmUpSeconds, faults, links);
     }
 
     /** It climbs to the load's busiest rate, as a network that has run for a while would have seen. */

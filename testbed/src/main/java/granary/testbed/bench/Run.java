@@ -14,6 +14,7 @@ import granary.testbed.bench.drive.WarmUp;
 import granary.testbed.bench.drive.Witness;
 import granary.testbed.bench.fault.ExecutedFault;
 import granary.testbed.bench.fault.FaultSchedule;
+import granary.testbed.bench.fault.PlannedFault;
 import granary.testbed.bench.fault.Switchboard;
 import granary.testbed.bench.load.Load;
 import granary.testbed.bench.load.Share;
@@ -81,8 +82,9 @@ final class Run {
         this.members = members;
         this.progress = progress;
         log = new TransferLog(programme.load());
-        meter = new Meter(network, members::figures);
-        saboteur = new Saboteur(venue, meter, switchboard);
+        Set<Integer> liars = PlannedFault.lyingMembersAmong(programme.faults());
+        meter = new Meter(network, () -> members.figures(liars));
+        saboteur = new Saboteur(venue, members, meter, switchboard, programme.links());
     }
 
     RunRecord perform() throws TimeoutException, IOException {
@@ -215,7 +217,7 @@ final class Run {
         long signaturesBefore = members.signaturesMade();
         var driver = new Driver(log, members, witness, clock, WINDOW);
         var readers = new Readers(driver, members, witness, clock, venue.plan().accounts());
-        var faults = new FaultSchedule(clock, saboteur::aim, saboteur::controls, progress);
+        var faults = new FaultSchedule(clock, saboteur::aim, saboteur::faultable, progress);
         schedule = faults;
         driver.start();
         readers.start(readsPerSecond());

@@ -1,8 +1,15 @@
 package granary.testbed.bench;
 
+import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.message.OperatorMessage;
+import granary.testbed.bench.drive.Members;
+import granary.testbed.bench.fault.Action;
 import granary.testbed.bench.fault.DiskImage;
+import granary.testbed.bench.fault.Faultable;
+import granary.testbed.bench.fault.FaultedNode;
+import granary.testbed.bench.fault.LinkFault;
 import granary.testbed.bench.fault.Mishap;
 import granary.testbed.bench.fault.NodeControls;
 import granary.testbed.bench.fault.PlannedFault;
@@ -10,17 +17,20 @@ import granary.testbed.bench.fault.Switchboard;
 import granary.testbed.bench.fault.Target;
 import granary.testbed.bench.measure.Meter;
 import granary.testbed.bench.measure.RunClock;
+import granary.testbed.link.LinkConditions;
+import granary.testbed.link.LinkFile;
 import granary.testbed.local.LocalNetwork;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Does faults to the processes and folders of a local network. */
+/** Does faults to the processes and folders of a local network, and to its members. */
 final class Saboteur {
     private static final Duration LEADER_PATIENCE = Duration.ofMillis(500);
 
@@ -29,10 +39,14 @@ final class Saboteur {
 
     private final Venue venue;
     private final LocalNetwork network;
+    private final Members members;
+    private final Optional<LinkConditions> links;
     private final Meter meter;
     private final Switchboard switchboard;
 
-    Saboteur(Venue venue, Meter meter, Switchboard switchboard) {
+    Saboteur(Venue venue, Members members, Meter meter, Switchboard switchboard, Optional<LinkConditions> links) {
+        this.members = members;
+        this.links = links;
         this.venue = venue;
         this.network = venue.network();
         this.meter = meter;
@@ -62,8 +76,11 @@ final class Saboteur {
         };
     }
 
-    NodeControls controls(NodeId node) {
-        return new Controls(node);
+    Faultable faultable(Peer target) {
+        return switch (target) {
+            case NodeId node -> new FaultedNode(new Controls(node));
+            case ClientId client -> members.faultable(client.member());
+        };
     }
 
     private void copyDisk(NodeId node) {
@@ -140,6 +157,12 @@ final class Saboteur {
                 DiskImage.delete(network.dataDir(node));
                 DiskImage.copy(venue.olderDiskOf(node), network.dataDir(node));
             });
+        }
+
+        @Override
+        public void setLink(List<Action> open) {
+            venue.unlessClosed(
+                    () -> LinkFile.write(network.dataDir(node), LinkFault.applied(open, links.orElseThrow())));
         }
 
         /** A node that has never had a switch on is left alone: it may be a production node, which has none. */

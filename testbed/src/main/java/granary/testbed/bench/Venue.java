@@ -3,6 +3,8 @@ package granary.testbed.bench;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.SetupException;
 import granary.testbed.bench.fault.DiskImage;
+import granary.testbed.link.LinkConditions;
+import granary.testbed.link.LinkFile;
 import granary.testbed.local.Launcher;
 import granary.testbed.local.LocalNetwork;
 import granary.testbed.local.NetworkPlan;
@@ -14,6 +16,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -80,7 +83,7 @@ final class Venue implements AutoCloseable {
         return Objects.requireNonNull(network);
     }
 
-    void open() throws TimeoutException {
+    void open(Optional<LinkConditions> links) throws TimeoutException {
         if (!isFresh) {
             return;
         }
@@ -91,6 +94,10 @@ final class Venue implements AutoCloseable {
             madeDir = !Files.exists(dir);
             hasFilledDir = true;
             network = LocalNetwork.create(dir, plan);
+            links.ifPresent(usual -> network()
+                    .genesis()
+                    .nodes()
+                    .forEach(node -> LinkFile.write(network().dataDir(node), usual)));
         });
         start(network().genesis().nodes());
         List<NodeId> late = network().awaitReady(network().genesis().nodes(), START_PATIENCE);

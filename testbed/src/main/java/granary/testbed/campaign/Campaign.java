@@ -112,6 +112,7 @@ public record Campaign(
                 network,
                 new BenchOptions.Tangled(transfersPerSecond(), MAX_LOAD_SECONDS, SEED),
                 Optional.empty(),
+                Optional.empty(),
                 Optional.of(scale.warmUpSeconds()),
                 scale.readsPerSecond(),
                 scale.tradesPerSecond(),

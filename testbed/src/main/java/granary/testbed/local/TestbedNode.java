@@ -14,6 +14,7 @@ import granary.runtime.SetupException;
 import granary.testbed.liar.PlotFile;
 import granary.testbed.liar.Turncoat;
 import granary.testbed.liar.Vigour;
+import granary.testbed.link.LinkFile;
 import java.nio.file.Path;
 import java.util.function.BiFunction;
 
@@ -29,7 +30,11 @@ public final class TestbedNode {
         var files = new NodeFiles(Path.of(args[0]), Path.of(args[1]), Path.of(args[2]));
         try {
             Identity identity = files.identity();
-            NodeProcess.run(identity, files.dataDir(), machine(identity, files, Indexing.parse(args[3])));
+            NodeProcess.run(
+                    identity,
+                    files.dataDir(),
+                    LinkFile.hookFor(files.dataDir()),
+                    machine(identity, files, Indexing.parse(args[3])));
         } catch (SetupException | MalformedException e) {
             System.err.println("granary: " + e.getMessage());
             System.exit(CANNOT_START);

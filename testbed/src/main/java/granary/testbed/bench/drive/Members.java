@@ -12,12 +12,18 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.testbed.bench.fault.Faultable;
+import granary.testbed.bench.fault.FaultedMember;
 import granary.testbed.bench.load.Share;
+import granary.testbed.bench.measure.Usage;
+import granary.testbed.link.LinkConditions;
 import granary.testbed.local.LocalNetwork;
 import granary.testbed.local.NetworkPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -33,9 +39,10 @@ public final class Members implements AutoCloseable {
     private final KeyRing keys;
     private final Share share;
     private final List<GranaryClient> clients = new ArrayList<>();
+    private final List<FaultedMember> faulted = new ArrayList<>();
     private final List<SigningQueue> queues = new ArrayList<>();
 
-    public Members(LocalNetwork network, Share share, int transactionBytes) {
+    public Members(LocalNetwork network, Share share, int transactionBytes, Optional<LinkConditions> links) {
         this.network = network;
         this.share = share;
         int cores = Runtime.getRuntime().availableProcessors();
@@ -46,14 +53,22 @@ public final class Members implements AutoCloseable {
         Signing signing = network.plan().signing() == NetworkPlan.Signing.EACH ? Signing.EACH : Signing.SHARED;
         for (int member : share.members()) {
             var verifier = new Verifier(network.genesis(), Ed25519.SCHEME);
+            faulted.add(new FaultedMember(links));
             clients.add(GranaryClient.connect(
-                    runtime, verifier, member, network.keys().memberClient(member)));
+                    runtime.with(faulted.getLast()),
+                    verifier,
+                    member,
+                    network.keys().memberClient(member)));
             queues.add(new SigningQueue(network.genesis(), signing, transactionBytes, signingThreads));
         }
     }
 
     public GranaryClient client(int member) {
         return clients.get(member / share.count());
+    }
+
+    public Faultable faultable(int member) {
+        return faulted.get(member / share.count());
     }
 
     public Share share() {
@@ -64,10 +79,16 @@ public final class Members implements AutoCloseable {
         return queues.stream().mapToLong(SigningQueue::signaturesMade).sum();
     }
 
-    /** The figures of all clients, added up. */
-    public Map<String, Long> figures() {
+    /** The figures of all clients, added up. What the liars have dispersed is left out. */
+    public Map<String, Long> figures(Set<Integer> liars) {
         var sums = new TreeMap<String, Long>();
-        clients.forEach(client -> client.figures().forEach((name, value) -> sums.merge(name, value, Long::sum)));
+        for (int member : share.members()) {
+            client(member).figures().forEach((name, value) -> {
+                if (!liars.contains(member) || !name.equals(Usage.DISPERSED_BYTES)) {
+                    sums.merge(name, value, Long::sum);
+                }
+            });
+        }
         return sums;
     }
 

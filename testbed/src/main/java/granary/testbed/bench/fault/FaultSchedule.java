@@ -1,10 +1,14 @@
 package granary.testbed.bench.fault;
 
+import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.testbed.bench.measure.RunClock;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,34 +18,47 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Runs faults on time. Each fault has a thread and so has each node, so that a slow step delays no other node. */
+/** Runs faults on time. Each fault has a thread and so has each victim, so that a slow step delays no other node. */
 public final class FaultSchedule {
     private final RunClock clock;
     private final Function<Target, List<NodeId>> aim;
-    private final Function<NodeId, NodeControls> controls;
+    private final Function<Peer, Faultable> parties;
     private final Consumer<String> progress;
-    private final Map<NodeId, Victim> victims = new ConcurrentHashMap<>();
+    private final Map<Peer, Victim> victims = new ConcurrentHashMap<>();
     private final List<CompletableFuture<Optional<ExecutedFault>>> runs = new ArrayList<>();
     private final CompletableFuture<Boolean> cutShort = new CompletableFuture<>();
 
-    private record Victim(FaultedNode node, ExecutorService thread) {}
+    private record Victim(Faultable party, ExecutorService thread) {}
 
-    /** {@code aim} says which nodes a target means at the moment of asking. */
+    /** {@code aim} says which nodes a target means at the moment of asking. {@code parties} is asked once for each node or member. */
     public FaultSchedule(
             RunClock clock,
             Function<Target, List<NodeId>> aim,
-            Function<NodeId, NodeControls> controls,
+            Function<Peer, Faultable> parties,
             Consumer<String> progress) {
         this.clock = clock;
         this.aim = aim;
-        this.controls = controls;
+        this.parties = parties;
         this.progress = progress;
     }
 
     public synchronized void start(List<PlannedFault> faults) {
+        Map<PlannedFault, CompletableFuture<Void>> struck = new HashMap<>();
+        faults.forEach(fault -> struck.put(fault, new CompletableFuture<>()));
         for (PlannedFault fault : faults) {
-            Runnable untilItsEnd = () -> waitUntil(fault.endMillis());
-            runs.add(CompletableFuture.supplyAsync(() -> run(fault, untilItsEnd), Thread::startVirtualThread));
+            CompletableFuture<Void> own = Objects.requireNonNull(struck.get(fault));
+            Runnable untilItsEnd = () -> {
+                own.complete(null);
+                waitUntil(fault.endMillis());
+                // A link that recovered for a moment between two steps of a ramp would empty its queues.
+                struck.forEach((next, hasStruck) -> {
+                    if (fault.rampsInto(next)) {
+                        hasStruck.join();
+                    }
+                });
+            };
+            runs.add(CompletableFuture.supplyAsync(() -> run(fault, untilItsEnd), Thread::startVirtualThread)
+                    .whenComplete((_, _) -> own.complete(null)));
         }
     }
 
@@ -74,18 +91,20 @@ public final class FaultSchedule {
         }
         Action action = fault.action();
         List<NodeId> nodes = aim.apply(fault.target());
+        var targets = new ArrayList<Peer>(nodes);
+        fault.target().members().forEach(member -> targets.add(new ClientId(member, 0)));
         long start = clock.micros();
         long struck;
         long released;
         long end;
         try {
-            onEach(nodes, node -> node.begin(action));
+            onEach(targets, party -> party.begin(action));
             struck = clock.micros();
             progress.accept("%.1f s: %s %s".formatted(start / 1e6, action.word(), describe(fault.target(), nodes)));
             whileItLasts.run();
         } finally {
             released = clock.micros();
-            onEach(nodes, node -> node.end(action));
+            onEach(targets, party -> party.end(action));
             end = clock.micros();
         }
         progress.accept("%.1f s: end of %s %s".formatted(end / 1e6, action.word(), fault.target()));
@@ -100,19 +119,19 @@ public final class FaultSchedule {
                 .join();
     }
 
-    private void onEach(List<NodeId> nodes, Consumer<FaultedNode> step) {
-        CompletableFuture.allOf(nodes.stream()
-                        .map(node -> victims.computeIfAbsent(node, this::victim))
-                        .map(victim -> CompletableFuture.runAsync(() -> step.accept(victim.node()), victim.thread()))
+    private void onEach(List<Peer> targets, Consumer<Faultable> step) {
+        CompletableFuture.allOf(targets.stream()
+                        .map(target -> victims.computeIfAbsent(target, this::victim))
+                        .map(victim -> CompletableFuture.runAsync(() -> step.accept(victim.party()), victim.thread()))
                         .toArray(CompletableFuture<?>[]::new))
                 .join();
     }
 
-    private Victim victim(NodeId node) {
+    private Victim victim(Peer target) {
         return new Victim(
-                new FaultedNode(controls.apply(node)),
+                parties.apply(target),
                 Executors.newSingleThreadExecutor(
-                        Thread.ofPlatform().name("fault-" + node).daemon().factory()));
+                        Thread.ofPlatform().name("fault-" + target).daemon().factory()));
     }
 
     private static String describe(Target target, List<NodeId> nodes) {

@@ -8,7 +8,7 @@ import java.util.TreeSet;
  * Keeps one node in the state that its open faults add up to. It is down while any fault holds it down and paused while
  * any pauses it, and if it restarts in the middle of another fault, it goes back into that.
  */
-public final class FaultedNode {
+public final class FaultedNode implements Faultable {
     private final NodeControls controls;
     private final List<Action> open = new ArrayList<>();
 
@@ -16,6 +16,7 @@ public final class FaultedNode {
         this.controls = controls;
     }
 
+    @Override
     public void begin(Action action) {
         strike(action);
         if (action == Mishap.WIPE) {
@@ -29,7 +30,7 @@ public final class FaultedNode {
         boolean wasDown = isDown();
         boolean wasPaused = isPaused();
         open.add(action);
-        if (wasDown) {
+        if (wasDown && !(action instanceof LinkFault)) {
             return;
         }
         switch (action) {
@@ -40,13 +41,15 @@ public final class FaultedNode {
                 }
             }
             case Mishap.ISOLATE -> setSwitchesUnlessPaused();
-            case Lying _, LinkFault _ -> setSwitchesUnlessPaused();
+            case Lying _ -> setSwitchesUnlessPaused();
+            case LinkFault _ -> controls.setLink(List.copyOf(open));
         }
     }
 
+    @Override
     public void end(Action action) {
         open.remove(action);
-        if (isDown()) {
+        if (isDown() && !(action instanceof LinkFault)) {
             return;
         }
         switch (action) {
@@ -58,7 +61,8 @@ public final class FaultedNode {
                 }
             }
             case Mishap.ISOLATE -> setSwitchesUnlessPaused();
-            case Lying _, LinkFault _ -> setSwitchesUnlessPaused();
+            case Lying _ -> setSwitchesUnlessPaused();
+            case LinkFault _ -> controls.setLink(List.copyOf(open));
         }
     }
 
@@ -77,7 +81,9 @@ public final class FaultedNode {
         }
         var switches = new TreeSet<String>();
         for (Action action : open) {
-            switches.add(action instanceof Lying(var lie) ? lie.switchName() : action.word());
+            if (!(action instanceof LinkFault)) {
+                switches.add(action instanceof Lying(var lie) ? lie.switchName() : action.word());
+            }
         }
         controls.setSwitches(switches);
     }

@@ -1,5 +1,6 @@
 package granary.testbed.bench.fault;
 
+import java.util.List;
 import java.util.SortedSet;
 
 /** What can be done to one node from outside. Each call returns once it is done. */
@@ -17,4 +18,7 @@ public interface NodeControls {
     void restoreOlderDisk();
 
     void setSwitches(SortedSet<String> switches);
+
+    /** Takes all the faults that are open. It works on a node that is paused or down too. */
+    void setLink(List<Action> open);
 }

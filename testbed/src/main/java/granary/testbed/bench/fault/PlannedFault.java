@@ -1,9 +1,26 @@
 package granary.testbed.bench.fault;
 
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
 /** One line of a faults file. */
 public record PlannedFault(long atMillis, Action action, Target target, long durationMillis) {
     public long endMillis() {
         return atMillis + durationMillis;
+    }
+
+    /** The members that these faults make lie at any time. */
+    public static Set<Integer> lyingMembersAmong(List<PlannedFault> faults) {
+        return faults.stream()
+                .filter(fault -> fault.action() instanceof Lying)
+                .flatMap(fault -> fault.target().members().stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** Whether both slow links, and the next begins just as this one ends. */
+    boolean rampsInto(PlannedFault next) {
+        return action instanceof LinkFault && next.action instanceof LinkFault && next.atMillis == endMillis();
     }
 
     /** Whether it is done from inside the node, which only a node started by the testbed allows. */

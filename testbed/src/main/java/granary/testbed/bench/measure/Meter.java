@@ -3,11 +3,13 @@ package granary.testbed.bench.measure;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OperatorMessage;
 import granary.testbed.local.LocalNetwork;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,12 +105,17 @@ public final class Meter {
         long micros = clock.micros();
         List<Long> cpuMillis = all().map(gauges -> gauges.cpu().growth(CPU)).toList();
         askAll(Optional.of(clock)).join();
+        Map<Gauges, Long> diskBytes = new HashMap<>();
+        network.hosted()
+                .forEach(node -> diskBytes.put(
+                        gaugesOf(node), bytesIn(network.dataDir(node).toFile())));
         var parties = new ArrayList<Usage.Party>();
         all().forEach(gauges -> parties.add(new Usage.Party(
                 gauges.name(),
                 gauges.layer(),
                 cpuMillis.get(parties.size()),
                 gauges.maxRssBytes().get(),
+                diskBytes.getOrDefault(gauges, 0L),
                 gauges.figures().growth())));
         return new Usage(
                 micros / 1e6, parties, List.copyOf(timeline), height.get() - firstHeight, view.get() - firstView);
@@ -182,6 +189,14 @@ public final class Meter {
 
     private Gauges gaugesOf(NodeId node) {
         return Objects.requireNonNull(nodes.get(node));
+    }
+
+    /** A running node deletes files meanwhile, and those count as empty. */
+    private static long bytesIn(File path) {
+        File[] entries = path.listFiles();
+        return entries == null
+                ? path.length()
+                : Stream.of(entries).mapToLong(Meter::bytesIn).sum();
     }
 
     private static long ownMaxRssBytes() {

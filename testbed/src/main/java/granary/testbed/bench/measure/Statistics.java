@@ -4,6 +4,7 @@ import granary.testbed.local.NetworkPlan;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
@@ -20,6 +21,7 @@ public final class Statistics {
 
     private final TransferLog log;
     private final long loadMicros;
+    private final Set<Integer> liars;
     private final long[] sortedDue;
     private final long[] sortedSaved;
     private final SortedMap<String, Integer> outcomes = new TreeMap<>();
@@ -30,8 +32,9 @@ public final class Statistics {
     /** One step of the timeline: the rates within it, and the latencies of what fell due in it. */
     public record Step(double seconds, double offeredPerSecond, double savedPerSecond, Latencies latencies) {}
 
-    /** The load was meant to last for {@code loadMicros}. */
-    public Statistics(TransferLog log, long loadMicros) {
+    /** The load was meant to last for {@code loadMicros}. The transfers of the members that lie are counted, but not their waits. */
+    public Statistics(TransferLog log, long loadMicros, Set<Integer> liars) {
+        this.liars = liars;
         this.log = log;
         this.loadMicros = loadMicros;
         sortedDue = sorted(rows().filter(row -> !log.isInvalid(row)), log::dueMicros);
@@ -99,10 +102,12 @@ public final class Statistics {
      * something is waiting from the moment that the k+1st transfer falls due.
      */
     public double longestGapMillis(long endMicros) {
+        long[] due = sorted(rows().filter(this::hasWait), log::dueMicros);
+        long[] saved = sorted(rows().filter(this::hasWait).filter(log::isSaved), log::savedMicros);
         long longest = 0;
-        for (int k = 0; k <= saved() && k < sortedDue.length; k++) {
-            long waitingSince = k == 0 ? sortedDue[k] : Math.max(sortedDue[k], sortedSaved[k - 1]);
-            longest = Math.max(longest, (k < saved() ? sortedSaved[k] : endMicros) - waitingSince);
+        for (int k = 0; k <= saved.length && k < due.length; k++) {
+            long waitingSince = k == 0 ? due[k] : Math.max(due[k], saved[k - 1]);
+            longest = Math.max(longest, (k < saved.length ? saved[k] : endMicros) - waitingSince);
         }
         return longest / 1000.0;
     }
@@ -114,28 +119,35 @@ public final class Statistics {
         long stepMicros = stepSeconds * SECOND_MICROS;
         int steps = (int) (last / stepMicros) + 1;
         List<Latencies> latencies = grouped(steps, row -> (int) (log.dueMicros(row) / stepMicros));
+        int[] offers = new int[steps];
+        Arrays.stream(sortedDue).forEach(at -> offers[(int) (at / stepMicros)]++);
         int[] saves = new int[steps];
         Arrays.stream(sortedSaved).forEach(at -> saves[(int) (at / stepMicros)]++);
         return IntStream.range(0, steps)
                 .mapToObj(step -> new Step(
                         (step + 0.5) * stepSeconds,
-                        (double) latencies.get(step).count() / stepSeconds,
+                        (double) offers[step] / stepSeconds,
                         (double) saves[step] / stepSeconds,
                         latencies.get(step)))
                 .toList();
     }
 
     /** A row that the client would not send has no latency. */
+    private boolean hasWait(int row) {
+        return !log.isInvalid(row) && !liars.contains(log.load().member(row));
+    }
+
     private List<Latencies> grouped(int groups, IntUnaryOperator groupOf) {
         return Latencies.byGroup(
                 log.rows(),
                 groups,
-                row -> log.isInvalid(row) ? Latencies.NO_GROUP : groupOf.applyAsInt(row),
+                row -> hasWait(row) ? groupOf.applyAsInt(row) : Latencies.NO_GROUP,
                 log::latencyMicros);
     }
 
     private LongStream waitsToSend() {
-        return rows().filter(row -> log.sentMicros(row) != TransferLog.NEVER)
+        return rows().filter(row -> log.sentMicros(row) != TransferLog.NEVER
+                        && !liars.contains(log.load().member(row)))
                 .mapToLong(row -> log.sentMicros(row) - log.dueMicros(row));
     }
 

@@ -19,8 +19,17 @@ public record Usage(double seconds, List<Party> parties, List<Moment> timeline, 
     public static final String CLIENT = "client";
     public static final List<String> LAYERS = List.of("ordering", "storage", "execution", CLIENT);
 
+    /** The counter in which a node or a client adds up the sizes of its batches, before coding. */
+    public static final String DISPERSED_BYTES = "dispersed_bytes";
+
     /** One node, or the process of all clients. Its figures are how much each grew. */
-    public record Party(String name, String layer, long cpuMillis, long maxRssBytes, SortedMap<String, Long> figures) {
+    public record Party(
+            String name,
+            String layer,
+            long cpuMillis,
+            long maxRssBytes,
+            long diskBytes,
+            SortedMap<String, Long> figures) {
         public long sentBytes() {
             return figures.getOrDefault("sent_bytes", 0L);
         }
@@ -39,7 +48,8 @@ public record Usage(double seconds, List<Party> parties, List<Moment> timeline, 
         parties.removeIf(party -> party.layer().equals(CLIENT));
         for (int machine = 0; machine < machines.size(); machine++) {
             Party own = machines.get(machine).partiesOf(CLIENT).getFirst();
-            parties.add(new Party(CLIENT + ":" + machine, CLIENT, own.cpuMillis(), own.maxRssBytes(), own.figures()));
+            parties.add(
+                    new Party(CLIENT + ":" + machine, CLIENT, own.cpuMillis(), own.maxRssBytes(), 0, own.figures()));
         }
         List<Moment> timeline = first.timeline().stream()
                 .map(moment -> joined(

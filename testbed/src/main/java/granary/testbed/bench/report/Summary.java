@@ -1,6 +1,8 @@
 package granary.testbed.bench.report;
 
+import granary.testbed.bench.fault.ExecutedFault;
 import granary.testbed.bench.fault.Lying;
+import granary.testbed.bench.fault.PlannedFault;
 import granary.testbed.bench.measure.Latencies;
 import granary.testbed.bench.measure.ReadRecord;
 import granary.testbed.bench.measure.Statistics;
@@ -9,6 +11,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
@@ -45,10 +48,14 @@ public final class Summary {
         this.notJudged = List.copyOf(notJudged);
         RunRecord.Measured measured = run.measured();
         usage = measured.usage();
-        statistics = new Statistics(measured.transfers(), measured.loadMicros());
+        Set<Integer> liars = PlannedFault.lyingMembersAmong(
+                run.end().faults().stream().map(ExecutedFault::planned).toList());
+        statistics = new Statistics(measured.transfers(), measured.loadMicros(), liars);
         latencies = statistics.latencies();
-        readLatencies = Latencies.of(
-                measured.reads().stream().mapToLong(ReadRecord::latencyMicros).toArray());
+        readLatencies = Latencies.of(measured.reads().stream()
+                .filter(read -> !liars.contains(read.member()))
+                .mapToLong(ReadRecord::latencyMicros)
+                .toArray());
         waitToSend = statistics.waitToSend();
         worst = statistics.worst();
         byMember = statistics.byMember();
@@ -207,6 +214,11 @@ public final class Summary {
         decimalsByLayer(json.putObject("cpu_seconds"), this::cpuSeconds);
         byLayer(json.putObject("sent_bytes"), layer -> usage.total(layer, Usage.Party::sentBytes));
         byLayer(json.putObject("max_rss_bytes"), layer -> usage.largest(layer, Usage.Party::maxRssBytes));
+        json.put("transaction_bytes", ByteTotals.ofTransactions(run.measured().transfers(), run.transactionBytes()))
+                .put(
+                        "dispersed_bytes",
+                        ByteTotals.dispersed(run.end().usage(), run.end().faults()));
+        byLayer(json.putObject("disk_bytes"), layer -> run.end().usage().total(layer, Usage.Party::diskBytes));
         json.put("violations", violations.size());
         violations.forEach(json.putArray("violation_details")::add);
         notJudged.forEach(json.putArray("not_judged")::add);
@@ -220,7 +232,7 @@ public final class Summary {
                 .put("wait_to_send_p99_ms", number(waitToSend.p99Millis()))
                 .put("worst_member", worst.member())
                 .put("worst_from_second", worst.fromSeconds())
-                .put("reads", readLatencies.count())
+                .put("reads", run.measured().reads().size())
                 .put(
                         "reads_unanswered",
                         run.measured().reads().stream()

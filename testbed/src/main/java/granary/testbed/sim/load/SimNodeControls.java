@@ -1,5 +1,7 @@
 package granary.testbed.sim.load;
 
+import granary.testbed.bench.fault.Action;
+import java.util.List;
 import granary.testbed.bench.fault.NodeControls;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNode;
@@ -69,6 +71,11 @@ final class SimNodeControls implements NodeControls {
     @Override
     public void restoreOlderDisk() {
         node.replaceDisk(olderDisk);
+    }
+
+    @Override
+    public void setLink(List<Action> open) {
+        throw new IllegalStateException("a simulated link belongs to a host, so SimFaults slows it");
     }
 
     @Override

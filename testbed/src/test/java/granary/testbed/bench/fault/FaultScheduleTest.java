@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.protocol.genesis.NodeId;
 import granary.testbed.bench.measure.RunClock;
 import granary.testbed.liar.Lie;
+import granary.testbed.link.LinkConditions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -67,8 +69,7 @@ class FaultScheduleTest {
     void finishingEndsOpenFaultsAndDropsThoseToCome() throws InterruptedException {
         var open = new PlannedFault(20, Mishap.KILL, new Target.Leader(), HOUR_MILLIS);
         var toCome = new PlannedFault(HOUR_MILLIS, Mishap.PAUSE, new Target.Leader(), 1);
-        var schedule = new FaultSchedule(
-                RunClock.startingNow(), _ -> List.of(NodeId.ordering(2)), _ -> new Recorder(), _ -> {});
+        var schedule = new FaultSchedule(RunClock.startingNow(), _ -> List.of(NodeId.ordering(2)), _ -> node, _ -> {});
 
         schedule.start(List.of(open, toCome));
         assertThat(done.take()).isEqualTo("kill");
@@ -78,6 +79,43 @@ class FaultScheduleTest {
             assertThat(fault.startMicros()).isBetween(20_000L, fault.endMicros());
         });
         assertThat(steps()).containsExactly("start", "switches []");
+    }
+
+    @Test
+    void aLinkIsSlowedEvenWhileItsNodeIsDownAndIsNoSwitch() {
+        node.begin(Mishap.KILL);
+        node.begin(new LinkFault.Delay(30));
+        node.begin(new LinkFault.Delay(10));
+        node.begin(new LinkFault.RateLimit(50));
+        node.end(new LinkFault.Delay(30));
+        node.end(Mishap.KILL);
+
+        assertThat(steps())
+                .containsExactly(
+                        "kill",
+                        "50 ms, 200 Mbit/s",
+                        "50 ms, 200 Mbit/s",
+                        "50 ms, 50 Mbit/s",
+                        "30 ms, 50 Mbit/s",
+                        "start",
+                        "switches []");
+    }
+
+    @Test
+    void aLinkNeverRecoversBetweenTheStepsOfARamp() throws InterruptedException {
+        var target = new Target.Range(Role.STORAGE, 0, 0);
+        var schedule = new FaultSchedule(RunClock.startingNow(), _ -> List.of(NodeId.storage(0)), _ -> node, _ -> {});
+
+        schedule.start(IntStream.range(0, 20)
+                .mapToObj(step -> new PlannedFault(
+                        5L * step, new LinkFault.RateLimit(100 - step), target, step < 19 ? 5 : HOUR_MILLIS))
+                .toList());
+
+        for (int change = 0; change < 20 + 19; change++) {
+            assertThat(done.take()).isNotEqualTo("20 ms, 200 Mbit/s");
+        }
+        schedule.finish();
+        assertThat(steps()).containsExactly("20 ms, 200 Mbit/s");
     }
 
     private List<String> steps() {
@@ -115,6 +153,12 @@ class FaultScheduleTest {
         @Override
         public void restoreOlderDisk() {
             done.add("restore");
+        }
+
+        @Override
+        public void setLink(List<Action> open) {
+            LinkConditions link = LinkFault.applied(open, LinkConditions.parse("40:200"));
+            done.add(link.delayMicros() / 1000 + " ms, " + link.megabits() + " Mbit/s");
         }
 
         @Override

@@ -8,6 +8,7 @@ import granary.testbed.bench.load.Load;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -97,18 +98,37 @@ class StatisticsTest {
         assertThat(tally.growth("bytes")).isEqualTo(30 + 2005);
     }
 
+    @Test
+    void aLyingMembersTransfersAreCountedButNotItsWaits() {
+        row(0, 7, 100);
+        row(10, 44, 9000);
+        row(20, 44, NEVER);
+
+        Statistics statistics = statistics(Set.of(44));
+
+        assertThat(statistics.worst()).isEqualTo(new Statistics.Worst(7, 0, 100));
+        assertThat(statistics.latencies().maxMillis()).isEqualTo(100);
+        assertThat(statistics.longestGapMillis(20_000_000)).isEqualTo(100);
+        assertThat(statistics.saved()).isEqualTo(2);
+        assertThat(statistics.unanswered()).isEqualTo(1);
+    }
+
     private void row(long dueMillis, long payer, long savedAtMillis) {
         load.add(dueMillis * 1000, new Transfer(payer, 2, 1));
         savedMillis.add(savedAtMillis);
     }
 
     private Statistics statistics() {
+        return statistics(Set.of());
+    }
+
+    private Statistics statistics(Set<Integer> liars) {
         var log = new TransferLog(load);
         for (int row = 0; row < load.rows(); row++) {
             if (savedMillis.get(row) != NEVER) {
                 log.saved(row, savedMillis.get(row) * 1000, Outcome.SETTLED, 1, row);
             }
         }
-        return new Statistics(log, load.lastMicros());
+        return new Statistics(log, load.lastMicros(), liars);
     }
 }
