@@ -81,7 +81,6 @@ public final class JvmOptions {
     public List<String> onSharedMachine(Layer layer, int accounts) {
         var flags = new ArrayList<>(sharedMemoryFlags(layer, accounts));
         flags.add("-XX:CICompilerCount=2");
-        flags.add("-D" + GivingWay.SHARED_MACHINE + "=true");
         if (layer != Layer.EXECUTION) {
             flags.addAll(FRUGAL_COMPILER_FLAGS);
             flags.add("-XX:CompilerDirectivesFile=" + compilerDirectives);

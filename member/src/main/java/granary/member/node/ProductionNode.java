@@ -28,7 +28,6 @@ public final class ProductionNode {
 
     /** Takes the configuration file. */
     public static void main(String[] args) throws InterruptedException {
-        GivingWay.whileCold();
         try {
             run(NodeConfig.read(Path.of(args[0])));
         } catch (SetupException | MalformedException e) {

@@ -1,7 +1,6 @@
 package granary.testbed.local;
 
 import granary.execution.index.Indexing;
-import granary.member.node.GivingWay;
 import granary.member.node.ProductionNode;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.port.Disk;
@@ -26,7 +25,6 @@ public final class TestbedNode {
 
     /** Takes the genesis file, the key file, the data folder, and what to do about the index. */
     public static void main(String[] args) throws InterruptedException {
-        GivingWay.whileCold();
         var files = new NodeFiles(Path.of(args[0]), Path.of(args[1]), Path.of(args[2]));
         try {
             Identity identity = files.identity();
