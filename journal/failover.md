@@ -88,6 +88,7 @@ ledger got 11, and every stage took five times as long. The dead had done less h
 
 This works only where the process may raise its priority again, which takes `CAP_SYS_NICE`, and only among nodes of one session or
 control group. **Elsewhere a mass restart on one machine still misses the target.** Nodes with machines of their own do not need it.
+It has [since been removed](emulated-links.md#no-privilege).
 
 ## A second attack on the lies
 
