@@ -1,11 +1,11 @@
 package granary.testbed.sim.load;
 
 import granary.testbed.bench.fault.Action;
-import java.util.List;
 import granary.testbed.bench.fault.NodeControls;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.ledger.Conspiracy;
+import java.util.List;
 import java.util.SortedSet;
 
 /** Does to a simulated node what the benchmark does to a process. A node that is started listens some seconds later. */
