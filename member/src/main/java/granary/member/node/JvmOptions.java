@@ -80,7 +80,6 @@ public final class JvmOptions {
     public List<String> onSharedMachine(Layer layer, Genesis genesis) {
         var flags = new ArrayList<>(sharedMemoryFlags(layer, genesis));
         flags.add("-XX:CICompilerCount=2");
-        flags.add("-D" + GivingWay.SHARED_MACHINE + "=true");
         if (layer != Layer.EXECUTION) {
             flags.addAll(FRUGAL_COMPILER_FLAGS);
             flags.add("-XX:CompilerDirectivesFile=" + compilerDirectives);

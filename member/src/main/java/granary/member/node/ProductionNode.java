@@ -16,6 +16,7 @@ import granary.protocol.port.NodeMachine;
 import granary.runtime.NodeFiles;
 import granary.runtime.NodeProcess;
 import granary.runtime.SetupException;
+import granary.runtime.link.ConnectionHook;
 import granary.storage.StorageNode;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -29,7 +30,6 @@ public final class ProductionNode {
 
     /** Takes the configuration file. */
     public static void main(String[] args) throws InterruptedException {
-        GivingWay.whileCold();
         try {
             run(NodeConfig.read(Path.of(args[0])));
         } catch (SetupException | MalformedException e) {
@@ -50,7 +50,12 @@ public final class ProductionNode {
         InetSocketAddress metrics =
                 config.metrics().map(Address::resolve).orElseGet(() -> NodeProcess.usualOperatorAddress(identity));
         NodeProcess.run(
-                identity, files.dataDir(), listen.resolve(), metrics, machine(identity, files, config.indexing()));
+                identity,
+                files.dataDir(),
+                listen.resolve(),
+                metrics,
+                ConnectionHook.NONE,
+                machine(identity, files, config.indexing()));
     }
 
     public static BiFunction<Host, Disk, NodeMachine> machine(Identity identity, NodeFiles files, Indexing indexing) {

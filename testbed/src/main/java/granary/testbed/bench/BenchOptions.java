@@ -4,6 +4,7 @@ import granary.member.ceremony.NetworkTerms;
 import granary.protocol.transaction.Transaction;
 import granary.runtime.SetupException;
 import granary.testbed.bench.load.LoadShape;
+import granary.testbed.link.LinkConditions;
 import granary.testbed.local.NetworkPlan;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.function.UnaryOperator;
 /**
  * What to run.
  *
+ * @param links of every node and every member; empty for plain loopback
  * @param warmUpSeconds empty to choose by the network's size
  * @param tradesPerSecond of the side load, or 0 for none
  * @param patience how long to wait for one more outcome, once the load and the faults are over
@@ -23,6 +25,7 @@ public record BenchOptions(
         Wishes network,
         Source source,
         Optional<Path> faults,
+        Optional<LinkConditions> links,
         Optional<Double> warmUpSeconds,
         double readsPerSecond,
         double tradesPerSecond,

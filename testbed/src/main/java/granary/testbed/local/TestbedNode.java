@@ -1,7 +1,6 @@
 package granary.testbed.local;
 
 import granary.execution.index.Indexing;
-import granary.member.node.GivingWay;
 import granary.member.node.ProductionNode;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.port.Disk;
@@ -14,6 +13,7 @@ import granary.runtime.SetupException;
 import granary.testbed.liar.PlotFile;
 import granary.testbed.liar.Turncoat;
 import granary.testbed.liar.Vigour;
+import granary.testbed.link.LinkFile;
 import java.nio.file.Path;
 import java.util.function.BiFunction;
 
@@ -25,11 +25,14 @@ public final class TestbedNode {
 
     /** Takes the genesis file, the key file, the data folder, and what to do about the index. */
     public static void main(String[] args) throws InterruptedException {
-        GivingWay.whileCold();
         var files = new NodeFiles(Path.of(args[0]), Path.of(args[1]), Path.of(args[2]));
         try {
             Identity identity = files.identity();
-            NodeProcess.run(identity, files.dataDir(), machine(identity, files, Indexing.parse(args[3])));
+            NodeProcess.run(
+                    identity,
+                    files.dataDir(),
+                    LinkFile.hookFor(files.dataDir()),
+                    machine(identity, files, Indexing.parse(args[3])));
         } catch (SetupException | MalformedException e) {
             System.err.println("granary: " + e.getMessage());
             System.exit(CANNOT_START);
