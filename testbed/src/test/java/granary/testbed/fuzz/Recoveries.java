@@ -2,7 +2,7 @@ package granary.testbed.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.BatchHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.Layer;
 import granary.protocol.message.ChainMessage.BlocksRequest;
@@ -153,12 +153,12 @@ final class Recoveries {
         client.send(node.id(), new BlocksRequest(1));
         client.send(node.id(), new RootsRequest(1, 0));
         for (long height = 1; height <= ledger.checkers().chain().tip().height(); height++) {
-            for (AvailabilityCertificate certificate :
-                    ledger.checkers().chain().block(height).certificates()) {
+            for (BatchHeader batch :
+                    ledger.checkers().chain().block(height).batches()) {
                 client.send(
                         node.id(),
                         new PieceRequest(
-                                certificate.batch(), certificate.header().expiryMillis()));
+                                batch.id(), batch.expiryMillis()));
             }
         }
         client.send(node.id(), new Watch(List.of(old.key())));

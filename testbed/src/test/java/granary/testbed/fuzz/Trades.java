@@ -3,8 +3,10 @@ package granary.testbed.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.execution.ledger.Ledger;
+import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Reservations;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Reader;
@@ -109,7 +111,7 @@ final class Trades {
     private static void runBlock(Ledger ledger, long afterMillis, List<Transaction> transactions) {
         BlockHeader parent = ledger.head().header();
         ledger.apply(
-                Block.after(parent, parent.view() + 1, parent.timeMillis() + afterMillis, List.of())
+                Block.after(parent, parent.view() + 1, parent.timeMillis() + afterMillis, AvailabilityCertificate.EMPTY, Reservations.FULL)
                         .header(),
                 transactions);
 

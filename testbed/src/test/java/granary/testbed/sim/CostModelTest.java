@@ -2,11 +2,14 @@ package granary.testbed.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.batch.Piece;
 import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerklePath;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
-import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
 import granary.testbed.sim.cost.Costs;
@@ -147,7 +150,7 @@ class CostModelTest {
         }
 
         void send(int from, int to, long number, int bytes) {
-            var message = new Submit(number, List.of(Bytes.wrap(new byte[bytes])));
+            var message = new Pieces(new Hash(number, 0, 0, 0), List.of(new Piece(0, Bytes.wrap(new byte[bytes]), MerklePath.EMPTY)));
             node(from).run(() -> host(from).network().send(NodeId.storage(to), message));
         }
 
@@ -172,7 +175,7 @@ class CostModelTest {
 
         @Override
         public void receive(Peer sender, Message message) {
-            arrived(((Submit) message).request());
+            arrived(((Pieces) message).batch().word0());
         }
     }
 }

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
 import granary.runtime.SetupException;
 import granary.testbed.liar.Lie;
+import granary.testbed.liar.Tactic;
+import granary.testbed.liar.Variant;
 import granary.testbed.local.NetworkPlan;
 import granary.testbed.sim.Size;
 import granary.testbed.sim.TestGenesis;
@@ -56,12 +59,22 @@ class FaultFileTest {
     }
 
     @Test
-    void dispersersAreStruckTogetherWithThoseThatClientsWouldTurnTo() throws IOException {
+    void theDispersersInUseAreStruckFirstAndThenOtherHolders() throws IOException {
         Genesis genesis = new TestGenesis(Size.FULL).genesis();
 
         assertThat(read("0,kill,disperser:0-18,5").getFirst().target().candidates(genesis))
-                .containsAll(genesis.disperserRanking().subList(0, 4))
-                .containsAll(genesis.fallBackDispersers().subList(0, 15));
+                .startsWith(genesis.dispersers().toArray(NodeId[]::new))
+                .doesNotHaveDuplicates()
+                .hasSize(19);
+    }
+
+    @Test
+    void aLieMayNameOneOfItsVariantsAndAPercentage() throws IOException {
+        Action action = read("0,lie:stall/hide@70,ordering:1,5").getFirst().action();
+
+        assertThat(action).isEqualTo(new Lying(Tactic.usual(Lie.STALL).with(Variant.HIDE).at(70)));
+        assertThat(action.word()).isEqualTo("lie:stall/hide@70");
+        assertThatThrownBy(() -> read("0,lie:stall/scatter,ordering:1,5")).hasMessageContaining("action");
     }
 
     @ParameterizedTest

@@ -9,18 +9,18 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Segment;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Hash;
-import granary.protocol.crypto.Signatures;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.message.ChainMessage.TipRequest;
-import granary.protocol.message.StorageMessage.Available;
+import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.testbed.sim.Puppet;
 import granary.testbed.sim.SimClient;
 import granary.testbed.sim.SimNode;
@@ -59,13 +59,13 @@ class OrderingTakenOverTest {
                 executors.get(3),
                 rightClient);
         world.links().partition(left, right);
-        // Storage follows the left. Each side is shown only the certificates that suit the attacker.
+        // Storage follows the left. Each side is shown only the acknowledgements that suit the attacker.
         world.links()
                 .drop(envelope -> right.contains(envelope.from())
                         && envelope.from().isIn(Layer.ORDERING)
                         && envelope.to().isIn(Layer.STORAGE));
         var toRight =
-                world.links().drop(envelope -> envelope.carries(Available.class) && right.contains(envelope.to()));
+                world.links().drop(envelope -> envelope.carries(Acknowledged.class) && right.contains(envelope.to()));
         world.runFor(3000);
 
         Answer first = ledger.submit(leftClient, ledger.transfer(0, 1, TestGenesis.OPENING_BALANCE));
@@ -80,12 +80,12 @@ class OrderingTakenOverTest {
     void notEvenAllOfItCanMakeExecutorsWaitForABatchThatNobodyHolds() {
         var ledger = new Takeover(Size.SMALL, Layer.ORDERING, 4);
         long nowMillis = ledger.world.wallMillis() + 1;
-        var phantom = new BatchHeader(0, 500, Hash.ZERO, nowMillis, nowMillis + 1000);
+        var phantom = new BatchHeader(NodeId.storage(0), 500, 1, Hash.ZERO, nowMillis, nowMillis + 1000);
         var unsigned = new SignedHeader(
                 phantom, ledger.keys.identity(NodeId.ordering(0)).sign(SignedHeader.cut(phantom.id())));
 
         finalizeFirstBlock(
-                ledger, nowMillis, List.of(new AvailabilityCertificate(unsigned, new Signatures(List.of()))));
+                ledger, nowMillis, new AvailabilityCertificate(List.of(unsigned), List.of(), List.of()));
 
         ledger.world.runUntil(
                 () -> ledger.honestNodes(Layer.EXECUTION).stream().allMatch(executor -> executor.height() == 1),
@@ -98,13 +98,13 @@ class OrderingTakenOverTest {
     void aQuorumCanPushLedgerTimeAheadAndEveryTransferThenExpires() {
         var ledger = new Takeover(Size.SMALL, Layer.ORDERING, 4);
 
-        finalizeFirstBlock(ledger, ledger.world.wallMillis() + 86_400_000, List.of());
+        finalizeFirstBlock(ledger, ledger.world.wallMillis() + 86_400_000, AvailabilityCertificate.EMPTY);
 
         assertThat(ledger.submit(ledger.client(0), ledger.transfer(0, 1, 5))).isInstanceOf(Answer.Expired.class);
     }
 
-    private static void finalizeFirstBlock(Takeover ledger, long timeMillis, List<AvailabilityCertificate> named) {
-        Block block = Block.after(BlockHeader.first(ledger.keys.genesis()), 1, timeMillis, named);
+    private static void finalizeFirstBlock(Takeover ledger, long timeMillis, AvailabilityCertificate named) {
+        Block block = Block.after(BlockHeader.first(ledger.keys.genesis()), 1, timeMillis, named, Reservations.FULL);
         Vote vote = Vote.toFinalize(1, block.digest());
         var finalization = new VoteCertificate(vote, ledger.keys.quorum(Layer.ORDERING, vote));
         var blocks = new Blocks(new Segment(List.of(block), List.of(), finalization));

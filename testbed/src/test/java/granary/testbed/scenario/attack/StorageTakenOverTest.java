@@ -5,25 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.client.Answer;
 import granary.protocol.batch.BatchBytes;
 import granary.protocol.batch.BatchCode;
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Signature;
-import granary.protocol.crypto.Signatures;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.message.StorageMessage.Available;
+import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.Store;
-import granary.protocol.message.StorageMessage.Stored;
 import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Transaction;
 import granary.testbed.sim.Puppet;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.Size;
 import java.util.List;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** More than a third of storage is faulty, and the other two layers are honest. SECURITY.md makes these claims. */
@@ -90,24 +87,19 @@ class StorageTakenOverTest {
     private static void order(Takeover ledger, BatchCode.Coded batch, List<SimNode> honestHolders) {
         Puppet disperser = ledger.puppets.getFirst();
         long nowMillis = ledger.world.wallMillis();
-        var header = new BatchHeader(0, batch.batch().length(), batch.root(), nowMillis, nowMillis + 4000);
+        var header = new BatchHeader(NodeId.storage(0), batch.batch().length(), 1, batch.root(), nowMillis, nowMillis + 4000);
         var signed =
                 new SignedHeader(header, ledger.keys.identity(NodeId.storage(0)).sign(SignedHeader.cut(header.id())));
-        var promises = new TreeMap<Integer, Signature>();
         for (int index = 0; index < ledger.puppets.size(); index++) {
-            promises.put(
-                    index, ledger.keys.identity(NodeId.storage(index)).sign(AvailabilityCertificate.held(header.id())));
+            Signature promise = ledger.keys.identity(NodeId.storage(index)).sign(Acknowledgement.held(List.of(header.id())));
+            ledger.puppets.get(index).sendToAll(
+                    ledger.keys.genesis().ordering().nodes(),
+                    new Acknowledged(new Acknowledgement(List.of(signed), index, promise)));
         }
-        disperser.on(Stored.class, (holder, stored) -> promises.put(((NodeId) holder).index(), stored.signature()));
         for (SimNode holder : honestHolders) {
             int piece =
                     ledger.keys.verifier().batches().code().pieceOf(holder.id().index(), header.id());
             disperser.send(holder.id(), new Store(signed, batch.pieces().get(piece)));
         }
-        ledger.world.runUntil(
-                () -> promises.size() >= ledger.keys.genesis().storage().quorum(), 1000);
-        disperser.sendToAll(
-                ledger.keys.genesis().ordering().nodes(),
-                new Available(new AvailabilityCertificate(signed, Signatures.of(promises))));
     }
 }

@@ -3,13 +3,17 @@ package granary.testbed.scenario.liar;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.Answer;
+import granary.protocol.certificate.BatchHeader;
 import granary.protocol.codec.Reader;
 import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
 import granary.testbed.liar.Lie;
+import granary.testbed.liar.Tactic;
 import granary.testbed.sim.Links;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.Size;
@@ -18,15 +22,21 @@ import granary.testbed.sim.ledger.Simulation;
 import granary.testbed.sim.ledger.Trading;
 import granary.testbed.sim.ledger.Workload;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each lie, told by as many nodes as its layer can bear. */
 class EveryLieTest {
     private static final Size MIDDLING = new Size(10, 12, 7);
+
+    /** No honest node keeps an opinion of these. {@link LawfulLiesTest} finds their marks in the chain instead. */
+    private static final Set<Lie> BREAK_NO_RULE = Set.of(Lie.CENSOR, Lie.SLOW_LEADER, Lie.HOARD);
 
     @ParameterizedTest
     @EnumSource(
@@ -42,7 +52,7 @@ class EveryLieTest {
         siege.world().runFor(3000);
         siege.runUntil(
                 lie + " to be told and caught",
-                () -> siege.liars().told(lie) > 0 && siege.liars().caught(lie) > caughtBefore);
+                () -> siege.liars().told(lie) > 0 && (BREAK_NO_RULE.contains(lie) || siege.liars().caught(lie) > caughtBefore));
         members.finish();
         siege.everyMemberPays();
 
@@ -74,8 +84,8 @@ class EveryLieTest {
         long mebibyteEach = (long) siege.atFullStrength(Lie.FLOOD).size() << 20;
         var junkBytes = new AtomicLong();
         siege.overhear(message -> {
-            if (message instanceof Pieces(var batch, var pieces) && batch.word3() == 0) {
-                junkBytes.addAndGet(pieces.getFirst().data().length());
+            if (message instanceof Forwarded(var stores) && stores.getFirst().signedHeader().header().length() == BatchHeader.MAX_LENGTH) {
+                junkBytes.addAndGet(stores.getFirst().piece().data().length());
             }
         });
 
@@ -124,10 +134,10 @@ class EveryLieTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"WITHHOLD", "DISPERSER_WITHHOLD", "BAD_ENCODING", "FLOOD"})
-    void isToldByANodeThatNoClientPrefers(Lie lie) {
+    @EnumSource(names = {"WITHHOLD", "DISPERSER_WITHHOLD", "BAD_ENCODING", "FLOOD", "HOARD"})
+    void isToldByANodeThatHasNoLane(Lie lie) {
         var siege = Siege.of(2, MIDDLING);
-        siege.liars().begin(lie, siege.ledger().disperser(MIDDLING.storage() - 1));
+        siege.liars().begin(lie, siege.ledger().storage().getLast());
 
         new Workload(siege.ledger()).start(100);
 
@@ -173,6 +183,39 @@ class EveryLieTest {
         }
     }
 
+    static Stream<Tactic> variants() {
+        return Stream.of(Lie.values()).flatMap(lie -> lie.variants().stream().map(Tactic.usual(lie)::with));
+    }
+
+    @ParameterizedTest
+    @MethodSource("variants")
+    void eachVariantIsToldWhileTransfersSettle(Tactic tactic) {
+        var siege = Siege.of(9, Size.SMALL);
+        siege.mostOf(tactic.lie().layer()).forEach(node -> siege.liars().begin(tactic, node));
+        if (Lie.OF_MEMBERS.contains(tactic.lie())) {
+            siege.liars().begin(tactic, new MemberId(1));
+        }
+
+        Workload members = new Workload(siege.ledger()).start(100);
+        siege.world().runFor(1500);
+        siege.runUntil(tactic + " to be told", () -> siege.liars().told(tactic.lie()) > 0);
+        members.finish();
+
+        siege.everyMemberPays();
+    }
+
+    @Test
+    void aMemberIsConvictedOfItsVoidBatchesAndStillPaysThroughItsDisperser() {
+        var siege = Siege.of(10, Size.SMALL);
+        var liar = new MemberId(2);
+        siege.liars().begin(Tactic.usual(Lie.BAD_ENCODING), liar);
+
+        siege.runUntil("evidence", () -> !siege.evidenceOfHonestNodes().isEmpty());
+        siege.everyMemberPays();
+
+        assertThat(siege.evidenceOfHonestNodes()).map(Evidence::accused).containsOnly(liar);
+    }
+
     @Test
     void everyKindOfBadBatchIsCertifiedAndVoid() {
         var siege = Siege.of(5, Size.SMALL);
@@ -182,7 +225,7 @@ class EveryLieTest {
         siege.runUntil("ten void batches", () -> executor.monitor().figure("void_batches") >= 10);
 
         assertThat(executor.monitor().figure("results")).isZero();
-        for (Fault fault : List.of(Fault.BAD_CODING, Fault.BAD_SIGNATURE, Fault.MALFORMED)) {
+        for (Fault fault : List.of(Fault.BAD_CODING, Fault.BAD_SIGNATURE, Fault.MALFORMED, Fault.FALSE_WORK)) {
             assertThat(executor.monitor().hasBlamed(liar, fault))
                     .as("%s", fault)
                     .isTrue();

@@ -11,8 +11,6 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ClientMessage.Accounts;
-import granary.protocol.message.ClientMessage.Busy;
-import granary.protocol.message.ClientMessage.Dispersed;
 import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.ClientMessage.Read;
 import granary.protocol.message.ClientMessage.Submit;
@@ -72,8 +70,7 @@ class RudeClientTest {
         world.observe(new Observer() {
             @Override
             public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
-                if (!(message instanceof Busy || message instanceof Dispersed)
-                        && to.stream()
+                if (to.stream()
                                 .anyMatch(peer -> peer instanceof ClientId client && client.member() == RUDE_MEMBER)) {
                     answers.add(message);
                 }
@@ -104,7 +101,7 @@ class RudeClientTest {
                         () -> ledger.transfer(RUDE_MEMBER, 0, 1).bytes())
                 .limit(20)
                 .toList();
-        rude.sendToAll(world.genesis().storage().nodes(), new Submit(request++, transfers));
+        rude.sendToAll(world.genesis().storage().nodes(), new Submit(transfers));
         rude.sendToAll(world.genesis().ordering().nodes(), new BlocksRequest(1));
         rude.sendToAll(world.genesis().nodes(), new EvidenceRequest(request++, 0));
         List<TransactionKey> neverSent = Stream.generate(() -> new TransactionKey(

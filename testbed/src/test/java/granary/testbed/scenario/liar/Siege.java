@@ -7,6 +7,7 @@ import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
+import granary.testbed.bench.fault.Role;
 import granary.testbed.liar.Lie;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimNode;
@@ -20,7 +21,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** A whole ledger whose nodes can all be made to lie while they run. The simulator's checkers watch throughout. */
 record Siege(Simulation ledger, Conspiracy liars) {
@@ -35,11 +35,11 @@ record Siege(Simulation ledger, Conspiracy liars) {
         return ledger.world();
     }
 
-    /** As many nodes as the layer can bear. Storage nodes are taken from the top of the clients' ranking. */
+    /** As many nodes as the layer can bear. Of storage, the dispersers come first. */
     List<SimNode> mostOf(Layer layer) {
         int faults = world().genesis().committee(layer).faults();
         return layer == Layer.STORAGE
-                ? IntStream.range(0, faults).mapToObj(ledger::disperser).toList()
+                ? Role.DISPERSER.nodes(world().genesis()).stream().limit(faults).map(world()::node).toList()
                 : world().nodes(layer).subList(0, faults);
     }
 

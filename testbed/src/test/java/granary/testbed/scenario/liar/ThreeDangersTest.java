@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.Answer;
 import granary.protocol.batch.Piece;
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.Block;
 import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.Evidence;
@@ -15,6 +15,7 @@ import granary.protocol.message.ExecutionMessage.Attested;
 import granary.protocol.message.Message;
 import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.state.Attestation;
 import granary.testbed.liar.Lie;
@@ -45,17 +46,13 @@ class ThreeDangersTest {
         var badBlocks = new HashSet<Hash>();
         var signatureCounts = new TreeSet<Integer>();
         siege.overhear(message -> {
-            if (message instanceof Proposal(Block block, var _)) {
-                for (AvailabilityCertificate certificate : block.certificates()) {
-                    if (!siege.world()
-                            .keys()
-                            .verifier()
-                            .storage()
-                            .certificate(certificate)
-                            .holds()) {
-                        badBlocks.add(block.digest());
-                        signatureCounts.add(certificate.holders().count());
-                    }
+            if (message instanceof Proposal(Block block, var _)
+                    && !siege.world().keys().verifier().storage().certificate(block.certificate()).holds()) {
+                badBlocks.add(block.digest());
+                List<CertifiedBatch> batches = block.certificate().certified();
+                // A batch that is named twice has no holders in its second place, and is not one of the three.
+                if (Set.copyOf(block.batches()).size() == batches.size()) {
+                    signatureCounts.add(batches.getFirst().holders().size());
                 }
             }
         });
@@ -92,7 +89,13 @@ class ThreeDangersTest {
                 .drop(envelope ->
                         envelope.carries(Pieces.class) && envelope.to().isIn(Layer.STORAGE));
         var served = new ArrayList<Piece>();
-        siege.overhear(message -> served.addAll(message instanceof Pieces pieces ? pieces.pieces() : List.of()));
+        siege.overhear(message -> {
+            switch (message) {
+                case Pieces pieces -> served.addAll(pieces.pieces());
+                case Forwarded forwarded -> forwarded.pieces().forEach(store -> served.add(store.piece()));
+                default -> {}
+            }
+        });
 
         Answer.Saved saved = Stream.iterate(0, payer -> payer + 1)
                 .limit(TestGenesis.ACCOUNTS - 1)
@@ -101,11 +104,7 @@ class ThreeDangersTest {
                     ledger.clientOf(payer).restart();
                     return ledger.save(ledger.transfer(payer, payer + 1, 5));
                 })
-                .filter(answer -> ledger.checkers()
-                                .certificateOf(answer.receipt())
-                                .header()
-                                .disperser()
-                        == disperser.id().index())
+                .filter(answer -> ledger.checkers().batchOf(answer.receipt()).header().disperser().equals(disperser.id()))
                 .findFirst()
                 .orElseThrow();
 

@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.client.Answer;
 import granary.client.Reading;
+import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.Signatures;
+import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
@@ -32,6 +38,7 @@ import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.Violation;
 import granary.testbed.sim.World;
 import granary.testbed.sim.ledger.Simulation;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -72,7 +79,7 @@ class CheckersTest {
         ledger.start().save(ledger.transfer(0, 1, 1));
         ledger.ordering().forEach(SimNode::markFaulty);
         SimNode liar = ledger.ordering().getFirst();
-        Block fork = Block.after(BlockHeader.first(world.genesis()), 1_000, world.wallMillis(), List.of());
+        Block fork = Block.after(BlockHeader.first(world.genesis()), 1_000, world.wallMillis(), AvailabilityCertificate.EMPTY, Reservations.FULL);
 
         assertCaught("two blocks are final at height 1", () -> finalizeByForce(liar, fork));
     }
@@ -81,15 +88,44 @@ class CheckersTest {
     void finalBlockWithACertificateOneSignatureShort() {
         Answer.Saved saved = ledger.start().save(ledger.transfer(0, 1, 1));
         ledger.ordering().forEach(SimNode::markFaulty);
-        AvailabilityCertificate real = ledger.checkers().certificateOf(saved.receipt());
+        SignedHeader real = ledger.checkers().batchOf(saved.receipt()).signedHeader();
+        Signatures two = world.keys().signedBy(Layer.STORAGE, 2, Acknowledgement.held(List.of(real.header().id())));
         var shortOne = new AvailabilityCertificate(
-                real.signedHeader(), new Signatures(real.holders().entries().subList(0, 2)));
+                List.of(real), List.of(), List.of(new AvailabilityCertificate.Group(List.of(0), two)));
         BlockHeader tip = ledger.checkers().chain().tip();
-        Block block = Block.after(tip, 1_000, tip.timeMillis() + 1, List.of(shortOne));
+        Block block = Block.after(tip, 1_000, tip.timeMillis() + 1, shortOne, Reservations.FULL);
 
         assertCaught(
                 "without a valid certificate",
                 () -> finalizeByForce(ledger.ordering().getFirst(), block));
+    }
+
+    @Test
+    void finalBlockThatMisstatesTheReservations() {
+        ledger.start().save(ledger.transfer(0, 1, 1));
+        ledger.ordering().forEach(SimNode::markFaulty);
+        BlockHeader tip = ledger.checkers().chain().tip();
+        Block block = Block.after(tip, 1_000, tip.timeMillis() + 1_000, AvailabilityCertificate.EMPTY, new Reservations(0, List.of(1)));
+
+        assertCaught("misstates the reservations", () -> finalizeByForce(ledger.ordering().getFirst(), block));
+    }
+
+    /** A millisecond refills 70 units, and the first block has taken all of the spare. */
+    @Test
+    void finalBlockThatOverdrawsTheSpare() {
+        var checker = new KeptReservations(world.genesis());
+        Block all = drawingOnTheSpare(BlockHeader.first(world.genesis()), 16, 1024, 16_384_000);
+        checker.onFinal(all);
+        Block justFits = drawingOnTheSpare(all.header(), 1, 70, 16_384_000);
+        checker.onFinal(justFits);
+
+        assertCaught("overdraws", () -> checker.onFinal(drawingOnTheSpare(justFits.header(), 1, 71, 16_385_000)));
+    }
+
+    private static Block drawingOnTheSpare(BlockHeader parent, int batches, int work, int deficit) {
+        var batch = new SignedHeader(new BatchHeader(NodeId.storage(0), 1, work, Hash.ZERO, 0, 0), Signature.of(new byte[Signature.BYTES]));
+        var certificate = new AvailabilityCertificate(Collections.nCopies(batches, batch), List.of(), List.of());
+        return Block.after(parent, parent.view() + 1, parent.timeMillis() + 1, certificate, new Reservations(deficit, List.of()));
     }
 
     @Test
@@ -155,6 +191,13 @@ class CheckersTest {
         assertCaught(
                 "blames honest storage:1",
                 () -> ledger.execution().getFirst().monitor().blame(NodeId.storage(1), Fault.BAD_PIECE));
+    }
+
+    @Test
+    void blameOfAnHonestMember() {
+        assertCaught(
+                "blames honest member:1",
+                () -> ledger.execution().getFirst().monitor().blame(new ClientId(1, 0), Fault.BAD_CODING));
     }
 
     private void finalizeByForce(SimNode liar, Block block) {

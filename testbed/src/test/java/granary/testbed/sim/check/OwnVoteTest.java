@@ -7,6 +7,7 @@ import granary.protocol.chain.Vote;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Signed;
 import granary.protocol.message.Message;
+import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.Certified;
 import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.port.Disk;
@@ -25,14 +26,15 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /**
- * A collector's own vote to finalize is the one vote that first leaves inside a certificate, some time after its sync.
- * One other orderer is paused, so that the certificate needs it.
+ * An orderer counts its own vote to finalize, as well as sending it, and may do neither before the vote is synced. One other
+ * orderer is paused, so that the finalization needs that vote.
  */
-class CollectorsOwnVoteTest {
+class OwnVoteTest {
     private final Simulation ledger = new Simulation(1, new TestGenesis(Size.SMALL));
     private final World world = ledger.world();
-    private SimNode collector;
+    private SimNode voter;
     private Signed<Vote> vote;
+    private long proposedHeight;
     private boolean published;
 
     /** What a disk does when it is asked to sync the vote, under this key. */
@@ -47,47 +49,48 @@ class CollectorsOwnVoteTest {
         world.runFor(2_000);
 
         assertThat(published).isFalse();
+        assertThat(voter.height()).isLessThan(proposedHeight);
     }
 
     @Test
     void isCaughtIfItWasOnlyWritten() {
         proposeWith((disk, _, writes, durable) -> disk.write(writes, durable));
 
-        assertCaughtInTheCertificate();
+        assertCaughtAsItLeaves();
     }
 
     @Test
     void isCaughtIfItWasSyncedAndThenDeleted() {
         proposeWith((disk, key, writes, durable) -> disk.sync(writes, () -> {
-            collector.disk().tamper(new Writes().delete(key));
+            voter.disk().tamper(new Writes().delete(key));
             durable.run();
         }));
 
-        assertCaughtInTheCertificate();
+        assertCaughtAsItLeaves();
     }
 
     @Test
     void mayRotAfterItsSyncAndThenFencesTheNodeAtItsNextStart() {
         proposeWith((disk, key, writes, durable) -> disk.sync(writes, () -> {
-            collector.disk().rot(key);
+            voter.disk().rot(key);
             durable.run();
         }));
         world.runUntil(() -> published, Simulation.PATIENCE_MILLIS);
 
-        collector.cutPower();
+        voter.cutPower();
         ledger.ordering().forEach(SimNode::resume);
-        collector.start();
-        world.runUntil(collector::isReady, Simulation.PATIENCE_MILLIS);
+        voter.start();
+        world.runUntil(voter::isReady, Simulation.PATIENCE_MILLIS);
 
-        assertThat(collector.monitor().figure("fence"))
+        assertThat(voter.monitor().figure("fence"))
                 .isGreaterThanOrEqualTo(vote.statement().view());
     }
 
-    private void assertCaughtInTheCertificate() {
+    private void assertCaughtAsItLeaves() {
         assertThatThrownBy(() -> world.runFor(2_000))
                 .isInstanceOf(Violation.class)
-                .hasMessageContaining(vote.statement() + " before " + collector + " had synced it")
-                .hasStackTraceContaining("Outbox.publish");
+                .hasMessageContaining(vote.statement() + " before " + voter + " had synced it")
+                .hasStackTraceContaining("Outbox.release");
     }
 
     private void proposeWith(Mishap mishap) {
@@ -103,11 +106,14 @@ class CollectorsOwnVoteTest {
         @Override
         public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
             if (vote == null && message instanceof Proposal(var block, var _) && from instanceof SimNode leader) {
-                collector = leader;
+                voter = leader;
+                proposedHeight = block.height();
                 vote = leader.identity().signed(Vote.toFinalize(block.header().view(), block.digest()));
                 world.after(0, ledger.ordering().get((leader.id().index() + 1) % 4)::pause);
-            } else if (vote != null && from == collector && message instanceof Certified(var certificate)) {
+            } else if (vote != null && from == voter && message instanceof Certified(var certificate)) {
                 published |= certificate.vote().equals(vote.statement());
+            } else if (vote != null && message instanceof Cast(var cast)) {
+                published |= cast.equals(vote);
             }
         }
     }

@@ -1,0 +1,126 @@
+package granary.testbed.scenario.liar;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.chain.Block;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
+import granary.protocol.message.OrderingMessage.Proposal;
+import granary.testbed.liar.Lie;
+import granary.testbed.liar.Tactic;
+import granary.testbed.liar.Variant;
+import granary.testbed.liar.Vigour;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.World;
+import granary.testbed.sim.check.OneChain;
+import granary.testbed.sim.ledger.Workload;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Lies that break no rule, so that no honest node can catch them. Each must leave its mark in the chain all the same. */
+class LawfulLiesTest {
+    private final Siege siege = Siege.of(1, new Size(10, 12, 7));
+    private final World world = siege.world();
+
+    /** For each block that a liar proposed, the true time at which it left and how many were sent it. */
+    private final Map<Hash, Proposed> proposed = new HashMap<>();
+
+    private record Proposed(long wallMillis, int audience) {}
+
+    LawfulLiesTest() {
+        world.observe(new Observer() {
+            @Override
+            public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
+                if (!from.isHonest() && message instanceof Proposal(Block block, var _)) {
+                    proposed.putIfAbsent(block.digest(), new Proposed(world.wallMillis(), to.size()));
+                }
+            }
+        });
+    }
+
+    @Test
+    void censorsGetBlocksFinalThatHoldJunkAndNoHonestBatch() {
+        var flooder = new MemberId(1);
+        siege.atFullStrength(Lie.CENSOR);
+        siege.liars().begin(Tactic.usual(Lie.FLOOD).with(Variant.THIN), flooder);
+
+        List<Block> theirs = finalBlocksOfLiars();
+
+        assertThat(theirs).flatMap(Block::batches).map(BatchHeader::disperser).containsOnly(flooder);
+        assertThat(theirs).allMatch(block -> block.header().timeMillis() >= proposalOf(block).wallMillis() + 900);
+    }
+
+    @Test
+    void slowLeadersGetBlocksFinalThatLeftLateAndReachedABareQuorum() {
+        Tactic hiding = Tactic.usual(Lie.SLOW_LEADER).with(Variant.HIDE);
+        siege.mostOf(Layer.ORDERING).forEach(node -> siege.liars().begin(hiding, node));
+
+        List<Block> theirs = finalBlocksOfLiars();
+
+        assertThat(theirs).anyMatch(block -> !block.isEmpty());
+        assertThat(theirs).allSatisfy(block -> {
+            assertThat(proposalOf(block).wallMillis() - block.header().timeMillis()).isGreaterThanOrEqualTo(100);
+            assertThat(proposalOf(block).audience()).isEqualTo(world.genesis().ordering().quorum() - 1);
+        });
+    }
+
+    @Test
+    void stallersAreNeverSkippedAndOrderNothing() {
+        siege.atFullStrength(Lie.STALL);
+
+        assertThat(finalBlocksOfLiars()).allMatch(Block::isEmpty);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ONE_SHORT", "POSTDATED"})
+    void aHoardIsOrderedOnlyOnceItIsReleasedAndThenAtOnce(Variant variant) {
+        var hoarder = new MemberId(1);
+        long periodMillis = TestGenesis.SHORT_TIMING.batchLifetimeMillis() / 2;
+        world.runFor(periodMillis - world.wallMillis() % periodMillis);
+        long releaseMillis = world.wallMillis() + periodMillis;
+        siege.liars().begin(Tactic.usual(Lie.HOARD).with(variant).at(50), hoarder);
+
+        Workload members = new Workload(siege.ledger()).start(40);
+        world.runFor(periodMillis + 1000);
+        members.finish();
+
+        List<Long> orderedMillis = finalBlocks()
+                .flatMap(block -> block.batches().stream()
+                        .filter(batch -> batch.disperser().equals(hoarder) && batch.weight() > 1000 && batch.cutMillis() <= releaseMillis && (batch.cutMillis() < releaseMillis - 200 || variant == Variant.POSTDATED))
+                        .map(_ -> block.header().timeMillis()))
+                .toList();
+        assertThat(orderedMillis).hasSize(Vigour.SIMULATED.hoardedBatches())
+                .allSatisfy(millis -> assertThat(millis).isBetween(releaseMillis - 10, releaseMillis + 500));
+    }
+
+    private List<Block> finalBlocksOfLiars() {
+        Workload members = new Workload(siege.ledger()).start(40);
+        siege.runUntil("ten final blocks of liars", () -> finalBlocks().filter(block -> proposed.containsKey(block.digest())).count() >= 10);
+        members.finish();
+        return finalBlocks().filter(block -> proposed.containsKey(block.digest())).toList();
+    }
+
+    private Stream<Block> finalBlocks() {
+        OneChain chain = siege.ledger().checkers().chain();
+        return LongStream.rangeClosed(1, chain.tip().height()).mapToObj(chain::block);
+    }
+
+    private Proposed proposalOf(Block block) {
+        return Objects.requireNonNull(proposed.get(block.digest()));
+    }
+}
