@@ -1,6 +1,7 @@
 package granary.storage;
 
 import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.Segment;
 import granary.protocol.genesis.Genesis;
@@ -9,6 +10,7 @@ import granary.protocol.genesis.Principal;
 import granary.protocol.limit.TokenBucket;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Clock;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.transaction.Body;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -67,7 +69,12 @@ final class LaneQuotas {
         this.clock = clock;
         this.shelf = shelf;
         genesis.lanes().forEach(lane -> byLane.put(lane, new Quota(genesis, clock.steadyMillis())));
-        shelf.unordered().forEach(signed -> count(BatchKey.of(signed.header()), signed.header()));
+        for (SignedHeader signed : shelf.unordered()) {
+            if (!genesis.hasLane(signed.header().disperser())) {
+                throw new UnreadableDataException("a stored batch is in no lane");
+            }
+            count(BatchKey.of(signed.header()), signed.header());
+        }
     }
 
     boolean admits(BatchHeader header) {

@@ -73,13 +73,14 @@ final class Recording implements Observer {
         var block = ledger.checkers().chain().block(receipt.receipt().height());
         messages.addAll(List.of(
                 new StorageMessage.PiecesOffered(block.batches()),
- new StorageMessage.PiecesWanted(List.of(block.batches().getFirst().id())),
+                new StorageMessage.PiecesWanted(
+                        List.of(block.batches().getFirst().id())),
                 new OrderingMessage.BlockRequest(block.digest()),
                 new OrderingMessage.BlockBody(block),
                 new OrderingMessage.CertificatesRequest(1, Long.MAX_VALUE),
                 new OrderingMessage.HistoryRequest(1, 3),
                 new ExecutionMessage.Voided(NodeId.storage(1)),
- new ExecutionMessage.Voided(new MemberId(1)),
+                new ExecutionMessage.Voided(new MemberId(1)),
                 new ExecutionMessage.AttestationRequest(2),
                 new OperatorMessage.StatusRequest(1),
                 new OperatorMessage.Status(1, NodeStatus.ready(2), new TreeMap<>(Map.of("view", 4L))),

@@ -153,12 +153,8 @@ final class Recoveries {
         client.send(node.id(), new BlocksRequest(1));
         client.send(node.id(), new RootsRequest(1, 0));
         for (long height = 1; height <= ledger.checkers().chain().tip().height(); height++) {
-            for (BatchHeader batch :
-                    ledger.checkers().chain().block(height).batches()) {
-                client.send(
-                        node.id(),
-                        new PieceRequest(
-                                batch.id(), batch.expiryMillis()));
+            for (BatchHeader batch : ledger.checkers().chain().block(height).batches()) {
+                client.send(node.id(), new PieceRequest(batch.id(), batch.expiryMillis()));
             }
         }
         client.send(node.id(), new Watch(List.of(old.key())));

@@ -111,7 +111,12 @@ final class Trades {
     private static void runBlock(Ledger ledger, long afterMillis, List<Transaction> transactions) {
         BlockHeader parent = ledger.head().header();
         ledger.apply(
-                Block.after(parent, parent.view() + 1, parent.timeMillis() + afterMillis, AvailabilityCertificate.EMPTY, Reservations.FULL)
+                Block.after(
+                                parent,
+                                parent.view() + 1,
+                                parent.timeMillis() + afterMillis,
+                                AvailabilityCertificate.EMPTY,
+                                Reservations.FULL)
                         .header(),
                 transactions);
 

@@ -150,7 +150,8 @@ class CostModelTest {
         }
 
         void send(int from, int to, long number, int bytes) {
-            var message = new Pieces(new Hash(number, 0, 0, 0), List.of(new Piece(0, Bytes.wrap(new byte[bytes]), MerklePath.EMPTY)));
+            var message = new Pieces(
+                    new Hash(number, 0, 0, 0), List.of(new Piece(0, Bytes.wrap(new byte[bytes]), MerklePath.EMPTY)));
             node(from).run(() -> host(from).network().send(NodeId.storage(to), message));
         }
 

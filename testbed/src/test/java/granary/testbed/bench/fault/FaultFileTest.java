@@ -72,7 +72,8 @@ class FaultFileTest {
     void aLieMayNameOneOfItsVariantsAndAPercentage() throws IOException {
         Action action = read("0,lie:stall/hide@70,ordering:1,5").getFirst().action();
 
-        assertThat(action).isEqualTo(new Lying(Tactic.usual(Lie.STALL).with(Variant.HIDE).at(70)));
+        assertThat(action)
+                .isEqualTo(new Lying(Tactic.usual(Lie.STALL).with(Variant.HIDE).at(70)));
         assertThat(action.word()).isEqualTo("lie:stall/hide@70");
         assertThatThrownBy(() -> read("0,lie:stall/scatter,ordering:1,5")).hasMessageContaining("action");
     }
@@ -99,7 +100,7 @@ class FaultFileTest {
                 "0,kill,ordering:leader+31,5|at most ordering:leader+30",
                 "0,kill,client:0,5|target must be like",
                 "0,delay:5,member:44-45,5|within member:0-44",
-                "0,kill,member:0,5|lie:flood, delay:MS or throttle:MBIT",
+                "0,kill,member:0,5|lie:flood, lie:hoard, delay:MS or throttle:MBIT",
                 "0,throttle:0,storage:0,5|action must be",
                 "0,delay:-1,storage:0,5|action must be",
                 "-1,kill,storage:0,5|at_ms must be between",

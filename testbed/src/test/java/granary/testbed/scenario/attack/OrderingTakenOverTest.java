@@ -84,8 +84,7 @@ class OrderingTakenOverTest {
         var unsigned = new SignedHeader(
                 phantom, ledger.keys.identity(NodeId.ordering(0)).sign(SignedHeader.cut(phantom.id())));
 
-        finalizeFirstBlock(
-                ledger, nowMillis, new AvailabilityCertificate(List.of(unsigned), List.of(), List.of()));
+        finalizeFirstBlock(ledger, nowMillis, new AvailabilityCertificate(List.of(unsigned), List.of(), List.of()));
 
         ledger.world.runUntil(
                 () -> ledger.honestNodes(Layer.EXECUTION).stream().allMatch(executor -> executor.height() == 1),

@@ -87,14 +87,18 @@ class StorageTakenOverTest {
     private static void order(Takeover ledger, BatchCode.Coded batch, List<SimNode> honestHolders) {
         Puppet disperser = ledger.puppets.getFirst();
         long nowMillis = ledger.world.wallMillis();
-        var header = new BatchHeader(NodeId.storage(0), batch.batch().length(), 1, batch.root(), nowMillis, nowMillis + 4000);
+        var header = new BatchHeader(
+                NodeId.storage(0), batch.batch().length(), 1, batch.root(), nowMillis, nowMillis + 4000);
         var signed =
                 new SignedHeader(header, ledger.keys.identity(NodeId.storage(0)).sign(SignedHeader.cut(header.id())));
         for (int index = 0; index < ledger.puppets.size(); index++) {
-            Signature promise = ledger.keys.identity(NodeId.storage(index)).sign(Acknowledgement.held(List.of(header.id())));
-            ledger.puppets.get(index).sendToAll(
-                    ledger.keys.genesis().ordering().nodes(),
-                    new Acknowledged(new Acknowledgement(List.of(signed), index, promise)));
+            Signature promise =
+                    ledger.keys.identity(NodeId.storage(index)).sign(Acknowledgement.held(List.of(header.id())));
+            ledger.puppets
+                    .get(index)
+                    .sendToAll(
+                            ledger.keys.genesis().ordering().nodes(),
+                            new Acknowledged(new Acknowledgement(List.of(signed), index, promise)));
         }
         for (SimNode holder : honestHolders) {
             int piece =

@@ -49,7 +49,8 @@ final class Takeover {
     }
 
     SimClient<ClientMachine> client(int member) {
-        return world.startClient(member, host -> new ClientMachine(keys.verifier(), member, keys.memberSigner(member), host));
+        return world.startClient(
+                member, host -> new ClientMachine(keys.verifier(), member, keys.memberSigner(member), host));
     }
 
     Transaction transfer(long from, long to, long amount) {

@@ -52,7 +52,8 @@ class EveryLieTest {
         siege.world().runFor(3000);
         siege.runUntil(
                 lie + " to be told and caught",
-                () -> siege.liars().told(lie) > 0 && (BREAK_NO_RULE.contains(lie) || siege.liars().caught(lie) > caughtBefore));
+                () -> siege.liars().told(lie) > 0
+                        && (BREAK_NO_RULE.contains(lie) || siege.liars().caught(lie) > caughtBefore));
         members.finish();
         siege.everyMemberPays();
 
@@ -84,7 +85,8 @@ class EveryLieTest {
         long mebibyteEach = (long) siege.atFullStrength(Lie.FLOOD).size() << 20;
         var junkBytes = new AtomicLong();
         siege.overhear(message -> {
-            if (message instanceof Forwarded(var stores) && stores.getFirst().signedHeader().header().length() == BatchHeader.MAX_LENGTH) {
+            if (message instanceof Forwarded(var stores)
+                    && stores.getFirst().signedHeader().header().length() == BatchHeader.MAX_LENGTH) {
                 junkBytes.addAndGet(stores.getFirst().piece().data().length());
             }
         });

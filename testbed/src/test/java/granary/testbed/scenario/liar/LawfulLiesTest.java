@@ -62,7 +62,9 @@ class LawfulLiesTest {
         List<Block> theirs = finalBlocksOfLiars();
 
         assertThat(theirs).flatMap(Block::batches).map(BatchHeader::disperser).containsOnly(flooder);
-        assertThat(theirs).allMatch(block -> block.header().timeMillis() >= proposalOf(block).wallMillis() + 900);
+        assertThat(theirs)
+                .allMatch(block ->
+                        block.header().timeMillis() >= proposalOf(block).wallMillis() + 900);
     }
 
     @Test
@@ -74,8 +76,10 @@ class LawfulLiesTest {
 
         assertThat(theirs).anyMatch(block -> !block.isEmpty());
         assertThat(theirs).allSatisfy(block -> {
-            assertThat(proposalOf(block).wallMillis() - block.header().timeMillis()).isGreaterThanOrEqualTo(100);
-            assertThat(proposalOf(block).audience()).isEqualTo(world.genesis().ordering().quorum() - 1);
+            assertThat(proposalOf(block).wallMillis() - block.header().timeMillis())
+                    .isGreaterThanOrEqualTo(100);
+            assertThat(proposalOf(block).audience())
+                    .isEqualTo(world.genesis().ordering().quorum() - 1);
         });
     }
 
@@ -101,18 +105,29 @@ class LawfulLiesTest {
 
         List<Long> orderedMillis = finalBlocks()
                 .flatMap(block -> block.batches().stream()
-                        .filter(batch -> batch.disperser().equals(hoarder) && batch.weight() > 1000 && batch.cutMillis() <= releaseMillis && (batch.cutMillis() < releaseMillis - 200 || variant == Variant.POSTDATED))
+                        .filter(batch -> batch.disperser().equals(hoarder)
+                                && batch.weight() > 1000
+                                && batch.cutMillis() <= releaseMillis
+                                && (batch.cutMillis() < releaseMillis - 200 || variant == Variant.POSTDATED))
                         .map(_ -> block.header().timeMillis()))
                 .toList();
-        assertThat(orderedMillis).hasSize(Vigour.SIMULATED.hoardedBatches())
+        assertThat(orderedMillis)
+                .hasSize(Vigour.SIMULATED.hoardedBatches())
                 .allSatisfy(millis -> assertThat(millis).isBetween(releaseMillis - 10, releaseMillis + 500));
     }
 
     private List<Block> finalBlocksOfLiars() {
         Workload members = new Workload(siege.ledger()).start(40);
-        siege.runUntil("ten final blocks of liars", () -> finalBlocks().filter(block -> proposed.containsKey(block.digest())).count() >= 10);
+        siege.runUntil(
+                "ten final blocks of liars",
+                () -> finalBlocks()
+                                .filter(block -> proposed.containsKey(block.digest()))
+                                .count()
+                        >= 10);
         members.finish();
-        return finalBlocks().filter(block -> proposed.containsKey(block.digest())).toList();
+        return finalBlocks()
+                .filter(block -> proposed.containsKey(block.digest()))
+                .toList();
     }
 
     private Stream<Block> finalBlocks() {

@@ -70,8 +70,7 @@ class RudeClientTest {
         world.observe(new Observer() {
             @Override
             public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
-                if (to.stream()
-                                .anyMatch(peer -> peer instanceof ClientId client && client.member() == RUDE_MEMBER)) {
+                if (to.stream().anyMatch(peer -> peer instanceof ClientId client && client.member() == RUDE_MEMBER)) {
                     answers.add(message);
                 }
             }

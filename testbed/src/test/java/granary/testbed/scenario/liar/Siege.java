@@ -39,7 +39,10 @@ record Siege(Simulation ledger, Conspiracy liars) {
     List<SimNode> mostOf(Layer layer) {
         int faults = world().genesis().committee(layer).faults();
         return layer == Layer.STORAGE
-                ? Role.DISPERSER.nodes(world().genesis()).stream().limit(faults).map(world()::node).toList()
+                ? Role.DISPERSER.nodes(world().genesis()).stream()
+                        .limit(faults)
+                        .map(world()::node)
+                        .toList()
                 : world().nodes(layer).subList(0, faults);
     }
 
@@ -55,8 +58,14 @@ record Siege(Simulation ledger, Conspiracy liars) {
 
     /** Each member pays, and at once reads what it has left. */
     void everyMemberPays() {
-        for (int account = 0; account < TestGenesis.MEMBERS; account++) {
+        for (int member = 0; member < TestGenesis.MEMBERS; member++) {
+            // A workload pays random amounts, and may have emptied an account.
+            long account = member;
             long before = ledger.balance(account);
+            while (before < 7) {
+                account += TestGenesis.MEMBERS;
+                before = ledger.balance(account);
+            }
             assertThat(ledger.save(ledger.transfer(account, TestGenesis.ACCOUNTS - 1, 7)))
                     .isInstanceOf(Answer.Settled.class);
             assertThat(ledger.balance(account)).isEqualTo(before - 7);

@@ -47,7 +47,12 @@ class ThreeDangersTest {
         var signatureCounts = new TreeSet<Integer>();
         siege.overhear(message -> {
             if (message instanceof Proposal(Block block, var _)
-                    && !siege.world().keys().verifier().storage().certificate(block.certificate()).holds()) {
+                    && !siege.world()
+                            .keys()
+                            .verifier()
+                            .storage()
+                            .certificate(block.certificate())
+                            .holds()) {
                 badBlocks.add(block.digest());
                 List<CertifiedBatch> batches = block.certificate().certified();
                 // A batch that is named twice has no holders in its second place, and is not one of the three.
@@ -104,7 +109,11 @@ class ThreeDangersTest {
                     ledger.clientOf(payer).restart();
                     return ledger.save(ledger.transfer(payer, payer + 1, 5));
                 })
-                .filter(answer -> ledger.checkers().batchOf(answer.receipt()).header().disperser().equals(disperser.id()))
+                .filter(answer -> ledger.checkers()
+                        .batchOf(answer.receipt())
+                        .header()
+                        .disperser()
+                        .equals(disperser.id()))
                 .findFirst()
                 .orElseThrow();
 

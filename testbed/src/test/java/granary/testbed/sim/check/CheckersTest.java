@@ -79,7 +79,12 @@ class CheckersTest {
         ledger.start().save(ledger.transfer(0, 1, 1));
         ledger.ordering().forEach(SimNode::markFaulty);
         SimNode liar = ledger.ordering().getFirst();
-        Block fork = Block.after(BlockHeader.first(world.genesis()), 1_000, world.wallMillis(), AvailabilityCertificate.EMPTY, Reservations.FULL);
+        Block fork = Block.after(
+                BlockHeader.first(world.genesis()),
+                1_000,
+                world.wallMillis(),
+                AvailabilityCertificate.EMPTY,
+                Reservations.FULL);
 
         assertCaught("two blocks are final at height 1", () -> finalizeByForce(liar, fork));
     }
@@ -89,7 +94,11 @@ class CheckersTest {
         Answer.Saved saved = ledger.start().save(ledger.transfer(0, 1, 1));
         ledger.ordering().forEach(SimNode::markFaulty);
         SignedHeader real = ledger.checkers().batchOf(saved.receipt()).signedHeader();
-        Signatures two = world.keys().signedBy(Layer.STORAGE, 2, Acknowledgement.held(List.of(real.header().id())));
+        Signatures two = world.keys()
+                .signedBy(
+                        Layer.STORAGE,
+                        2,
+                        Acknowledgement.held(List.of(real.header().id())));
         var shortOne = new AvailabilityCertificate(
                 List.of(real), List.of(), List.of(new AvailabilityCertificate.Group(List.of(0), two)));
         BlockHeader tip = ledger.checkers().chain().tip();
@@ -105,9 +114,12 @@ class CheckersTest {
         ledger.start().save(ledger.transfer(0, 1, 1));
         ledger.ordering().forEach(SimNode::markFaulty);
         BlockHeader tip = ledger.checkers().chain().tip();
-        Block block = Block.after(tip, 1_000, tip.timeMillis() + 1_000, AvailabilityCertificate.EMPTY, new Reservations(0, List.of(1)));
+        Block block = Block.after(
+                tip, 1_000, tip.timeMillis() + 1_000, AvailabilityCertificate.EMPTY, new Reservations(0, List.of(1)));
 
-        assertCaught("misstates the reservations", () -> finalizeByForce(ledger.ordering().getFirst(), block));
+        assertCaught(
+                "misstates the reservations",
+                () -> finalizeByForce(ledger.ordering().getFirst(), block));
     }
 
     /** A millisecond refills 70 units, and the first block has taken all of the spare. */
@@ -123,9 +135,11 @@ class CheckersTest {
     }
 
     private static Block drawingOnTheSpare(BlockHeader parent, int batches, int work, int deficit) {
-        var batch = new SignedHeader(new BatchHeader(NodeId.storage(0), 1, work, Hash.ZERO, 0, 0), Signature.of(new byte[Signature.BYTES]));
+        var batch = new SignedHeader(
+                new BatchHeader(NodeId.storage(0), 1, work, Hash.ZERO, 0, 0), Signature.of(new byte[Signature.BYTES]));
         var certificate = new AvailabilityCertificate(Collections.nCopies(batches, batch), List.of(), List.of());
-        return Block.after(parent, parent.view() + 1, parent.timeMillis() + 1, certificate, new Reservations(deficit, List.of()));
+        return Block.after(
+                parent, parent.view() + 1, parent.timeMillis() + 1, certificate, new Reservations(deficit, List.of()));
     }
 
     @Test

@@ -35,6 +35,7 @@ class OwnVoteTest {
     private SimNode voter;
     private Signed<Vote> vote;
     private long proposedHeight;
+    private boolean nextWasProposed;
     private boolean published;
 
     /** What a disk does when it is asked to sync the vote, under this key. */
@@ -46,10 +47,11 @@ class OwnVoteTest {
     void isNotCountedWhileItsSyncIsUnfinished() {
         proposeWith((_, _, _, _) -> {});
 
+        world.runUntil(() -> nextWasProposed, Simulation.PATIENCE_MILLIS);
+        assertThat(voter.height()).as("before a later block can make it final").isLessThan(proposedHeight);
         world.runFor(2_000);
 
         assertThat(published).isFalse();
-        assertThat(voter.height()).isLessThan(proposedHeight);
     }
 
     @Test
@@ -112,6 +114,8 @@ class OwnVoteTest {
                 world.after(0, ledger.ordering().get((leader.id().index() + 1) % 4)::pause);
             } else if (vote != null && from == voter && message instanceof Certified(var certificate)) {
                 published |= certificate.vote().equals(vote.statement());
+            } else if (message instanceof Proposal(var block, var _)) {
+                nextWasProposed |= block.height() > proposedHeight;
             } else if (vote != null && message instanceof Cast(var cast)) {
                 published |= cast.equals(vote);
             }
