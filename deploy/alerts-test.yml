@@ -358,22 +358,6 @@ tests:
               runbook: docs/operations.md#safety-alarm
       - {alertname: GranarySafetyAlarm, eval_time: 29m}
 
-  - name: the register grows
-    interval: 1m
-    input_series:
-      - {series: 'granary_register_bytes{job="granary", instance="a"}', values: 400x9 401x19}
-      - {series: 'granary_heap_limit_bytes{job="granary", instance="a"}', values: 1000x19 2000x9}
-    alert_rule_test:
-      - {alertname: GranaryRegisterOutgrowsHeap, eval_time: 9m}
-      - alertname: GranaryRegisterOutgrowsHeap
-        eval_time: 19m
-        exp_alerts:
-          - exp_labels: {severity: ticket, job: granary, instance: a}
-            exp_annotations:
-              summary: "The register takes over 40% of the heap of a."
-              runbook: docs/operations.md#register-outgrows-heap
-      - {alertname: GranaryRegisterOutgrowsHeap, eval_time: 29m}
-
   - name: one hole in an index stays until a rebuild, and another is slowly filled
     interval: 1m
     input_series:

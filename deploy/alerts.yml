@@ -146,14 +146,6 @@ groups:
           summary: "{{ $labels.instance }} raised the alarm {{ $labels.alarm }}."
           runbook: docs/operations.md#safety-alarm
 
-      - alert: GranaryRegisterOutgrowsHeap
-        expr: granary_register_bytes > 0.4 * granary_heap_limit_bytes
-        for: 5m
-        labels: {severity: ticket}
-        annotations:
-          summary: "The register takes over 40% of the heap of {{ $labels.instance }}."
-          runbook: docs/operations.md#register-outgrows-heap
-
       # A hole that peers are filling shrinks. A new one looks stuck for its first five minutes.
       - alert: GranaryIndexHoleUnfilled
         expr: granary_index_missing_blocks > 0 and granary_index_missing_blocks >= granary_index_missing_blocks offset 5m

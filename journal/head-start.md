@@ -3,8 +3,8 @@
 ## Problem
 
 Decoding a batch and checking its signatures takes about as long as ordering it, so an executor should do both at once. It used to begin
-when a disperser announced a certificate. With lanes nobody has a certificate before the block, so the only early news is the plain
-pieces that holders forward. Nothing vouches for those: a lying lane can disperse what is never ordered, and 20 lying holders can invent
+when a disperser announced a certificate. With lanes nobody has a certificate before the block, so the only early news is the
+pieces that holders forward: the 20 plain ones, and four more. Nothing vouches for those: a lying lane can disperse what is never ordered, and 20 lying holders can invent
 a batch outright. The load is 90 batches a second, and up to 500 thin ones under attack (given, not measured).
 
 ## What was built

@@ -64,7 +64,8 @@ real executor would have died again at each restart.
 
 So the bound is now a rule of the chain. Voters refuse a block that overdraws `BlockBudget`, a result takes at least one unit of weight,
 and `HeapRequirement` adds up what follows. The pacing and the executors' trading of limits are gone. `HoardTest` runs the same attack,
-also with leaders that ignore the budget.
+also with a leader that ignores the budget. With a capacity of 200 a second the window reaches 20,012 ids, where the heap is
+sized for 61,077, and honest members are answered throughout.
 
 Ids stay for longer than the window of 300 s: up to 5 s more for one that ran early, 1 s for its bucket, and then until a checkpoint has
 indexed them. That last part is bounded by count and not by time, because no block starts while four checkpoints' worth of results
@@ -85,7 +86,7 @@ We had reckoned with 64 for an id, which is right only for honest members. The w
 of the bounds in the code and was not measured. Neither was the collector's quarter.
 
 The register at every member's limit is now the largest part, and an honest ledger uses little of it. We count it all the same: an
-operator who is told to watch a gauge has no bound. On a shared machine the heap still starts at what an honest peak fills.
+operator who is told to watch a gauge has no bound. So the alert on the register's size is gone too. On a shared machine the heap still starts at what an honest peak fills.
 
 ## Limits
 

@@ -199,3 +199,18 @@ that page then loaded with no failure to retry. This cause was found by reading,
 
 The test now also waits for the blocks page's own "This could not be shown" while the gateway is cut off. Every earlier step and
 limit stays. Nobody but its author has read this change yet.
+
+## The executors' tests under lanes
+
+Seeds, loads and deadlines are unchanged unless the row says otherwise. **Nobody else has checked these yet.**
+
+| Test | What changed, and why |
+|---|---|
+| `KeeperRecoveryTest.keepersWithDifferentHolesFillEachOthers` | **It failed after the port, and the test was wrong.** It crashed the first keeper and turned its index off, while its checkpoint was at height 6 and the second keeper held only from 10. The crash lost the unsynced entries of blocks 8 and 9, so no keeper had them, and only a rebuild is promised for that. It had passed by the luck of the checkpoints. It now waits for the first keeper's checkpoint before the crash. Its assertions are the same |
+| `CatchUpTest.fullestBlockIsFetchedWholeAmongResultsThatFillSeveralChunks` | Was `blockWhoseResultsFillSeveralPartsIsFetchedWhole`. No block can now have 20,000 results, or fill more than one part. The same 20,000 lie in two blocks, the first as full as any can be. It no longer covers an answer in several parts |
+| `BatchChecksTest` | An invalid certificate now voids all of its block's batches, so the sound batch follows in the next block. The three cases on announcements are now cases on forwarded pieces. A batch is named again in later blocks, since a certificate that names it twice is invalid, which has a case of its own |
+| `AttestationTest` | Expects `Progress` at an orderer, since storage gets none |
+| `GreedyMemberTest`, the flood | The pace of 200 a second is now the capacity in genesis. The upper bound is `BlockBudget.maxWeightWithin`, about 28,000, where it was 10,500: the chain's buckets are deeper than the old threshold of 1,000. The lower bound rose from 1,000 to 16,384 |
+| `GreedyMemberTest`, heaps that differ | Executors no longer trade limits. Two that claim to have run everything do not raise the bound, and one that claims to have run nothing does not slow a flood |
+| `GreedyMemberTest`, large requests | `Busy` and `Dispersed` are gone. It asserts that some large requests were never checked, and that all 1,000 small ones ran, where it used to ask only that they were dispersed |
+| `AppetiteTest`, `EarlyPiecesTest` | The first went with its class. `ForwardedPiecesTest` has both cases of the second |

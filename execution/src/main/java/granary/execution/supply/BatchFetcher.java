@@ -27,7 +27,7 @@ import java.util.SortedMap;
 
 /**
  * Turns certified batches into transactions, and believes no storage node. Most batches are checked before their block
- * comes, from the plain pieces that holders forward. Whatever is lacking when the block comes is fetched.
+ * comes, from the pieces that holders forward. Whatever is lacking when the block comes is fetched.
  */
 final class BatchFetcher {
     private final Host host;

@@ -12,7 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The plain pieces that holders sent unasked, before their batch was ordered. No hash or signature here has been checked.
+ * The pieces that holders sent unasked, before their batch was ordered. No hash or signature here has been checked.
  * Each holder has its own places and its oldest piece makes room, so a liar can push out only its own.
  */
 final class ForwardedPieces {

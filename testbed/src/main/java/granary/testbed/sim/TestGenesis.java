@@ -5,6 +5,7 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.crypto.Signatures;
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
@@ -85,6 +86,23 @@ public final class TestGenesis {
                 .toList();
         var genesis = new Genesis("simulated", CREATED_MILLIS, timing, members, committees, accounts.pin());
         verifier = new Verifier(genesis, scheme, code.apply(genesis));
+    }
+
+    private TestGenesis(TestGenesis other, Capacity capacity) {
+        scheme = other.scheme;
+        memberCount = other.memberCount;
+        accounts = other.accounts;
+        Genesis model = other.genesis();
+        List<Committee> committees =
+                Stream.of(Layer.values()).map(model::committee).toList();
+        var genesis = new Genesis(
+                model.name(), CREATED_MILLIS, model.timing(), capacity, model.members(), committees, accounts.pin());
+        verifier = new Verifier(genesis, scheme, other.verifier.batches().code());
+    }
+
+    /** The same keys and accounts, in a network with another capacity. */
+    public TestGenesis with(Capacity capacity) {
+        return new TestGenesis(this, capacity);
     }
 
     public static int memberOf(long account) {

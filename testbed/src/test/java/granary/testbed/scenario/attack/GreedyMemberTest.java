@@ -3,16 +3,16 @@ package granary.testbed.scenario.attack;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.Answer;
-import granary.execution.Appetite;
-import granary.execution.ExecutionNode;
-import granary.execution.ExecutionTuning;
+import granary.execution.ledger.IdWindow;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockBudget;
 import granary.protocol.codec.Bytes;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Timing;
-import granary.protocol.message.ClientMessage.Busy;
-import granary.protocol.message.ClientMessage.Dispersed;
 import granary.protocol.message.ClientMessage.Found;
 import granary.protocol.message.ClientMessage.Lookup;
 import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.message.ExecutionMessage.Progress;
 import granary.protocol.register.Branch;
 import granary.protocol.register.RecordKey;
 import granary.protocol.transaction.Body;
@@ -31,12 +31,12 @@ import org.junit.jupiter.api.Test;
 
 /** One member's keys, and nothing else. */
 class GreedyMemberTest {
-    private static final Appetite.Limits SMALL_HEAP = new Appetite.Limits(1000, 200);
-    private static final Timing TIMING = new Timing(30_000, 1_000, 4_000);
+    private static final int FLOOD = 80_000;
+    private static final Timing TIMING = Timing.STANDARD.withWindows(30_000, 1_000, 4_000);
 
     @Test
     void largeRequestsDoNotStarveAMemberThatSendsManySmallOnes() {
-        Simulation ledger = Simulation.small(1);
+        Simulation ledger = withOneDisperser(Capacity.STANDARD_PER_SECOND);
         World world = ledger.world();
         SimNode disperser = ledger.disperser(0);
         Puppet modest = world.puppetClient(0);
@@ -48,41 +48,41 @@ class GreedyMemberTest {
 
         int requests = 1000;
         for (int request = 0; request < requests; request++) {
-            greedy.send(disperser.id(), new Submit(request, parcel));
+            greedy.send(disperser.id(), new Submit(parcel));
             modest.send(
-                    disperser.id(),
-                    new Submit(request, List.of(ledger.transfer(0, 1, 1).bytes())));
+                    disperser.id(), new Submit(List.of(ledger.transfer(0, 1, 1).bytes())));
             world.runFor(10);
         }
         world.runFor(10_000);
 
-        assertThat(greedy.received(Busy.class))
-                .as("the disperser is overloaded")
-                .isNotEmpty();
-        assertThat(modest.received(Busy.class).size()).isZero();
-        assertThat(modest.received(Dispersed.class)).hasSize(requests);
+        assertThat(disperser.monitor().figure("transactions_invalid"))
+                .as("the disperser is overloaded, and never gets to some of the large requests")
+                .isBetween(1L, requests - 1L);
+        assertThat(ledger.execution().getFirst().monitor().figure("results")).isEqualTo(requests);
     }
 
     @Test
     void aFloodOfTransactionsThatAreAllRefusedCannotGrowTheIdWindowBeyondItsBound() {
-        assertFloodIsPaced(withHeaps(SMALL_HEAP, SMALL_HEAP, SMALL_HEAP, SMALL_HEAP));
+        assertFloodIsPaced(withOneDisperser(200));
     }
 
-    /** The last two are a seal's quorum. One of them might as well be a liar that claims to have room for anything. */
     @Test
-    void executorsWithLargeHeapsDoNotLetAFloodOverrunTheOthers() {
-        assertFloodIsPaced(withHeaps(SMALL_HEAP, SMALL_HEAP, Appetite.Limits.STANDARD, Appetite.Limits.STANDARD));
+    void executorsThatClaimToHaveRunEverythingDoNotLetAFloodOverrunTheOthers() {
+        Simulation ledger = withOneDisperser(200);
+        ledger.execution().subList(2, 4).forEach(executor -> reportAs(ledger, executor, Integer.MAX_VALUE));
+
+        assertFloodIsPaced(ledger);
     }
 
     @Test
     void oneExecutorCannotSetThePaceForTheOthers() {
-        Simulation ledger = withHeaps(SMALL_HEAP, SMALL_HEAP, SMALL_HEAP, new Appetite.Limits(0, 1));
+        Simulation ledger = withOneDisperser(Capacity.STANDARD_PER_SECOND);
+        reportAs(ledger, ledger.execution().getLast(), 0);
 
-        ledger.start().awaitReady().world().runFor(20_000);
+        flood(ledger);
+        ledger.world().runFor(1000);
 
-        assertThat(ledger.execution().subList(0, 3))
-                .allMatch(node ->
-                        node.monitor().figure("sustainable_results_per_second") == SMALL_HEAP.resultsPerSecond());
+        assertThat(ledger.execution()).allMatch(node -> node.monitor().figure("results") == FLOOD);
     }
 
     /** Each may take 24 µs of the thread that runs the blocks. */
@@ -106,7 +106,7 @@ class GreedyMemberTest {
 
     /** Requests that are small on the wire, and together far more than one batch may hold. */
     @Test
-    void transactionsOfManyOperationsPayForThemInBytesAndRun() {
+    void transactionsOfManyOperationsPayForThemInWorkAndRun() {
         Simulation ledger = Simulation.small(1);
         World world = ledger.start().awaitReady().world();
         Puppet greedy = world.puppetClient(1);
@@ -115,12 +115,12 @@ class GreedyMemberTest {
                 .limit(1000)
                 .toList();
 
+        SimNode disperser = world.node(world.genesis().disperserOf(1).orElseThrow());
         greedy.send(
-                ledger.disperser(0).id(),
-                new Submit(0, wide.stream().map(Transaction::bytes).toList()));
+                disperser.id(), new Submit(wide.stream().map(Transaction::bytes).toList()));
         world.runFor(10_000);
 
-        assertThat(ledger.disperser(0).monitor().figure("batches_cut")).isGreaterThanOrEqualTo(4);
+        assertThat(disperser.monitor().figure("batches_cut")).isGreaterThanOrEqualTo(32);
         assertThat(ledger.execution().getFirst().monitor().figure("results")).isEqualTo(wide.size());
         assertThat(ledger.save(widened(ledger.transfer(0, 1, 1), world))).isInstanceOf(Answer.Saved.class);
     }
@@ -133,44 +133,45 @@ class GreedyMemberTest {
         return Transaction.signAlone(world.genesis(), body, world.keys().accountSigner(0));
     }
 
-    private static Simulation withHeaps(Appetite.Limits... limits) {
-        var ledger = new Simulation(1, new TestGenesis(Size.SMALL, TIMING, TestGenesis.ACCOUNTS));
-        ExecutionTuning usual = ExecutionTuning.BRISK;
-        for (SimNode node : ledger.execution()) {
-            var tuning = new ExecutionTuning(
-                    4096,
-                    usual.recentBlocks(),
-                    usual.tipLagBlocks(),
-                    usual.checkpoints(),
-                    usual.snapshots(),
-                    limits[node.id().index()],
-                    usual.indexing());
-            node.wrap(_ -> (identity, host, disk) -> new ExecutionNode(
-                    identity, host, disk, ledger.world().keys().accounts(), tuning));
-        }
-        return ledger;
+    private static Simulation withOneDisperser(int perSecond) {
+        var keys = new TestGenesis(Size.SMALL, TIMING, TestGenesis.ACCOUNTS)
+                .with(Capacity.sharedEqually(perSecond, TestGenesis.MEMBERS, 1, 4));
+        return new Simulation(1, keys).start().awaitReady();
+    }
+
+    private static void reportAs(Simulation ledger, SimNode executor, long height) {
+        ledger.world()
+                .links()
+                .rewrite(envelope -> envelope.from().equals(executor) && envelope.carries(Progress.class)
+                        ? new Progress(height)
+                        : envelope.message());
     }
 
     private static void assertFloodIsPaced(Simulation ledger) {
-        World world = ledger.start().awaitReady().world();
+        long mostIds = flood(ledger);
+
+        // Unchecked it would be 60,000. Checkpoints keep up here, so ids do not linger for them.
+        long bound = BlockBudget.maxWeightWithin(ledger.world().genesis().capacity(), IdWindow.spanMillis(TIMING));
+        assertThat(mostIds).isBetween((long) Block.MAX_WEIGHT, bound);
+        assertThat(ledger.save(ledger.transfer(0, 1, 1))).isInstanceOf(Answer.Settled.class);
+    }
+
+    /** Sends 2,000 transactions a second, and returns the most ids that an executor held meanwhile. */
+    private static long flood(Simulation ledger) {
+        World world = ledger.world();
         Puppet greedy = world.puppetClient(1);
-        // Lag is counted in blocks, so a chain must have some before it can show any.
         world.runFor(60_000);
 
         long mostIds = 0;
-        for (int request = 0; request < 400; request++) {
+        for (int request = 0; request < FLOOD / 200; request++) {
             List<Bytes> strangers = Stream.generate(
                             () -> ledger.transfer(-1, 0, 1).bytes())
                     .limit(200)
                     .toList();
-            greedy.send(ledger.disperser(1).id(), new Submit(request, strangers));
+            greedy.send(ledger.disperser(0).id(), new Submit(strangers));
             world.runFor(100);
             mostIds = Math.max(mostIds, ledger.execution().getFirst().monitor().figure("ids_in_window"));
         }
-
-        // Unchecked it would be 60,000. A pause takes hold only after a report, and so lets a little more through.
-        long paced = SMALL_HEAP.crowdedIds() + SMALL_HEAP.resultsPerSecond() * TIMING.idWindowMillis() / 1000;
-        assertThat(mostIds).isBetween(SMALL_HEAP.crowdedIds(), paced * 3 / 2);
-        assertThat(ledger.save(ledger.transfer(0, 1, 1))).isInstanceOf(Answer.Settled.class);
+        return mostIds;
     }
 }

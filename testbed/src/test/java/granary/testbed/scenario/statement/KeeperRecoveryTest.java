@@ -89,6 +89,12 @@ class KeeperRecoveryTest {
         office.pay(12);
         office.restartWith(Indexing.KEEP, office.executor(1));
         office.ledger.awaitReady();
+        // Entries since the last checkpoint may be lost in a restart, and with its index off nothing would make them
+        // again.
+        long secondKeepsFrom = office.executor(1).height();
+        office.runUntil(
+                "the first keeper's entries to be durable",
+                () -> office.executor(0).monitor().figure("checkpoint_height") >= secondKeepsFrom);
         office.restartWith(Indexing.OFF, office.executor(0));
         office.pay(20);
         office.restartWith(Indexing.KEEP, office.executor(0));

@@ -1,0 +1,191 @@
+package granary.testbed.scenario.attack;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.client.Answer;
+import granary.execution.ExecutionTuning;
+import granary.execution.HeapRequirement;
+import granary.protocol.batch.BatchBytes;
+import granary.protocol.batch.BatchCode;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.CertificateBuilder;
+import granary.protocol.certificate.SignedHeader;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Reservations;
+import granary.protocol.chain.Vote;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Capacity;
+import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Timing;
+import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.message.StorageMessage.Acknowledged;
+import granary.protocol.message.StorageMessage.Store;
+import granary.protocol.verify.Fault;
+import granary.testbed.sim.Envelope;
+import granary.testbed.sim.Links;
+import granary.testbed.sim.Puppet;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.Size;
+import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.World;
+import granary.testbed.sim.ledger.Simulation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Two members disperse 80,000 transactions in 20 s, to just a quorum of holders. The lying third among those keep their
+ * acknowledgements back, so that nothing is ordered, and then release them all. The ledger's capacity is 200 a second.
+ */
+class HoardTest {
+    private static final Size SIZE = new Size(4, 6, 4);
+    private static final List<Integer> HOARDERS = List.of(3, 4);
+    private static final int BATCH_TRANSACTIONS = 1000;
+    private static final int BATCHES_EACH = 40;
+
+    private final Simulation ledger = new Simulation(
+            1,
+            new TestGenesis(SIZE, Timing.STANDARD.withWindows(30_000, 1_000, 30_000), TestGenesis.ACCOUNTS)
+                    .with(Capacity.sharedEqually(200, TestGenesis.MEMBERS, 2, 6)));
+    private final World world = ledger.world();
+    private final List<SignedHeader> hoard = new ArrayList<>();
+    private final Map<Hash, Map<Integer, CertificateBuilder.Part>> acknowledgements = new HashMap<>();
+    private final List<Envelope> withheld = new ArrayList<>();
+
+    @Test
+    void aHoardThatIsReleasedAtOnceCannotGrowTheIdWindowBeyondWhatTheHeapIsSizedFor() {
+        gatherHoard();
+
+        releaseHoardAndExpectTheBoundToHold();
+    }
+
+    @Test
+    void norCanALeaderThatProposesTheHoardWhateverTheBudgetSays() {
+        gatherHoard();
+        SimNode leader = ledger.ordering().getFirst();
+        leader.markFaulty();
+        var forged = new HashMap<Long, Proposal>();
+        world.links()
+                .rewrite(envelope -> envelope.from().equals(leader) && envelope.message() instanceof Proposal honest
+                        ? forged.computeIfAbsent(
+                                honest.block().header().view(), _ -> ofHoard(leader, honest.block(), forged.size()))
+                        : envelope.message());
+
+        releaseHoardAndExpectTheBoundToHold();
+
+        assertThat(ledger.ordering().subList(1, 4))
+                .allMatch(voter -> voter.monitor().hasBlamed(leader.id(), Fault.OVERDRAWN));
+    }
+
+    private void gatherHoard() {
+        ledger.start().awaitReady();
+        ledger.storage().subList(0, 2).forEach(SimNode::markFaulty);
+        Links.Rule withholding = world.links().drop(this::isWithheld);
+        List<Puppet> clients = HOARDERS.stream().map(world::puppetClient).toList();
+        world.runFor(1000);
+        for (int step = 0; step < BATCHES_EACH; step++) {
+            for (int hoarder = 0; hoarder < HOARDERS.size(); hoarder++) {
+                disperse(HOARDERS.get(hoarder), clients.get(hoarder));
+            }
+            world.runFor(500);
+        }
+        withholding.lift();
+        assertThat(hoard)
+                .as("all of the hoard is certified")
+                .allMatch(signed -> acknowledgements.get(signed.header().id()).size() == 4);
+        assertThat(executor().monitor().figure("results")).isZero();
+    }
+
+    private void releaseHoardAndExpectTheBoundToHold() {
+        withheld.forEach(world.links()::inject);
+        long mostIds = 0;
+        var answers = new ArrayList<CompletableFuture<Answer>>();
+        for (int step = 0; step < 400; step++) {
+            if (step % 10 == 0) {
+                answers.add(ledger.submit(ledger.transfer(step / 10 % 3, 5, 1), 5000));
+            }
+            world.runFor(100);
+            mostIds = Math.max(mostIds, executor().monitor().figure("ids_in_window"));
+        }
+
+        long bound = HeapRequirement.of(world.genesis(), ExecutionTuning.BRISK).ids();
+        assertThat(bound).as("the hoard would overrun the heap").isLessThan((long) hoard.size() * BATCH_TRANSACTIONS);
+        assertThat(mostIds).isBetween((long) Block.MAX_WEIGHT, bound);
+        assertThat(answers.stream().map(ledger::await))
+                .as("honest members are answered within 5 s throughout")
+                .allMatch(Answer.Settled.class::isInstance);
+    }
+
+    private boolean isWithheld(Envelope envelope) {
+        if (!(envelope.message() instanceof Acknowledged(var acknowledgement))) {
+            return false;
+        }
+        acknowledgement
+                .ids()
+                .forEach(batch -> acknowledgements
+                        .computeIfAbsent(batch, _ -> new TreeMap<>())
+                        .put(acknowledgement.holder(), CertificateBuilder.Part.of(acknowledgement)));
+        return !envelope.from().isHonest() && withheld.add(envelope);
+    }
+
+    private void disperse(int member, Puppet client) {
+        BatchCode code = world.keys().verifier().batches().code();
+        BatchCode.Coded coded = code.encode(
+                BatchBytes.join(Stream.generate(() -> ledger.transfer(-1, 0, 1).bytes())
+                        .limit(BATCH_TRANSACTIONS)
+                        .toList()));
+        long nowMillis = world.wallMillis();
+        var header = new BatchHeader(
+                new MemberId(member),
+                coded.batch().length(),
+                BATCH_TRANSACTIONS,
+                coded.root(),
+                nowMillis,
+                nowMillis + 30_000);
+        Hash batch = header.id();
+        var signed = new SignedHeader(
+                header, world.keys().memberSigner(member).sign(world.genesis().bytesToSign(SignedHeader.cut(batch))));
+        hoard.add(signed);
+        for (int holder = 0; holder < world.genesis().storage().quorum(); holder++) {
+            client.send(NodeId.storage(holder), new Store(signed, coded.pieces().get(code.pieceOf(holder, batch))));
+        }
+    }
+
+    /** A block as heavy as any may be, from the end of the hoard that honest leaders come to last. */
+    private Proposal ofHoard(SimNode leader, Block honest, int turn) {
+        int count = Block.MAX_WEIGHT / BATCH_TRANSACTIONS;
+        var batches = new ArrayList<>(hoard.reversed());
+        Collections.rotate(batches, -turn * count);
+        var builder = new CertificateBuilder(world.genesis().storage());
+        batches.subList(0, count)
+                .forEach(signed -> builder.add(
+                        signed, acknowledgements.get(signed.header().id()).values()));
+        BlockHeader header = honest.header();
+        Hash payload = Block.after(header, header.view(), 0, builder.build(), Reservations.FULL)
+                .header()
+                .payload();
+        var block = new Block(
+                new BlockHeader(
+                        header.view(),
+                        header.height(),
+                        header.parentView(),
+                        header.parent(),
+                        header.timeMillis(),
+                        payload),
+                builder.build(),
+                Reservations.FULL);
+        return new Proposal(block, leader.identity().signed(Vote.toNotarize(header.view(), block.digest())));
+    }
+
+    private SimNode executor() {
+        return ledger.execution().getFirst();
+    }
+}
