@@ -23,7 +23,10 @@ comes, it is checked from the pieces at hand, and those that are lacking are fet
 The block's certificate is checked whatever was done ahead. An early verdict says what the batch holds, and never that it may run.
 
 A task takes up to 16 thin batches, and checks their headers' signatures jointly. Their transactions' signatures are still checked batch
-by batch. We did not use the background pool for unordered batches: a batch that had begun there would wait behind learners once it was ordered.
+by batch. With 60 holders, checking a batch of one transfer takes about 120 µs of one thread, of which its signature is 42 (measured). At 500
+a second that is 6% of a core, so a joint check could save 2% at most, and was not built.
+
+We did not use the background pool for unordered batches: a batch that had begun there would wait behind learners once it was ordered.
 
 ## When the orderers that we ask withhold the block
 
