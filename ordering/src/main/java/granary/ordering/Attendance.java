@@ -37,6 +37,10 @@ final class Attendance {
         lastViews[voter] = Math.max(lastViews[voter], Math.min(view, currentView + 1));
     }
 
+    long lastViewOf(NodeId node) {
+        return lastViews[node.index()];
+    }
+
     /** When a view first ended without this node's vote, if one has since its last. */
     OptionalLong absentSince(NodeId node) {
         Map.Entry<Long, Long> entry = endedMillis.higherEntry(lastViews[node.index()]);

@@ -31,8 +31,8 @@ final class LeaderWatch {
 
     boolean givesUpOn(Round round, Ancestry tip) {
         round.watchedMillis = Math.min(round.watchedMillis, alarm.nowMillis());
-        long expectedMillis = Math.min(pace.dueFromPeer(tip), round.proposedMillis);
-        round.dueMillis = Math.max(round.watchedMillis, expectedMillis);
+        round.expectedMillis = Math.max(round.watchedMillis, pace.dueFromPeer(tip));
+        round.dueMillis = Math.max(round.watchedMillis, Math.min(round.expectedMillis, round.proposedMillis));
         if (shuns(round)
                 || tally.hasNullified(round.leader, round.view)
                 || (round.proposal == null && isAbsent(round.leader))) {
@@ -52,6 +52,15 @@ final class LeaderWatch {
      */
     boolean shuns(Round round) {
         return round.proposalIsBad || tally.hasEquivocatedLately(round.leader);
+    }
+
+    /** Half the deadline, which leaves a vote that is sent again the other half. */
+    long patienceMillis() {
+        return deadline.millis() / 2;
+    }
+
+    boolean hasVotedIn(NodeId node, long view) {
+        return attendance.lastViewOf(node) >= view;
     }
 
     /** The view has its first certificate. */

@@ -13,6 +13,7 @@ import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.port.Identity;
 import granary.protocol.port.Network;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -63,6 +64,22 @@ final class Outbox {
             network.sendToAll(peers, message);
             if (!(message instanceof Certified)) {
                 network.send(self, message);
+            }
+        }
+    }
+
+    /** A block is large, so it goes again only to the peers that have not voted in its view. */
+    void repeatVotesFrom(long view, BiPredicate<NodeId, Long> hasVotedIn) {
+        for (Signed<Vote> vote : guard.storedFrom(view)) {
+            OrderingMessage message = messageFor(vote);
+            for (NodeId peer : peers) {
+                network.send(
+                        peer,
+                        message instanceof Proposal
+                                        && hasVotedIn.test(
+                                                peer, vote.statement().view())
+                                ? new Cast(vote)
+                                : message);
             }
         }
     }

@@ -20,6 +20,9 @@ final class Pace {
     /** When the last block came, or was due if that was earlier. So a late leader earns the next one no more time. */
     private long lastBlockMillis;
 
+    /** The same for judging others. It ignores when the proposal came, since a liar can show that to some voters early. */
+    private long lastNotarizedMillis;
+
     private boolean lastBlockWasEmpty = true;
 
     Pace(Timing timing, Clock clock, AcknowledgementPool pool) {
@@ -27,12 +30,14 @@ final class Pace {
         this.pool = pool;
         tickMillis = timing.tickMillis();
         lastBlockMillis = clock.steadyMillis();
+        lastNotarizedMillis = lastBlockMillis;
     }
 
     void onNotarized(Round round) {
         if (round.view > lastBlockView) {
             lastBlockView = round.view;
             lastBlockMillis = Math.min(Math.min(round.proposedMillis, round.dueMillis), clock.steadyMillis());
+            lastNotarizedMillis = Math.min(round.expectedMillis, clock.steadyMillis());
             lastBlockWasEmpty = round.proposal != null && round.proposal.block().isEmpty();
         }
     }
@@ -57,10 +62,11 @@ final class Pace {
         OptionalLong sinceMillis =
                 tip instanceof Ancestry.Known known && known.batches().isEmpty()
                         ? pool.vouchedSince(known.batches())
-                        : OptionalLong.of(lastBlockMillis);
+                        : OptionalLong.of(lastNotarizedMillis);
         return sinceMillis.isEmpty()
-                ? lastBlockMillis + IDLE_MILLIS
+                ? lastNotarizedMillis + IDLE_MILLIS
                 : Math.min(
-                        lastBlockMillis + IDLE_MILLIS, Math.max(lastBlockMillis, sinceMillis.getAsLong()) + tickMillis);
+                        lastNotarizedMillis + IDLE_MILLIS,
+                        Math.max(lastNotarizedMillis, sinceMillis.getAsLong()) + tickMillis);
     }
 }

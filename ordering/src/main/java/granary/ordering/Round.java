@@ -24,10 +24,16 @@ final class Round {
 
     boolean proposalIsBad;
 
-    /** When this node began to wait for the leader, and when the leader's deadline began to run. */
+    /** When this node began to wait for the leader, and when it has expected the block since then. */
     long watchedMillis = NEVER;
 
+    long expectedMillis = NEVER;
+
+    /** When the leader's deadline began to run: when the block was expected, or came if that was earlier. */
     long dueMillis = NEVER;
+
+    /** When this node is to send its latest vote a second time, unless the view has ended. */
+    long repeatMillis = NEVER;
 
     /** When this node is next to repeat its votes, if the view goes on so long. */
     long resendMillis = NEVER;

@@ -75,7 +75,7 @@ final class Voter {
                 && alarm.hasCome(pace.dueFromUs(known))) {
             Block block = builder.next(known, round.view);
             tree.pending().hold(block);
-            cast(Vote.toNotarize(round.view, block.digest()));
+            castIn(round, Vote.toNotarize(round.view, block.digest()));
         }
     }
 
@@ -88,7 +88,7 @@ final class Voter {
         switch (tree.under(proposal.block().header())) {
             case Ancestry.Known ancestry -> {
                 if (admission.approves(round, proposal.block(), ancestry)) {
-                    cast(proposal.vote().statement());
+                    castIn(round, proposal.vote().statement());
                 }
             }
             case Ancestry.Missing(var request) -> backfill.want(request, List.of(round.leader));
@@ -99,12 +99,16 @@ final class Voter {
     private void nullifyIfHopeless(Round round, Ancestry tip) {
         Vote nullify = Vote.toNullify(round.view);
         if (guard.allows(nullify) && watch.givesUpOn(round, tip)) {
-            cast(nullify);
+            castIn(round, nullify);
         }
     }
 
-    /** With f orderers down every vote is needed, so a lost message must be sent again. */
+    /** With f orderers down every vote is needed, so one lost message must not cost the whole view. */
     private void resendIfStuck(Round round) {
+        if (alarm.hasCome(round.repeatMillis)) {
+            round.repeatMillis = Round.NEVER;
+            outbox.repeatVotesFrom(round.view - 1, watch::hasVotedIn);
+        }
         if (round.resendMillis == Round.NEVER && guard.hasCast(Choice.NULLIFY, round.view)) {
             round.resendMillis = alarm.nowMillis() + RESEND_MILLIS;
         } else if (alarm.hasCome(round.resendMillis)) {
@@ -112,6 +116,11 @@ final class Voter {
             outbox.resendToAll();
         }
         alarm.wakeBy(round.resendMillis);
+    }
+
+    private void castIn(Round round, Vote vote) {
+        round.repeatMillis = alarm.nowMillis() + watch.patienceMillis();
+        cast(vote);
     }
 
     private void cast(Vote vote) {
