@@ -2,124 +2,137 @@ package granary.testbed.scenario.ordering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.protocol.chain.Block;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.message.OrderingMessage.Proposal;
-import granary.protocol.message.StorageMessage.Available;
 import granary.protocol.verify.Fault;
 import granary.testbed.sim.Links;
 import granary.testbed.sim.SimNode;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** The limits here are in simulated time. An honest chain orders a certificate within about 100 ms. */
+/** The limits here are in simulated time. An honest chain orders a batch within a tick of 100 ms and a view of 25. */
 class BadLeaderTest {
+    private static final long DEADLINE_MILLIS = 150;
+
     private final Cluster cluster = new Cluster(1, 7);
     private final List<SimNode> liars = cluster.nextLeaders(2);
 
-    @Test
-    void leadersThatVoteButNeverProposeSoonCostLittle() {
-        new Lies(cluster.world, liars).neverPropose();
-
-        assertThat(waitsOnceKnown().getLast()).isLessThan(350);
+    /** The longest wait when so many bad leaders come in a row. A batch just misses a block, whose view takes 25 ms, and
+     * a tick passes. Each bad leader costs one deadline and a round of votes, and then an honest view follows. */
+    static long boundMillis(int badLeaders) {
+        return 25 + 100 + badLeaders * (DEADLINE_MILLIS + 10) + 25;
     }
 
-    @Test
-    void tenLeadersInARowThatVoteButNeverProposeCostLittleEvenTheFirstTime() {
-        var full = new Cluster(1, 31);
-        full.startLoad();
-        full.world.runFor(1000);
-
-        new Lies(full.world, full.nextLeaders(10)).neverPropose();
-
-        assertThat(full.waitsOver(2000).getLast()).isLessThan(1500);
+    static Stream<Named<Consumer<Lies>>> stalls() {
+        return Stream.of(
+                Named.of("vote but never propose", Lies::neverPropose),
+                Named.of("propose just too late", lies -> lies.delayProposals(160)),
+                Named.of("propose an empty block just in time", lies -> lies.censorLate(130)),
+                Named.of("stall in steps of 70 ms", lies -> lies.stallInSteps(70)),
+                Named.of("stall in steps of 140 ms", lies -> lies.stallInSteps(140)),
+                Named.of("stall in steps of 390 ms", lies -> lies.stallInSteps(390)));
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {50, 100, 350})
-    void leadersThatAreSlowButJustInTimeDoNotKeepTheWaitHigh(long delayMillis) {
-        new Lies(cluster.world, liars).delayProposals(delayMillis);
+    @MethodSource("stalls")
+    void twoLeadersThatStallCostOneDeadlineEachFromTheFirstMoment(Consumer<Lies> stall) {
+        stall.accept(new Lies(cluster, liars));
 
-        assertThat(waitsOnceKnown().getLast()).isLessThan(350);
+        assertThat(longestWait()).isLessThan(boundMillis(2));
+    }
+
+    /** The load is a quarter of the peak, so that one block can take all that has waited. */
+    @ParameterizedTest
+    @MethodSource("stalls")
+    void tenLeadersInARowThatStallCostOneDeadlineEachAndCannotStretchIt(Consumer<Lies> stall) {
+        var full = new Cluster(1, 31);
+        full.every(
+                25,
+                () -> full.offer(
+                        full.batches.next(new MemberId(full.world.random().nextInt(4)), 240)));
+        full.world.runFor(1000);
+        var deadlines = new LongSummaryStatistics();
+        full.every(
+                50,
+                () -> full.honest()
+                        .forEach(node -> deadlines.accept(node.monitor().figure("view_deadline_millis"))));
+
+        stall.accept(new Lies(full, full.nextLeaders(10)));
+
+        assertThat(full.waitsOver(9000).getLast()).isLessThan(boundMillis(10));
+        assertThat(deadlines.getMax()).isEqualTo(DEADLINE_MILLIS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, 350", "100, 350", "350, 470"})
+    void slowLeadersCostNoMoreThanTheirDelayOrTheDeadline(long delayMillis, long limitMillis) {
+        new Lies(cluster, liars).delayProposals(delayMillis);
+
+        assertThat(longestWait()).isLessThan(limitMillis);
     }
 
     @Test
-    void leadersThatDawdleEveryOtherTurnAreNotForgivenEachTime() {
-        new Lies(cluster.world, liars).delayProposals(350, 2);
-        cluster.startLoad();
-        cluster.waitsOver(10_000);
+    void leadersThatDawdleEveryOtherTurnGainNothingByIt() {
+        new Lies(cluster, liars).delayProposals(350, 2);
 
-        List<Long> waits = cluster.waitsOver(10_000);
-
-        assertThat(waits.get(waits.size() * 95 / 100)).isLessThan(250);
+        assertThat(longestWait()).isLessThan(boundMillis(2));
     }
 
     @Test
-    void censorsDelayACertificateByLittle() {
-        new Lies(cluster.world, liars).censor();
+    void censorsDelayABatchByATickEach() {
+        new Lies(cluster, liars).censor();
 
-        assertThat(waitsOnceKnown().getLast()).isLessThan(350);
+        assertThat(longestWait()).isLessThan(350);
+        assertThat(cluster.honest())
+                .as("their blocks are valid")
+                .allMatch(node -> node.monitor().blames().isEmpty());
     }
 
     @Test
     void equivocatorsAreCaughtAndCostLittle() {
-        new Lies(cluster.world, liars).equivocate();
+        new Lies(cluster, liars).equivocate();
 
-        assertThat(waitsOnceKnown().getLast()).isLessThan(350);
-        assertThat(honest())
+        assertThat(longestWait()).isLessThan(350);
+        assertThat(cluster.honest())
                 .allMatch(node ->
                         liars.stream().allMatch(liar -> node.monitor().hasBlamed(liar.id(), Fault.EQUIVOCATION)));
     }
 
     @Test
-    void leaderThatLeavesOutACertificateThatItWasSentBecomesASuspect() {
-        var stage = new Stage();
-        stage.send(2, new Available(stage.batches.next(0)));
-        stage.world.runUntil(() -> !stage.peer(1).received(Available.class).isEmpty(), 1000);
-        stage.world.runFor(100);
-        Block empty = stage.block(stage.first, 1);
-
-        stage.propose(empty);
-        stage.show(Stage.notarize(empty));
-
-        assertThat(stage.figure("suspects")).isEqualTo(1);
-    }
-
-    @Test
-    void viewsCutShortAreNoEvidenceSoOneTimelyProposalStillClearsTheLeader() {
-        SimNode leader = liars.getFirst();
-        Links.Rule silence = new Lies(cluster.world, List.of(leader)).neverPropose();
+    void leaderThatFailedForLongLeadsAgainInItsNextTurn() {
+        Links.Rule silence = new Lies(cluster, List.of(liars.getFirst())).neverPropose();
         cluster.startLoad();
         cluster.world.runFor(10_000);
-        assertThat(honest()).allMatch(node -> node.monitor().figure("suspects") == 1);
 
         silence.lift();
-        long view = cluster.view();
-        cluster.world.runUntil(() -> cluster.view() > view + 2 * 7, 5000);
+        cluster.world.runFor(400);
+        long failedViews = cluster.failedViews();
+        cluster.world.runFor(2000);
 
-        assertThat(honest()).allMatch(node -> node.monitor().figure("suspects") == 0);
+        assertThat(cluster.failedViews()).isPositive().isEqualTo(failedViews);
     }
 
     @Test
-    void atMostAThirdAreSuspectedWhenEveryLeaderFails() {
+    void orderingResumesSoonAfterEveryLeaderHasFailedForAMinute() {
         Links.Rule silence = cluster.world.links().drop(envelope -> envelope.carries(Proposal.class));
         cluster.startLoad();
         cluster.world.runFor(60_000);
-        assertThat(cluster.orderers()).allMatch(node -> node.monitor().figure("suspects") == 2);
+        assertThat(cluster.orderers()).allMatch(node -> node.monitor().figure("view_deadline_millis") == 4000);
 
         silence.lift();
 
-        assertThat(cluster.awaitProgress()).as("back-off is capped").isLessThan(5000);
+        assertThat(cluster.awaitProgress()).as("the deadline is capped").isLessThan(5000);
     }
 
-    private List<Long> waitsOnceKnown() {
+    private long longestWait() {
         cluster.startLoad();
-        cluster.waitsOver(3000);
-        return cluster.waitsOver(10_000);
-    }
-
-    private List<SimNode> honest() {
-        return cluster.orderers().stream().filter(SimNode::isHonest).toList();
+        return cluster.waitsOver(13_000).getLast();
     }
 }

@@ -4,6 +4,8 @@ import static granary.testbed.scenario.ordering.Stage.notarize;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.AvailabilityCertificate.Group;
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.Segment;
 import granary.protocol.chain.Vote;
@@ -11,6 +13,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signatures;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
@@ -18,7 +21,6 @@ import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.History;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
 import granary.protocol.message.OrderingMessage.Proposal;
-import granary.protocol.message.StorageMessage.Available;
 import granary.protocol.verify.Fault;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -29,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Nothing is ordered unless its data is certified recoverable, and nothing twice or out of its time. */
 class BadProposalTest {
     private final Stage stage = new Stage();
-    private final AvailabilityCertificate genuine = stage.batches.next(0);
+    private final SignedHeader genuine = stage.batches.next(0);
 
     @Test
     void blockWithAGenuineCertificateThatWasNeverSeenBeforeGetsAVote() {
@@ -42,48 +44,70 @@ class BadProposalTest {
 
     @Test
     void batchWithNoCertificate() {
-        assertRefused(stage.block(stage.first, 1, withHolders(new Signatures(List.of()))), Fault.UNCERTIFIED);
+        stage.assertRefused(
+                stage.blockWith(stage.first, 1, new AvailabilityCertificate(List.of(genuine), List.of(), List.of())),
+                Fault.UNCERTIFIED);
     }
 
     @Test
     void certificateThatIsOneSignatureShort() {
-        List<Signatures.Entry> holders = genuine.holders().entries();
+        List<Signatures.Entry> holders =
+                stage.batches.holdersOf(List.of(genuine)).entries();
 
-        assertRefused(
-                stage.block(stage.first, 1, withHolders(new Signatures(holders.subList(1, holders.size())))),
+        stage.assertRefused(
+                stage.blockWith(stage.first, 1, withHolders(new Signatures(holders.subList(1, holders.size())))),
                 Fault.UNCERTIFIED);
     }
 
     @Test
-    void forgedCertificateBehindAGenuineOne() {
-        assertRefused(
-                stage.block(
-                        stage.first,
-                        1,
-                        stage.batches.next(1),
-                        withHolders(stage.batches.next(0).holders())),
-                Fault.UNCERTIFIED);
+    void forgedAcknowledgementsBehindGenuineOnes() {
+        SignedHeader other = stage.batches.next(1);
+        Signatures ofTheOther = stage.batches.holdersOf(List.of(other));
+        var certificate = new AvailabilityCertificate(
+                List.of(other, genuine),
+                List.of(),
+                List.of(new Group(List.of(0), ofTheOther), new Group(List.of(1), ofTheOther)));
+
+        stage.assertRefused(stage.blockWith(stage.first, 1, certificate), Fault.UNCERTIFIED);
     }
 
     @Test
-    void forgedCertificateOfABatchWhoseGenuineOneWasChecked() {
-        stage.send(1, new Available(genuine));
+    void forgedCertificateOfABatchThatTheVoterKnowsToBeHeld() {
+        for (int holder = 0; holder < 4; holder++) {
+            stage.world
+                    .puppet(NodeId.storage(holder))
+                    .send(stage.node.id(), stage.batches.acknowledged(holder, List.of(genuine)));
+        }
+        stage.settle();
+        Signatures ofAnother = stage.batches.holdersOf(List.of(stage.batches.next(0)));
 
-        assertRefused(
-                stage.block(stage.first, 1, withHolders(stage.batches.next(0).holders())), Fault.UNCERTIFIED);
+        stage.assertRefused(stage.blockWith(stage.first, 1, withHolders(ofAnother)), Fault.UNCERTIFIED);
+    }
+
+    @Test
+    void certificatePaddedBeyondItsLimitIsNotEvenKept() {
+        List<Hash> junk = IntStream.range(0, 2000)
+                .mapToObj(serial -> new Hash(1, 0, 0, serial))
+                .toList();
+        var padded = new AvailabilityCertificate(
+                List.of(genuine), junk, stage.batches.certify(List.of(genuine)).groups());
+
+        stage.assertRefused(stage.blockWith(stage.first, 1, padded), Fault.UNCERTIFIED);
+        assertThat(stage.node.disk().copy().entries())
+                .allMatch(entry -> entry.value().length() < 1000);
     }
 
     @Test
     void trulySignedBatchThatOutlivesWhatGenesisAllows() {
         long tooLongMillis = stage.world.genesis().timing().batchLifetimeMillis() + 1;
-        var certificate = stage.batches.next(0, stage.world.wallMillis(), tooLongMillis);
+        SignedHeader lasting = stage.batches.next(0, stage.world.wallMillis(), tooLongMillis);
 
-        assertRefused(stage.block(stage.first, 1, certificate), Fault.UNCERTIFIED);
+        stage.assertRefused(stage.block(stage.first, 1, lasting), Fault.UNCERTIFIED);
     }
 
     @Test
     void batchTwiceInOneBlock() {
-        assertRefused(stage.block(stage.first, 1, genuine, genuine), Fault.BAD_PROPOSAL);
+        stage.assertRefused(stage.block(stage.first, 1, genuine, genuine), Fault.UNCERTIFIED);
     }
 
     @Test
@@ -95,7 +119,7 @@ class BadProposalTest {
         stage.propose(two);
         stage.show(notarize(two));
 
-        assertRefused(stage.block(two.header(), 3, genuine), Fault.BAD_PROPOSAL);
+        stage.assertRefused(stage.block(two.header(), 3, genuine), Fault.BAD_PROPOSAL);
     }
 
     @Test
@@ -107,10 +131,9 @@ class BadProposalTest {
         stage.propose(two);
         stage.show(notarize(two));
         stage.cutPowerAndRestart();
-        Signatures everybody =
-                stage.world.keys().signedBy(Layer.STORAGE, 4, AvailabilityCertificate.held(genuine.batch()));
+        Signatures everybody = stage.world.keys().signedBy(Layer.STORAGE, 4, Batches.held(List.of(genuine)));
 
-        assertRefused(stage.block(two.header(), 3, withHolders(everybody)), Fault.BAD_PROPOSAL);
+        stage.assertRefused(stage.blockWith(two.header(), 3, withHolders(everybody)), Fault.BAD_PROPOSAL);
     }
 
     @Test
@@ -132,22 +155,22 @@ class BadProposalTest {
 
     @Test
     void blockTimeBeforeTheCutAlthoughTheVotersClockIsPastIt() {
-        assertRefused(
-                Block.after(stage.first, 1, genuine.header().cutMillis() - 1, List.of(genuine)), Fault.BAD_PROPOSAL);
+        stage.assertRefused(
+                stage.blockAt(stage.first, 1, genuine.header().cutMillis() - 1, genuine), Fault.BAD_PROPOSAL);
     }
 
     @Test
     void blockTimePastTheExpiryAlthoughTheVotersClockIsNot() {
-        AvailabilityCertificate brief = stage.batches.next(0, stage.world.wallMillis(), 500);
+        SignedHeader brief = stage.batches.next(0, stage.world.wallMillis(), 500);
 
-        assertRefused(
-                Block.after(stage.first, 1, brief.header().expiryMillis() + 1, List.of(brief)), Fault.BAD_PROPOSAL);
+        stage.assertRefused(
+                stage.blockAt(stage.first, 1, brief.header().expiryMillis() + 1, brief), Fault.BAD_PROPOSAL);
     }
 
     @Test
     void blockTimeAtTheExpiryGetsAVoteAlthoughTheVotersClockIsPastIt() {
-        AvailabilityCertificate brief = stage.batches.next(0, stage.world.wallMillis(), 500);
-        Block block = Block.after(stage.first, 1, brief.header().expiryMillis(), List.of(brief));
+        SignedHeader brief = stage.batches.next(0, stage.world.wallMillis(), 500);
+        Block block = stage.blockAt(stage.first, 1, brief.header().expiryMillis(), brief);
         stage.node.setClockSkew(60_000);
 
         stage.propose(block);
@@ -158,25 +181,24 @@ class BadProposalTest {
     @ParameterizedTest
     @ValueSource(longs = {0, -1, Long.MIN_VALUE / 2})
     void blockTimeNotAboveItsParents(long afterParentMillis) {
-        assertRefused(
-                Block.after(stage.first, 1, stage.first.timeMillis() + afterParentMillis, List.of()),
-                Fault.BAD_PROPOSAL);
+        stage.assertRefused(
+                stage.blockAt(stage.first, 1, stage.first.timeMillis() + afterParentMillis), Fault.BAD_PROPOSAL);
     }
 
     @Test
     void blockThatIsSlightlyEarlyIsWaitedOut() {
-        Block early = Block.after(stage.first, 1, stage.world.wallMillis() + 1200, List.of());
+        Block early = stage.blockAt(stage.first, 1, stage.world.wallMillis() + 1100);
 
         stage.propose(early);
         assertThat(stage.votesIn(1)).isEmpty();
 
-        stage.world.runFor(200);
+        stage.world.runFor(100);
         assertThat(stage.votesIn(1)).containsExactly(notarize(early));
     }
 
     @Test
     void blockFromTheFarFutureGetsNoVote() {
-        stage.propose(Block.after(stage.first, 1, Long.MAX_VALUE, List.of()));
+        stage.propose(stage.blockAt(stage.first, 1, Long.MAX_VALUE));
         stage.world.runFor(5000);
 
         assertThat(stage.votesIn(1)).containsExactly(Vote.toNullify(1));
@@ -188,7 +210,7 @@ class BadProposalTest {
         stage.propose(seen);
         stage.show(notarize(stage.block(stage.first, 1)));
 
-        assertRefused(stage.block(seen.header(), 2), Fault.BAD_PROPOSAL);
+        stage.assertRefused(stage.block(seen.header(), 2), Fault.BAD_PROPOSAL);
     }
 
     @Test
@@ -234,13 +256,6 @@ class BadProposalTest {
     }
 
     private AvailabilityCertificate withHolders(Signatures holders) {
-        return new AvailabilityCertificate(genuine.signedHeader(), holders);
-    }
-
-    private void assertRefused(Block block, Fault fault) {
-        long view = block.header().view();
-        stage.propose(block);
-        assertThat(stage.votesIn(view)).containsExactly(Vote.toNullify(view));
-        assertThat(stage.hasBlamed((int) view, fault)).isTrue();
+        return Batches.withHolders(List.of(genuine), holders);
     }
 }

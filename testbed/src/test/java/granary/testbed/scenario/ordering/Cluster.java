@@ -3,20 +3,24 @@ package granary.testbed.scenario.ordering;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.ordering.OrderingNode;
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockBudget;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Reservations;
 import granary.protocol.crypto.Hash;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Principal;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ExecutionMessage.Progress;
 import granary.protocol.message.Message;
-import granary.protocol.message.StorageMessage.Available;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
 import granary.testbed.sim.Puppet;
@@ -28,7 +32,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Real orderers, with puppets for storage and execution, and a follower that checks the chain as it grows. */
@@ -39,7 +42,8 @@ final class Cluster {
     final Batches batches;
     final Referee referee;
 
-    private final List<Puppet> dispersers;
+    private final List<Puppet> holders;
+    private final List<Puppet> executors;
     private final List<Block> chain = new ArrayList<>();
     private final Map<Hash, Long> offeredMillis = new HashMap<>();
     private final Map<Hash, Long> orderedMillis = new HashMap<>();
@@ -56,12 +60,10 @@ final class Cluster {
         referee = new Referee(world);
         world.observe(referee);
         world.genesis().ordering().nodes().forEach(id -> world.start(id, OrderingNode::new));
-        dispersers = IntStream.range(0, 4)
-                .mapToObj(index -> world.puppet(NodeId.storage(index)))
-                .toList();
-        world.genesis().execution().nodes().stream()
-                .limit(world.genesis().execution().quorum())
-                .forEach(id -> reportProgress(world.puppet(id)));
+        holders = world.genesis().storage().nodes().stream().map(world::puppet).toList();
+        executors =
+                world.genesis().execution().nodes().stream().map(world::puppet).toList();
+        keepReportingProgress();
         world.startClient(0, Follower::new);
         awaitReady(orderers());
     }
@@ -100,23 +102,68 @@ final class Cluster {
         return chain;
     }
 
-    Puppet disperser(int index) {
-        return dispersers.get(index);
+    Puppet holder(int index) {
+        return holders.get(index);
     }
 
-    AvailabilityCertificate offer() {
-        return offer(
-                batches.next(world.random().nextInt(3)),
-                world.genesis().ordering().nodes());
+    Puppet executor(int index) {
+        return executors.get(index);
     }
 
-    AvailabilityCertificate offer(AvailabilityCertificate certificate, List<NodeId> to) {
-        offeredMillis.putIfAbsent(certificate.batch(), world.elapsedMillis());
-        disperser(certificate.header().disperser()).sendToAll(to, new Available(certificate));
-        return certificate;
+    List<SimNode> honest() {
+        return orderers().stream().filter(SimNode::isHonest).toList();
     }
 
-    /** Forty certificates a second. */
+    /** A batch of one of the first four members. The fifth member's lane and the shared lanes are left to the tests. */
+    SignedHeader offer() {
+        return offer(batches.next(world.random().nextInt(4)));
+    }
+
+    SignedHeader offer(SignedHeader batch) {
+        return offer(batch, world.genesis().ordering().nodes());
+    }
+
+    /** Just a quorum of holders acknowledge it. They are the first in the committee, so the last f are free to lie. */
+    SignedHeader offer(SignedHeader batch, List<NodeId> to) {
+        offeredMillis.putIfAbsent(batch.header().id(), world.elapsedMillis());
+        for (int holder = 0; holder < world.genesis().storage().quorum(); holder++) {
+            holder(holder).sendToAll(to, batches.acknowledged(holder, List.of(batch)));
+        }
+        return batch;
+    }
+
+    /** Runs the action now, and again at this interval for ever. */
+    void every(long millis, Runnable action) {
+        action.run();
+        world.after(millis, () -> every(millis, action));
+    }
+
+    /** Keeps as many batches of this weight waiting in the lane as a disperser may have under way. */
+    void saturate(Principal lane, int weight) {
+        var waiting = new ArrayList<SignedHeader>();
+        every(20, () -> {
+            waiting.removeIf(batch -> isOrdered(batch) || batch.header().expiryMillis() < world.wallMillis());
+            while (waiting.size() < StorageMessage.MAX_OFFERED) {
+                waiting.add(offer(batches.next(lane, weight)));
+            }
+        });
+    }
+
+    /** The weight that the chain has ordered in this lane. */
+    long weightOf(Principal lane) {
+        return chain.stream()
+                .flatMap(block -> block.batches().stream())
+                .filter(batch -> batch.disperser().equals(lane))
+                .mapToLong(BatchHeader::weight)
+                .sum();
+    }
+
+    /** The views up to the last final block that added no block to the chain. */
+    long failedViews() {
+        return chain.isEmpty() ? 0 : chain.getLast().header().view() - chain.size();
+    }
+
+    /** Forty batches a second. */
     void startLoad() {
         loaded = true;
         offerWhileLoaded();
@@ -130,21 +177,21 @@ final class Cluster {
         executedHeightLimit = height;
     }
 
-    boolean isOrdered(AvailabilityCertificate certificate) {
-        return orderedMillis.containsKey(certificate.batch());
+    boolean isOrdered(SignedHeader batch) {
+        return orderedMillis.containsKey(batch.header().id());
     }
 
     /** How long it took, in simulated time. */
-    long awaitOrdered(AvailabilityCertificate certificate) {
-        Hash batch = certificate.batch();
+    long awaitOrdered(SignedHeader signed) {
+        Hash batch = signed.header().id();
         world.runUntil(() -> orderedMillis.containsKey(batch), SOON_MILLIS);
         return orderedMillis.get(batch) - offeredMillis.get(batch);
     }
 
-    /** Offers certificates until one that is new is ordered, and says how long that took. */
+    /** Offers batches until one that is new is ordered, and says how long that took. */
     long awaitProgress() {
         long startMillis = world.elapsedMillis();
-        var offered = new ArrayList<AvailabilityCertificate>();
+        var offered = new ArrayList<SignedHeader>();
         while (offered.stream().noneMatch(this::isOrdered)) {
             if (world.elapsedMillis() - startMillis > SOON_MILLIS) {
                 throw new Violation("nothing is ordered\n" + world.describeNodes());
@@ -155,7 +202,7 @@ final class Cluster {
         return world.elapsedMillis() - startMillis;
     }
 
-    /** The waits of the certificates offered in the next while, shortest first. Each must be ordered. */
+    /** The waits of the batches offered in the next while, shortest first. Each must be ordered. */
     List<Long> waitsOver(long millis) {
         long fromMillis = world.elapsedMillis();
         world.runFor(millis);
@@ -210,21 +257,41 @@ final class Cluster {
         }
     }
 
-    private void reportProgress(Puppet executor) {
-        executor.sendToAll(
-                world.genesis().ordering().nodes(), new Progress(Math.min(chain.size(), executedHeightLimit)));
-        world.after(500, () -> reportProgress(executor));
+    private void keepReportingProgress() {
+        reportProgress();
+        world.after(500, this::keepReportingProgress);
+    }
+
+    private void reportProgress() {
+        var progress = new Progress(Math.min(chain.size(), executedHeightLimit));
+        executors.forEach(
+                executor -> executor.sendToAll(world.genesis().ordering().nodes(), progress));
     }
 
     private void onFinal(Block block) {
+        Block parent = chain.isEmpty() ? null : chain.getLast();
+        var budget = new BlockBudget(
+                world.genesis().capacity(),
+                parent == null ? Reservations.FULL : parent.reservations(),
+                block.header().timeMillis()
+                        - (parent == null
+                                ? world.genesis().createdMillis()
+                                : parent.header().timeMillis()));
+        if (!budget.chargeAll(block.batches()) || !budget.closing().equals(block.reservations())) {
+            throw new Violation("block " + block.height() + " overdraws or misstates the reservations");
+        }
         chain.add(block);
-        for (AvailabilityCertificate certificate : block.certificates()) {
-            if (!world.keys().verifier().storage().certificate(certificate).holds()
-                    || !certificate.header().mayBeOrderedAt(block.header().timeMillis())
-                    || orderedMillis.put(certificate.batch(), world.elapsedMillis()) != null) {
-                throw new Violation(
-                        "block " + block.height() + " orders a batch twice, uncertified or out of its time");
+        if (!world.keys().verifier().storage().certificate(block.certificate()).holds()) {
+            throw new Violation("block " + block.height() + " is uncertified");
+        }
+        for (BatchHeader batch : block.batches()) {
+            if (!batch.mayBeOrderedAt(block.header().timeMillis())
+                    || orderedMillis.put(batch.id(), world.elapsedMillis()) != null) {
+                throw new Violation("block " + block.height() + " orders a batch twice or out of its time");
             }
+        }
+        if (!block.isEmpty()) {
+            world.after(0, this::reportProgress);
         }
     }
 

@@ -40,18 +40,18 @@ class CrashTest {
     }
 
     @Test
-    void restartedLeadersSitOutTheirTurnsWhileTheyAreSlowAndThenLeadAgain() {
+    void restartedLeadersThatAreSlowCostADeadlineEachAndThenLeadAgain() {
         Cluster cluster = loaded(7);
         List<SimNode> restarted = cluster.nextLeaders(2);
         restarted.forEach(SimNode::crash);
         cluster.world.runFor(1000);
-        Links.Rule slowness = new Lies(cluster.world, restarted).delayProposals(300);
+        Links.Rule slowness = new Lies(cluster, restarted).delayProposals(300);
         restarted.forEach(SimNode::start);
 
-        assertThat(cluster.waitsOver(10_000).getLast()).isLessThan(200);
+        assertThat(cluster.waitsOver(10_000).getLast()).isLessThan(BadLeaderTest.boundMillis(2));
 
         slowness.lift();
-        cluster.world.runFor(11_000);
+        cluster.world.runFor(1000);
         long view = cluster.view();
         int height = cluster.chain().size();
         cluster.world.runFor(3000);
@@ -81,7 +81,7 @@ class CrashTest {
     }
 
     @Test
-    void idleViewDoesNotHideAPausedLeaderFromACertificate() {
+    void idleViewDoesNotHideAPausedLeaderFromABatch() {
         var cluster = new Cluster(1, 7);
         cluster.world.runUntil(() -> cluster.chain().size() == 3, 5000);
 
@@ -134,7 +134,7 @@ class CrashTest {
     void timersBackOffWhenEveryProposalIsSlowAlthoughVotesAreNot() {
         Cluster cluster = loaded(7);
 
-        new Lies(cluster.world, cluster.orderers()).delayProposals(700);
+        new Lies(cluster, cluster.orderers()).delayProposals(700);
         cluster.world.runFor(1000);
 
         cluster.awaitProgress();

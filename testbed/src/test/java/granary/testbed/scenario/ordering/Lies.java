@@ -1,23 +1,33 @@
 package granary.testbed.scenario.ordering;
 
+import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockBudget;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Reservations;
+import granary.protocol.chain.Vote;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.Message;
 import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.Proposal;
 import granary.testbed.sim.Envelope;
 import granary.testbed.sim.Links;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.World;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Makes orderers lie, by changing what they send. The liars collude. */
 final class Lies {
     private final World world;
     private final List<SimNode> liars;
+    private final Map<Hash, Block> seen;
 
-    Lies(World world, List<SimNode> liars) {
-        this.world = world;
+    Lies(Cluster cluster, List<SimNode> liars) {
+        world = cluster.world;
+        seen = cluster.referee.proposed;
         this.liars = liars;
         liars.forEach(SimNode::markFaulty);
     }
@@ -47,12 +57,64 @@ final class Lies {
         });
     }
 
+    /**
+     * They wait, propose a block that is dated an hour ahead and so can get no vote yet, wait again, and then give up their
+     * own view. Each step is meant to restart a voter's timer or to spare them the blame.
+     */
+    Links.Rule stallInSteps(long stepMillis) {
+        return world.links().drop(envelope -> {
+            if (isFromLiar(envelope) && envelope.message() instanceof Proposal proposal) {
+                var leader = (SimNode) envelope.from();
+                var nullify = new Cast(leader.identity()
+                        .signed(Vote.toNullify(proposal.block().header().view())));
+                sendLater(stepMillis, envelope, emptied(leader, proposal, 3_600_000));
+                sendLater(2 * stepMillis, envelope, nullify);
+                return true;
+            }
+            return isFromLiar(envelope) && isAboutItsOwnView(envelope);
+        });
+    }
+
+    /** These voters get an empty block as soon as the view before it is notarized, and the others when it is due. */
+    Links.Rule previewProposals(List<SimNode> early) {
+        var previews = new HashMap<Long, Proposal>();
+        return world.links().rewrite(envelope -> {
+            if (isFromLiar(envelope) && envelope.message() instanceof Proposal proposal) {
+                return previews.getOrDefault(proposal.block().header().view(), proposal);
+            }
+            if (isFromLiar(envelope)
+                    && early.contains(envelope.to())
+                    && envelope.message() instanceof Cast(var vote)
+                    && vote.statement().choice() == Vote.Choice.FINALIZE
+                    && envelope.from().is(leaderOf(vote.statement().view() + 1))) {
+                BlockHeader parent = seen.get(vote.statement().block()).header();
+                sendLater(
+                        0,
+                        envelope,
+                        previews.computeIfAbsent(
+                                parent.view() + 1,
+                                view -> emptyBlock(
+                                        (SimNode) envelope.from(), view, parent.digest(), parent.timeMillis() + 1)));
+            }
+            return envelope.message();
+        });
+    }
+
+    /** Every block of theirs is empty, and comes this late. */
+    Links.Rule censorLate(long millis) {
+        return world.links().drop(envelope -> {
+            if (isFromLiar(envelope) && envelope.message() instanceof Proposal proposal) {
+                sendLater(millis, envelope, emptied((SimNode) envelope.from(), proposal, 0));
+                return true;
+            }
+            // The node's vote for its real block would expose it as an equivocator.
+            return isFromLiar(envelope) && isAboutItsOwnView(envelope);
+        });
+    }
+
     /** Every block of theirs is empty. */
     Links.Rule censor() {
-        return world.links()
-                .rewrite(envelope -> isFromLiar(envelope) && envelope.message() instanceof Proposal proposal
-                        ? emptied((SimNode) envelope.from(), proposal, 0)
-                        : envelope.message());
+        return censorLate(0);
     }
 
     /** As leaders they offer two blocks, and as voters they agree with everybody, whatever was said. */
@@ -82,18 +144,35 @@ final class Lies {
         return liars.contains(envelope.from());
     }
 
-    private static Proposal emptied(SimNode leader, Proposal proposal, long laterMillis) {
+    private boolean isAboutItsOwnView(Envelope envelope) {
+        return envelope.message() instanceof Cast(var vote)
+                && envelope.from().is(leaderOf(vote.statement().view()));
+    }
+
+    private NodeId leaderOf(long view) {
+        int size = world.genesis().ordering().size();
+        return world.genesis().leadersOfLap(view / size).get((int) (view % size));
+    }
+
+    private void sendLater(long millis, Envelope envelope, Message instead) {
+        world.after(millis, () -> world.links().inject(new Envelope(envelope.from(), envelope.to(), instead)));
+    }
+
+    private Proposal emptied(SimNode leader, Proposal proposal, long laterMillis) {
         BlockHeader real = proposal.block().header();
-        Hash noPayload = Block.after(real, real.view(), 0, List.of()).header().payload();
-        var block = new Block(
-                new BlockHeader(
-                        real.view(),
-                        real.height(),
-                        real.parentView(),
-                        real.parent(),
-                        real.timeMillis() + laterMillis,
-                        noPayload),
-                List.of());
+        return emptyBlock(leader, real.view(), real.parent(), real.timeMillis() + laterMillis);
+    }
+
+    /** It states the true levels of the reservations, or the voters would refuse it at once. */
+    private Proposal emptyBlock(SimNode leader, long view, Hash parentDigest, long timeMillis) {
+        Block parent = seen.get(parentDigest);
+        BlockHeader below = parent == null ? BlockHeader.first(world.genesis()) : parent.header();
+        var budget = new BlockBudget(
+                world.genesis().capacity(),
+                parent == null ? Reservations.FULL : parent.reservations(),
+                timeMillis - below.timeMillis());
+        Block block = Block.after(below, view, timeMillis, AvailabilityCertificate.EMPTY, budget.closing());
+        seen.put(block.digest(), block);
         return new Proposal(block, leader.identity().signed(Stage.notarize(block)));
     }
 }

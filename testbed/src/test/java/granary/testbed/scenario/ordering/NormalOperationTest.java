@@ -2,7 +2,8 @@ package granary.testbed.scenario.ordering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.SignedHeader;
+import granary.protocol.chain.Block;
 import granary.protocol.genesis.NodeId;
 import granary.testbed.sim.SimNode;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NormalOperationTest {
     @ParameterizedTest
     @ValueSource(ints = {4, 7, 31})
-    void everyCertificateIsOrderedOnceAndEveryOrdererHoldsTheSameChain(int size) {
+    void everyBatchIsOrderedOnceAndEveryOrdererHoldsTheSameChain(int size) {
         var cluster = new Cluster(size, size);
         cluster.startLoad();
 
@@ -25,12 +26,12 @@ class NormalOperationTest {
     }
 
     @Test
-    void blocksAreAboutEightyMillisecondsApartUnderLoad() {
+    void blocksAreATickApartUnderLoad() {
         var cluster = new Cluster(1, 4);
         cluster.startLoad();
         cluster.world.runFor(10_000);
 
-        assertThat(cluster.chain().size()).isBetween(110, 135);
+        assertThat(cluster.chain().size()).isBetween(99, 101);
     }
 
     @Test
@@ -38,83 +39,70 @@ class NormalOperationTest {
         var cluster = new Cluster(1, 7);
         cluster.world.runFor(20_500);
 
-        assertThat(cluster.chain())
-                .hasSize(20)
-                .allMatch(block -> block.certificates().isEmpty());
+        assertThat(cluster.chain()).hasSize(20).allMatch(Block::isEmpty);
         assertThat(cluster.chain().getLast().header().view()).isEqualTo(20);
     }
 
+    /** Holders acknowledge in the middle of a tick. */
     @Test
-    void certificateOnAnIdleChainDoesNotWaitForThePace() {
+    void batchOnAnIdleChainIsOrderedInTheTickOfItsAcknowledgements() {
         var cluster = new Cluster(1, 7);
-        cluster.world.runFor(3050);
+        cluster.world.runFor(3050 - cluster.world.elapsedMillis());
 
-        assertThat(cluster.awaitOrdered(cluster.offer())).isLessThan(40);
+        assertThat(cluster.awaitOrdered(cluster.offer())).isLessThan(35 + 25);
     }
 
     @Test
-    void certificateThatOnlyOneOrdererSawIsForwardedAndCostsNoView() {
+    void batchThatOnlyOneOrdererSawIsOrderedInItsTurnAndCostsNoView() {
         var cluster = new Cluster(1, 7);
         long view = cluster.view();
 
         cluster.awaitOrdered(cluster.offer(
                 cluster.batches.next(0), List.of(cluster.leaderOf(view + 1).id())));
 
-        assertThat(cluster.chain().getLast().header().view()).isEqualTo(view);
-        assertThat(cluster.orderers()).allMatch(node -> node.monitor().figure("views.timed_out") == 0);
+        assertThat(cluster.chain().getLast().header().view()).isEqualTo(view + 1);
+        assertThat(cluster.failedViews()).isZero();
     }
 
     @Test
     void batchIsNotOrderedAgainWhenOfferedAfterEveryOrdererHasRestarted() {
         var cluster = new Cluster(1, 4);
-        AvailabilityCertificate certificate = cluster.offer();
-        cluster.awaitOrdered(certificate);
+        SignedHeader batch = cluster.offer();
+        cluster.awaitOrdered(batch);
         cluster.awaitProgress();
         cluster.orderers().forEach(SimNode::restart);
         cluster.awaitReady(cluster.orderers());
 
-        cluster.offer(certificate, cluster.world.genesis().ordering().nodes());
+        cluster.offer(batch);
         cluster.awaitProgress();
 
-        assertThat(cluster.world.wallMillis()).isLessThan(certificate.header().expiryMillis());
-        assertThat(cluster.chain().stream().flatMap(block -> block.certificates().stream()))
-                .containsOnlyOnce(certificate);
+        assertThat(cluster.world.wallMillis()).isLessThan(batch.header().expiryMillis());
+        assertThat(cluster.chain().stream().flatMap(block -> block.batches().stream()))
+                .containsOnlyOnce(batch.header());
     }
 
     @Test
-    void certificateCutInTheFutureWaitsForItsTimeAndAnExpiredOneIsNeverOrdered() {
+    void batchCutInTheFutureWaitsForItsTimeAndAnExpiredOneIsNeverOrdered() {
         var cluster = new Cluster(1, 4);
         List<NodeId> all = cluster.world.genesis().ordering().nodes();
         var expired = cluster.offer(cluster.batches.next(0, cluster.world.wallMillis() - 2000, 1000), all);
         var early = cluster.offer(cluster.batches.next(0, cluster.world.wallMillis() + 1500, 1000), all);
 
-        assertThat(cluster.awaitOrdered(early)).isBetween(1500L, 1600L);
+        assertThat(cluster.awaitOrdered(early)).isBetween(1500L, 1625L);
         assertThat(cluster.isOrdered(expired)).isFalse();
     }
 
     @Test
-    void floodingDisperserFillsOnlyItsOwnShareOfThePool() {
+    void floodingLaneFillsOnlyItsOwnShareOfThePool() {
         var cluster = new Cluster(1, 4);
         List<NodeId> all = cluster.world.genesis().ordering().nodes();
         cluster.startLoad();
         for (int burst = 0; burst < 20; burst++) {
-            IntStream.range(0, 300).forEach(_ -> cluster.offer(cluster.batches.next(3), all));
+            IntStream.range(0, 300).forEach(_ -> cluster.offer(cluster.batches.next(4), all));
             assertThat(cluster.awaitOrdered(cluster.offer())).isLessThan(150);
-            assertThat(cluster.orderer(0).monitor().figure("pool")).isLessThan(150);
+            assertThat(cluster.orderer(0).monitor().figure("pool"))
+                    .as("64 for each of three holders, and the honest load")
+                    .isLessThan(3 * 64 + 22);
         }
-    }
-
-    @Test
-    void leadersProposeNoBatchesWhileExecutionIsFarBehind() {
-        var cluster = new Cluster(1, 4);
-        cluster.stallExecutionAt(0);
-        cluster.startLoad();
-        cluster.world.runUntil(() -> cluster.chain().size() >= 265, 60_000);
-
-        assertThat(cluster.chain().subList(260, 265))
-                .allMatch(block -> block.certificates().isEmpty());
-
-        cluster.stallExecutionAt(Long.MAX_VALUE);
-        cluster.awaitProgress();
     }
 }

@@ -1,5 +1,6 @@
 package granary.testbed.scenario.ordering;
 
+import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Vote;
 import granary.protocol.codec.Bytes;
@@ -31,6 +32,9 @@ import java.util.Set;
 final class Referee implements Observer {
     private static final int SIGNED_VOTE_BYTES = Vote.toNullify(1).encode().length + 2 + Signature.BYTES;
 
+    /** Every block that anybody has proposed, by digest. */
+    final Map<Hash, Block> proposed = new HashMap<>();
+
     private final World world;
     private final Set<Bytes> durable = new HashSet<>();
     private final Map<NodeId, Map<Long, Set<Vote>>> votes = new HashMap<>();
@@ -56,6 +60,9 @@ final class Referee implements Observer {
 
     @Override
     public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
+        if (message instanceof Proposal(var block, var _)) {
+            proposed.put(block.digest(), block);
+        }
         if (from instanceof SimNode node && node.isHonest()) {
             switch (message) {
                 case Proposal(var _, var vote) -> onVote(node, vote);

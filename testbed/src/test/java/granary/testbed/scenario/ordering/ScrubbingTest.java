@@ -2,6 +2,7 @@ package granary.testbed.scenario.ordering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.chain.Block;
 import granary.protocol.port.Writes;
 import granary.testbed.sim.SimNode;
@@ -38,7 +39,8 @@ class ScrubbingTest {
                 cluster.chain().get(index - 1).header(),
                 real.header().view(),
                 real.header().timeMillis(),
-                List.of());
+                AvailabilityCertificate.EMPTY,
+                real.reservations());
         node.markFaulty();
         node.disk().tamper(new Writes().put(keyOf(real), altered.encode()));
 

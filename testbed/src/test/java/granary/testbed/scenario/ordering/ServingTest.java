@@ -2,12 +2,14 @@ package granary.testbed.scenario.ordering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Segment;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.Vote.Choice;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Principal;
 import granary.protocol.genesis.Signed;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.ChainMessage.BlocksRequest;
@@ -24,6 +26,7 @@ import granary.testbed.sim.Size;
 import granary.testbed.sim.World;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +48,12 @@ class ServingTest {
                 }
             }
         });
-        cluster.startLoad();
+        // While nothing is final each lane has only 64 places, and back-pressure lets only light batches through.
+        List<Principal> lanes = cluster.world.genesis().lanes();
+        cluster.every(
+                25,
+                () -> cluster.offer(cluster.batches.next(
+                        lanes.get(cluster.world.random().nextInt(lanes.size())), BatchHeader.MIN_WEIGHT)));
         cluster.world.runFor(25_000);
 
         noFinality.lift();
@@ -97,7 +105,7 @@ class ServingTest {
         var cluster = new Cluster(1, 4);
         Signed<Vote> vote = cluster.orderer(1).identity().signed(Vote.toNullify(cluster.view()));
 
-        cluster.disperser(1).send(NodeId.ordering(0), new Cast(vote));
+        cluster.holder(1).send(NodeId.ordering(0), new Cast(vote));
         cluster.world.runFor(50);
 
         assertThat(cluster.orderer(0).monitor().hasBlamed(NodeId.storage(1), Fault.UNEXPECTED_MESSAGE))

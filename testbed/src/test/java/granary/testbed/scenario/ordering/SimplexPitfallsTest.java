@@ -39,7 +39,7 @@ class SimplexPitfallsTest {
         Block skipping = stage.block(stage.first, 2);
 
         stage.propose(skipping);
-        stage.world.runFor(200);
+        stage.world.runFor(80);
         assertThat(stage.votesIn(2)).isEmpty();
         assertThat(stage.peer(2).received(CertificatesRequest.class)).contains(new CertificatesRequest(0, 1));
 
@@ -58,7 +58,7 @@ class SimplexPitfallsTest {
         Block two = stage.block(one.header(), 2);
 
         stage.propose(two);
-        stage.world.runFor(300);
+        stage.world.runFor(110);
 
         assertThat(stage.votesIn(2)).containsExactly(notarize(two));
         assertThat(stage.node.monitor().blames()).isEmpty();
@@ -171,10 +171,11 @@ class SimplexPitfallsTest {
 
         cluster.awaitOrdered(cluster.offer());
 
-        assertThat(behind).allMatch(node -> node.monitor().figure("collectors.failed") > 0);
+        cluster.world.runUntil(
+                () -> behind.stream().allMatch(node -> node.monitor().figure("view") > view), 150);
     }
 
-    /** It never had the proposal, so it has left no vote with the collector, and only a peer's vote can tell it to ask. */
+    /** Nobody relays certificates, so only a peer's vote can tell it to ask. */
     @Test
     void nodeThatSeesAVoteFromALaterViewAsksTheVoterForTheCertificate() {
         stage.send(1, new Cast(stage.signed(1, Vote.toNullify(2))));

@@ -1,9 +1,14 @@
 package granary.testbed.scenario.ordering;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import granary.ordering.OrderingNode;
 import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockBudget;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Signature;
@@ -21,7 +26,9 @@ import granary.testbed.sim.SimNode;
 import granary.testbed.sim.Size;
 import granary.testbed.sim.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -39,6 +46,7 @@ final class Stage {
     private final Referee referee = new Referee(world);
     private final List<NodeId> leaders = world.genesis().leadersOfLap(0);
     private final List<Puppet> puppets = new ArrayList<>();
+    private final Map<BlockHeader, Reservations> closingLevels = new HashMap<>();
     private boolean answeringStartChecks = true;
 
     Stage() {
@@ -64,8 +72,32 @@ final class Stage {
         return leaders.get(peer);
     }
 
-    Block block(BlockHeader parent, long view, AvailabilityCertificate... certificates) {
-        return Block.after(parent, view, Math.max(world.wallMillis(), parent.timeMillis() + 1), List.of(certificates));
+    Block block(BlockHeader parent, long view, SignedHeader... named) {
+        return blockAt(parent, view, timeAfter(parent), named);
+    }
+
+    Block blockAt(BlockHeader parent, long view, long timeMillis, SignedHeader... named) {
+        return block(parent, view, timeMillis, batches.certify(List.of(named)));
+    }
+
+    Block blockWith(BlockHeader parent, long view, AvailabilityCertificate certificate) {
+        return block(parent, view, timeAfter(parent), certificate);
+    }
+
+    /** It states the levels that its batches leave, even if they overdraw the spare. */
+    private Block block(BlockHeader parent, long view, long timeMillis, AvailabilityCertificate certificate) {
+        var budget = new BlockBudget(
+                world.genesis().capacity(),
+                closingLevels.getOrDefault(parent, Reservations.FULL),
+                timeMillis - parent.timeMillis());
+        certificate.batches().forEach(signed -> budget.charge(signed.header()));
+        Block block = Block.after(parent, view, timeMillis, certificate, budget.closing());
+        closingLevels.put(block.header(), block.reservations());
+        return block;
+    }
+
+    private long timeAfter(BlockHeader parent) {
+        return Math.max(world.wallMillis(), parent.timeMillis() + 1);
     }
 
     Signed<Vote> signed(int peer, Vote vote) {
@@ -103,6 +135,14 @@ final class Stage {
     void propose(Block block) {
         int leader = (int) block.header().view();
         send(leader, new Proposal(block, signed(leader, notarize(block))));
+    }
+
+    /** Proposes it, and asserts that the node gives up the view at once and blames its leader. */
+    void assertRefused(Block block, Fault fault) {
+        long view = block.header().view();
+        propose(block);
+        assertThat(votesIn(view)).containsExactly(Vote.toNullify(view));
+        assertThat(hasBlamed((int) view, fault)).isTrue();
     }
 
     void show(Vote certified) {

@@ -46,7 +46,7 @@ class SweepTest {
         World world = cluster.world;
         int spare = world.genesis().ordering().faults();
         List<SimNode> liars = cluster.nextLeaders(world.random().nextInt(spare + 1));
-        corrupt(world, liars);
+        corrupt(cluster, liars);
         List<SimNode> honest =
                 cluster.orderers().stream().filter(SimNode::isHonest).toList();
         world.setWeather(Weather.ROUGH);
@@ -69,8 +69,9 @@ class SweepTest {
         honest.forEach(cluster::assertHoldsWholeChain);
     }
 
-    private static void corrupt(World world, List<SimNode> liars) {
-        var lies = new Lies(world, liars);
+    private static void corrupt(Cluster cluster, List<SimNode> liars) {
+        World world = cluster.world;
+        var lies = new Lies(cluster, liars);
         switch (world.random().nextInt(4)) {
             case 0 -> liars.forEach(SimNode::startTwin);
             case 1 -> lies.delayProposals(world.random().nextInt(600));

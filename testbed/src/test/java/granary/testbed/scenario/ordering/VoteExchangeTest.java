@@ -22,12 +22,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Votes go to their view's leader. The limits are in simulated time, in which an honest view takes about 15 ms. */
-class CollectorTest {
+/** Every vote goes to all, so no one node can keep a certificate from the others. The limits are in simulated time, in which an honest view takes about 15 ms. */
+class VoteExchangeTest {
     private final Cluster cluster = settled();
 
     @Test
-    void viewCostsFiveMessagesForEachPeer() {
+    void viewCostsTwoVotesFromEachOrdererToEachPeerAndOneCertificateToTheNextLeader() {
         var messages = new AtomicLong();
         cluster.world.observe(new Observer() {
             @Override
@@ -37,21 +37,21 @@ class CollectorTest {
         });
 
         cluster.awaitOrdered(cluster.offer());
-        cluster.world.runFor(500);
+        cluster.world.runFor(50);
 
-        assertThat(messages).hasValue(5 * 30);
+        assertThat(messages).hasValue(2 * 31 * 30 + 30);
     }
 
     @ParameterizedTest
     @EnumSource(names = {"NOTARIZE", "FINALIZE"})
-    void collectorThatStopsBeforeItsCertificateCostsAShortWaitAndNoView(Choice choice) {
+    void leaderThatStopsBeforeItsViewIsCertifiedCostsNothing(Choice choice) {
         long view = cluster.view();
-        SimNode collector = cluster.leaderOf(view);
+        SimNode leader = cluster.leaderOf(view);
         cluster.world.links().drop(envelope -> {
-            if (envelope.to() == collector
+            if (envelope.to() == leader
                     && envelope.message() instanceof Cast(var vote)
                     && vote.statement().choice() == choice) {
-                cluster.world.after(0, collector::pause);
+                cluster.world.after(0, leader::pause);
                 return true;
             }
             return false;
@@ -62,17 +62,16 @@ class CollectorTest {
     }
 
     @Test
-    void nextLeadersAreNotLeftBehindByACollectorThatTellsOnlyAQuorum() {
+    void nextLeadersAreNotLeftBehindByALeaderThatTellsOnlyAQuorum() {
         long view = cluster.view();
-        SimNode collector = cluster.leaderOf(view);
-        List<SimNode> untold = cluster.nextLeaders(11).stream()
-                .filter(node -> node != collector)
-                .toList();
+        SimNode leader = cluster.leaderOf(view);
+        List<SimNode> untold =
+                cluster.nextLeaders(11).stream().filter(node -> node != leader).toList();
         cluster.world
                 .links()
-                .drop(envelope -> envelope.from() == collector
+                .drop(envelope -> envelope.from() == leader
                         && untold.contains(envelope.to())
-                        && envelope.carries(Certified.class));
+                        && envelope.carries(OrderingMessage.class));
         cluster.awaitOrdered(cluster.offer());
 
         assertThat(cluster.awaitOrdered(cluster.offer())).isLessThan(150);
@@ -80,7 +79,7 @@ class CollectorTest {
     }
 
     @Test
-    void tenCollectorsInARowThatKeepEverythingAreWaitedForOnce() {
+    void tenLeadersInARowThatKeepTheirVotesAndCertificatesDelayNothing() {
         long view = cluster.view();
         List<SimNode> liars = cluster.nextLeaders(10);
         Predicate<Envelope> kept = envelope -> envelope.carries(Certified.class) || envelope.carries(Cast.class);
@@ -90,13 +89,11 @@ class CollectorTest {
             assertThat(cluster.awaitOrdered(cluster.offer())).isLessThan(150);
         }
 
-        assertThat(cluster.orderers())
-                .filteredOn(node -> !liars.contains(node))
-                .allMatch(node -> node.monitor().figure("collectors.failed") == 1);
+        assertThat(cluster.honest()).allMatch(node -> node.monitor().figure("views.timed_out") == 0);
     }
 
     @Test
-    void nodeThatMissedARollCallAndIsTooSlowForAnyCertificateStillGetsItsTurn() {
+    void nodeThatIsTooSlowForAnyCertificateStillGetsItsTurn() {
         List<SimNode> leaders = cluster.nextLeaders(8);
         SimNode slow = leaders.getLast();
         leaders.getFirst().pause();
@@ -115,7 +112,7 @@ class CollectorTest {
     }
 
     @Test
-    void nodeThatMissedARollCallGetsItsTurnOnceItIsBack() {
+    void nodeThatWasAbsentGetsItsTurnOnceItIsBack() {
         List<SimNode> leaders = cluster.nextLeaders(12);
         SimNode away = leaders.getLast();
         away.pause();
@@ -127,9 +124,9 @@ class CollectorTest {
         assertLeadsABlockInItsNextTurn(away);
     }
 
-    /** No certificate names it, so of all its peers only one view's collector has the votes that it loses. */
+    /** No certificate names it, so its peers have the votes that it loses only as they were sent. */
     @Test
-    void collectorAloneCanShowARolledBackNodeItsLostVotes() {
+    void peersCanShowARolledBackNodeLostVotesThatAreInNoCertificate() {
         SimNode slow = cluster.nextLeaders(8).getLast();
         cluster.world.links().drop(envelope -> {
             boolean delayed = envelope.from() == slow && envelope.carries(Cast.class);
@@ -164,7 +161,6 @@ class CollectorTest {
                 .contains(turn);
     }
 
-    /** Every node's first vote goes to all, and its timers start from a guess. */
     private static Cluster settled() {
         var cluster = new Cluster(1, 31);
         cluster.world.runUntil(() -> cluster.chain().size() == 3, 5000);
