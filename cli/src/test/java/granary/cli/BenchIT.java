@@ -130,6 +130,20 @@ class BenchIT {
     }
 
     @Test
+    void membersTellTheirLiesBesideTheirShareOfTheLoad() throws IOException {
+        Files.writeString(folder.resolve("faults.csv"), """
+                at_ms,action,target,duration_ms
+                0,lie:flood@10,member:42,2000
+                0,lie:hoard@3,member:43,2000
+                """);
+
+        JsonNode summary = bench("--accounts 500 --rate 200 --duration 3 --faults @faults.csv");
+
+        assertThat(summary.get("lies")).hasSize(2).allSatisfy(lie -> assertThat(lie.get("told").asLong()).isPositive());
+        assertThat(summary.get("saved")).isEqualTo(summary.get("offered"));
+    }
+
+    @Test
     void aRunningNetworkIsUsedAsItIsAndLeftRunning() throws IOException {
         try {
             assertThat(granary("up --accounts 200 --signing shared"))

@@ -2,6 +2,7 @@ package granary.testbed.bench;
 
 import granary.runtime.SetupException;
 import granary.testbed.bench.drive.Members;
+import granary.testbed.bench.fault.PlannedFault;
 import granary.testbed.bench.fault.Switchboard;
 import granary.testbed.bench.load.Share;
 import granary.testbed.bench.measure.TransferLog;
@@ -74,9 +75,8 @@ public final class Bench {
             progress.accept("preparing the load");
             Programme programme = Programme.of(options, venue, rendezvous.share());
             ShareRecord.clear(options.out());
-            try (var members =
-                    new Members(venue.network(), rendezvous.share(), options.transactionBytes(), programme.links())) {
-                var switchboard = new Switchboard(venue.network()::dataDir);
+            var switchboard = new Switchboard(venue.network()::dataDir);
+            try (Members members = members(programme, venue, rendezvous.share(), switchboard)) {
                 var share = new Run(options, programme, director, venue, members, switchboard, progress);
                 share.perform(rendezvous).write(share.log(), options.out());
                 return share.log();
@@ -84,11 +84,15 @@ public final class Bench {
         }
     }
 
+    private Members members(Programme programme, Venue venue, Share share, Switchboard switchboard) {
+        return new Members(venue.network(), share, options.transactionBytes(), programme.links(), PlannedFault.lyingMembersAmong(programme.faults()), switchboard);
+    }
+
     private RunRecord perform(Programme programme, Venue venue) throws TimeoutException, IOException {
         progress.accept(venue.isFresh() ? "starting a fresh network" : "using the network running in " + options.dir());
         venue.open(programme.links());
-        try (var members = new Members(venue.network(), Share.ALL, options.transactionBytes(), programme.links())) {
-            var switchboard = new Switchboard(venue.network()::dataDir);
+        var switchboard = new Switchboard(venue.network()::dataDir);
+        try (Members members = members(programme, venue, Share.ALL, switchboard)) {
             var started = new Run(options, programme, director, venue, members, switchboard, progress);
             run = started;
             return started.perform();

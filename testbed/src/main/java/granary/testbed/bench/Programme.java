@@ -2,11 +2,8 @@ package granary.testbed.bench;
 
 import granary.runtime.SetupException;
 import granary.testbed.bench.fault.FaultFile;
-import granary.testbed.bench.fault.FaultedMember;
 import granary.testbed.bench.fault.LinkFault;
-import granary.testbed.bench.fault.Lying;
 import granary.testbed.bench.fault.PlannedFault;
-import granary.testbed.bench.fault.Target;
 import granary.testbed.bench.load.Load;
 import granary.testbed.bench.load.LoadGenerator;
 import granary.testbed.bench.load.Share;
@@ -45,14 +42,6 @@ record Programme(
             throw new SetupException(
                     "the nodes running in " + options.dir()
                             + " are production nodes, which cannot lie, isolate themselves or slow their links. Give another --dir");
-        }
-        for (PlannedFault fault : faults) {
-            if (fault.target() instanceof Target.MemberRange
-                    && fault.action() instanceof Lying(var lie)
-                    && !FaultedMember.LIES.contains(lie)) {
-                throw new SetupException(
-                        "a member cannot yet tell " + fault.action().word());
-            }
         }
         boolean slowsLinks = faults.stream().anyMatch(fault -> fault.action() instanceof LinkFault);
         Optional<LinkConditions> links =

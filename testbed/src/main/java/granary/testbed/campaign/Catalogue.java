@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 /**
  * The scenarios, for a network of either size. The strengths come from the documents and not from the nodes' code.
  *
- * <p>Storage is struck from the top of the dispersers' ranking, so that the nodes which clients are using are among the
+ * <p>Storage is struck beginning with the dispersers, so that the nodes which clients are using are among the
  * victims. The first executors lie and the last ones crash, so that those which crashed count as honest when roots are
  * compared.
  */

@@ -79,7 +79,7 @@ final class FloodingHolder extends Liar {
                     cutMillis,
                     cutMillis + was.expiryMillis() - was.cutMillis());
             int index = scene.code().pieceOf(scene.identity().self().index(), header.id());
-            if (index < scene.genesis().piecesNeeded()) {
+            if (scene.code().isForwarded(index)) {
                 var store = new Store(
                         new SignedHeader(header, model.signature()),
                         zeros().pieces().get(index));

@@ -10,7 +10,7 @@ public enum Lie {
     WITHHOLD("storage", "withhold", "pieces.overdue", "pieces.refused"),
     CORRUPT("storage", "corrupt", "blamed.bad-piece", "blamed.bad-signature"),
     SIGN_WITHOUT_STORING("storage", "sign-without-storing", "pieces.refused"),
-    DISPERSER_WITHHOLD("disperser", "withhold", "pieces.overdue", "client.dispersers_left"),
+    DISPERSER_WITHHOLD("disperser", "withhold", "pieces.overdue", "client.in_own_lane"),
     BAD_ENCODING("disperser", "bad-encoding", "void_batches"),
     FLOOD("disperser", "flood", "pieces_deferred"),
     HOARD("disperser", "hoard", "pieces_deferred"),

@@ -72,7 +72,7 @@ final class RogueLane {
 
     /**
      * The holders that can be reached and will sign truly, beginning with those that are of least use to a reader of that
-     * batch: the liars, and then those whose pieces are not plain, which no executor is sent unasked.
+     * batch: the liars, and then those with the last pieces, which no executor is sent unasked.
      */
     List<NodeId> leastUsefulFirst(Hash batch) {
         return scene.genesis().storage().nodes().stream()

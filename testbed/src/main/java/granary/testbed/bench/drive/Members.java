@@ -6,6 +6,7 @@ import granary.client.sign.SigningQueue;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
@@ -14,8 +15,10 @@ import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.testbed.bench.fault.Faultable;
 import granary.testbed.bench.fault.FaultedMember;
+import granary.testbed.bench.fault.Switchboard;
 import granary.testbed.bench.load.Share;
 import granary.testbed.bench.measure.Usage;
+import granary.testbed.liar.Insider;
 import granary.testbed.link.LinkConditions;
 import granary.testbed.local.LocalNetwork;
 import granary.testbed.local.NetworkPlan;
@@ -28,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.stream.Stream;
 
 /** The 45 members, or a share of them, each with a client and a signing queue of its own. They share nothing but threads. */
 public final class Members implements AutoCloseable {
@@ -35,6 +39,7 @@ public final class Members implements AutoCloseable {
 
     private final LocalNetwork network;
     private final ClientRuntime runtime;
+    private final ClientRuntime liarsRuntime;
     private final ForkJoinPool signingThreads;
     private final KeyRing keys;
     private final Share share;
@@ -42,23 +47,27 @@ public final class Members implements AutoCloseable {
     private final List<FaultedMember> faulted = new ArrayList<>();
     private final List<SigningQueue> queues = new ArrayList<>();
 
-    public Members(LocalNetwork network, Share share, int transactionBytes, Optional<LinkConditions> links) {
+    /** The liars' clients have threads of their own, so that a flood holds up an honest member only through the ledger. */
+    public Members(LocalNetwork network, Share share, int transactionBytes, Optional<LinkConditions> links, Set<Integer> liars, Switchboard switchboard) {
         this.network = network;
         this.share = share;
         int cores = Runtime.getRuntime().availableProcessors();
         int threads = network.hosted().isEmpty() ? Math.max(2, cores * 3 / 4) : Math.clamp(cores / 4, 2, 8);
         runtime = new ClientRuntime(threads);
+        liarsRuntime = liars.isEmpty() ? runtime : new ClientRuntime(Math.max(2, threads / 2));
         signingThreads = new ForkJoinPool(threads, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
         keys = new KeyRing(network);
         Signing signing = network.plan().signing() == NetworkPlan.Signing.EACH ? Signing.EACH : Signing.SHARED;
         for (int member : share.members()) {
             var verifier = new Verifier(network.genesis(), Ed25519.SCHEME);
-            faulted.add(new FaultedMember(links));
+            Signer key = network.keys().memberClient(member);
+            boolean lies = liars.contains(member);
+            faulted.add(new FaultedMember(links, lies ? Optional.of(new Insider(new MemberId(member), key, verifier)) : Optional.empty(), switchboard));
             clients.add(GranaryClient.connect(
-                    runtime.with(faulted.getLast()),
+                    (lies ? liarsRuntime : runtime).with(faulted.getLast()),
                     verifier,
                     member,
-                    network.keys().memberClient(member)));
+key));
             queues.add(new SigningQueue(network.genesis(), signing, transactionBytes, signingThreads));
         }
     }
@@ -120,7 +129,7 @@ public final class Members implements AutoCloseable {
     @Override
     public void close() {
         clients.forEach(GranaryClient::close);
-        runtime.close();
+        Stream.of(runtime, liarsRuntime).distinct().forEach(ClientRuntime::close);
         signingThreads.shutdown();
     }
 }
