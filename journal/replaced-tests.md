@@ -214,3 +214,19 @@ Seeds, loads and deadlines are unchanged unless the row says otherwise. **Nobody
 | `GreedyMemberTest`, heaps that differ | Executors no longer trade limits. Two that claim to have run everything do not raise the bound, and one that claims to have run nothing does not slow a flood |
 | `GreedyMemberTest`, large requests | `Busy` and `Dispersed` are gone. It asserts that some large requests were never checked, and that all 1,000 small ones ran, where it used to ask only that they were dispersed |
 | `AppetiteTest`, `EarlyPiecesTest` | The first went with its class. `ForwardedPiecesTest` has both cases of the second |
+
+## The liars' and the simulator's tests under lanes
+
+Seeds, loads and deadlines are unchanged. The storms now draw two more lies, lying members, and a variant and a percentage
+for each lie, so every seed tells another story than before. **Nobody else has checked these yet.**
+
+| Test | What changed, and why |
+|---|---|
+| `Siege.everyMemberPays` | **It failed after the port, and the test was wrong.** It paid 7 from each member's first account, after a workload that pays random amounts. Under `stall` that account had less, and the refusal agreed with the model. It now pays from the member's first account that has 7. The assertions are the same |
+| `EveryLieTest.isToldAndCaughtWhileTransfersSettle` | It no longer waits for `censor` and `slow-leader` to be caught, since orderers no longer keep an opinion of a leader, nor for the new `hoard`. `LawfulLiesTest` requires the marks of all three in the final chain instead |
+| `EveryLieTest`, flooders' unasked pieces | The junk comes in `Forwarded`. The bounds are the same |
+| `OwnVoteTest` | Was `CollectorsOwnVoteTest`. There is no collector, so the vote first leaves by itself. An unsynced vote must be neither sent nor in a certificate, and must not make its block final at its own node |
+| `ThreeDangersTest` | It judges the block's one certificate, and counts forwarded pieces as served |
+| `StorageTakenOverTest`, `OrderingTakenOverTest` | Puppets send acknowledgements, and the attacker hides those, where it used to be certificates |
+| `RudeClientTest` | `Busy` and `Dispersed` are gone, so nothing is exempt from what the client must not be sent |
+| `FairBlame` | It now also fails when an honest member is blamed, which it used to ignore |

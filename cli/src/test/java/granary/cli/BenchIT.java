@@ -139,7 +139,9 @@ class BenchIT {
 
         JsonNode summary = bench("--accounts 500 --rate 200 --duration 3 --faults @faults.csv");
 
-        assertThat(summary.get("lies")).hasSize(2).allSatisfy(lie -> assertThat(lie.get("told").asLong()).isPositive());
+        assertThat(summary.get("lies"))
+                .hasSize(2)
+                .allSatisfy(lie -> assertThat(lie.get("told").asLong()).isPositive());
         assertThat(summary.get("saved")).isEqualTo(summary.get("offered"));
     }
 

@@ -85,7 +85,13 @@ public final class Bench {
     }
 
     private Members members(Programme programme, Venue venue, Share share, Switchboard switchboard) {
-        return new Members(venue.network(), share, options.transactionBytes(), programme.links(), PlannedFault.lyingMembersAmong(programme.faults()), switchboard);
+        return new Members(
+                venue.network(),
+                share,
+                options.transactionBytes(),
+                programme.links(),
+                PlannedFault.lyingMembersAmong(programme.faults()),
+                switchboard);
     }
 
     private RunRecord perform(Programme programme, Venue venue) throws TimeoutException, IOException {

@@ -48,7 +48,13 @@ public final class Members implements AutoCloseable {
     private final List<SigningQueue> queues = new ArrayList<>();
 
     /** The liars' clients have threads of their own, so that a flood holds up an honest member only through the ledger. */
-    public Members(LocalNetwork network, Share share, int transactionBytes, Optional<LinkConditions> links, Set<Integer> liars, Switchboard switchboard) {
+    public Members(
+            LocalNetwork network,
+            Share share,
+            int transactionBytes,
+            Optional<LinkConditions> links,
+            Set<Integer> liars,
+            Switchboard switchboard) {
         this.network = network;
         this.share = share;
         int cores = Runtime.getRuntime().availableProcessors();
@@ -62,12 +68,12 @@ public final class Members implements AutoCloseable {
             var verifier = new Verifier(network.genesis(), Ed25519.SCHEME);
             Signer key = network.keys().memberClient(member);
             boolean lies = liars.contains(member);
-            faulted.add(new FaultedMember(links, lies ? Optional.of(new Insider(new MemberId(member), key, verifier)) : Optional.empty(), switchboard));
+            faulted.add(new FaultedMember(
+                    links,
+                    lies ? Optional.of(new Insider(new MemberId(member), key, verifier)) : Optional.empty(),
+                    switchboard));
             clients.add(GranaryClient.connect(
-                    (lies ? liarsRuntime : runtime).with(faulted.getLast()),
-                    verifier,
-                    member,
-key));
+                    (lies ? liarsRuntime : runtime).with(faulted.getLast()), verifier, member, key));
             queues.add(new SigningQueue(network.genesis(), signing, transactionBytes, signingThreads));
         }
     }
