@@ -250,6 +250,7 @@ final class Simplex {
         if (certificates.lacks(vote)) {
             if (vote.view() == certificates.currentView()) {
                 watch.onEnded(rounds.current());
+                voter.onViewEnded(vote);
             }
             certificates.add(verified);
             enterCurrentView();

@@ -59,6 +59,16 @@ final class Voter {
         }
     }
 
+    /**
+     * Liars can end a view before some honest node has voted in it. That node joins the outcome, or its peers would take
+     * it for absent and skip its turn. After a notarization it has its vote to finalize for that.
+     */
+    void onViewEnded(Vote certified) {
+        if (certified.choice() != Choice.NOTARIZE && !guard.hasCast(Choice.NOTARIZE, certified.view())) {
+            cast(certified);
+        }
+    }
+
     /** The guard refuses if we nullified that view. Having voted to notarize is not required. */
     private void finalizeWhatIsNotarized() {
         tree.certificates()

@@ -14,6 +14,7 @@
  *   <li>It votes to <b>nullify</b> the view when {@code LeaderWatch} gives up on it, mostly at the {@code ViewDeadline}.
  *       It may still notarize after that.
  *   <li>Any certificate opens the next view. On a notarization it votes to <b>finalize</b>, unless it nullified.
+ *       If another certificate ends a view in which it has not voted, it adds its vote to that, to show that it is there.
  *   <li>A finalization commits the block and all its ancestors ({@code Chain}).
  * </ol>
  *

@@ -2,7 +2,9 @@ package granary.testbed.scenario.ordering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.chain.Vote.Choice;
 import granary.protocol.genesis.MemberId;
+import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.verify.Fault;
 import granary.testbed.sim.Links;
@@ -10,6 +12,7 @@ import granary.testbed.sim.SimNode;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
@@ -68,6 +71,61 @@ class BadLeaderTest {
 
         assertThat(full.waitsOver(9000).getLast()).isLessThan(boundMillis(10));
         assertThat(deadlines.getMax()).isEqualTo(DEADLINE_MILLIS);
+    }
+
+    /** What has waited then fills four blocks. */
+    @Test
+    void tenLeadersInARowThatNeverProposeKeepThePeakLoadWaitingThreeTicksMore() {
+        var full = new Cluster(1, 31);
+        full.startLoad();
+        full.world.runFor(1000);
+
+        new Lies(full, full.nextLeaders(10)).neverPropose();
+
+        assertThat(full.waitsOver(2000).getLast()).isLessThan(boundMillis(10) + 300);
+    }
+
+    /**
+     * Just before their deadlines the liars give up their views, but do not tell the leader that follows them. So
+     * those views end before it has voted in them.
+     */
+    @Test
+    void leadersCannotMakeAnHonestOneSeemAbsentByEndingTheirViewsWithoutIt() {
+        var full = new Cluster(1, 31);
+        full.startLoad();
+        full.world.runFor(1000);
+        long view = full.view() + 2;
+        List<SimNode> three =
+                LongStream.range(view, view + 3).mapToObj(full::leaderOf).toList();
+        new Lies(full, three).giveUpUnknownTo(full.leaderOf(view + 3), 130);
+
+        full.world.runUntil(() -> full.chain().getLast().header().view() > view + 3, 2000);
+
+        assertThat(full.chain())
+                .map(block -> block.header().view())
+                .doesNotContain(view, view + 1, view + 2)
+                .contains(view + 3);
+    }
+
+    /** The liars keep their blocks and their votes to notarize from it, so it first learns of each block when that is final. */
+    @Test
+    void leadersCannotMakeAnHonestOneSeemAbsentByFinalizingTheirViewsWithoutIt() {
+        var full = new Cluster(1, 31);
+        full.startLoad();
+        full.world.runFor(1000);
+        List<SimNode> leaders = full.nextLeaders(11);
+        SimNode victim = leaders.getLast();
+        long turn = full.view() + 10;
+        full.world
+                .links()
+                .drop(envelope -> envelope.to() == victim
+                        && leaders.contains(envelope.from())
+                        && !(envelope.message() instanceof Cast(var vote)
+                                && vote.statement().choice() == Choice.FINALIZE));
+
+        full.world.runUntil(() -> full.chain().getLast().header().view() > turn, 3000);
+
+        assertThat(full.failedViews()).isZero();
     }
 
     @ParameterizedTest

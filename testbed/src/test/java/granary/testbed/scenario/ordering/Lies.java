@@ -75,6 +75,23 @@ final class Lies {
         });
     }
 
+    /** They never propose, and this long after they would have, they tell all but one node that they give up the view. */
+    Links.Rule giveUpUnknownTo(SimNode untold, long millis) {
+        return world.links().drop(envelope -> {
+            if (isFromLiar(envelope) && envelope.message() instanceof Proposal(var block, var _)) {
+                Vote nullify = Vote.toNullify(block.header().view());
+                if (envelope.to() != untold) {
+                    sendLater(
+                            millis,
+                            envelope,
+                            new Cast(((SimNode) envelope.from()).identity().signed(nullify)));
+                }
+                return true;
+            }
+            return isFromLiar(envelope) && isAboutItsOwnView(envelope);
+        });
+    }
+
     /** These voters get an empty block as soon as the view before it is notarized, and the others when it is due. */
     Links.Rule previewProposals(List<SimNode> early) {
         var previews = new HashMap<Long, Proposal>();
