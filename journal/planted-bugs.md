@@ -14,7 +14,6 @@ means that something the storm waited for never came. Seeds shift with any chang
 | certificates-unchecked | seed 5, `OrderedCertificates` | `BadProposalTest.certificateThatIsOneSignatureShort` |
 | client-reads-below-floor | seed 6, `RightAnswers` | `AnswersTest.readBelowWhatWasSeenSavedIsNotBelieved` |
 | client-takes-another-account | none in 100 | `AnswersTest.trueProofOfAnotherAccountIsNotBelieved` |
-| collector-never-bypassed (added later) | none in 5 | `CollectorTest.nextLeadersAreNotLeftBehindByACollectorThatTellsOnlyAQuorum` |
 | execution-quorum-short | seed 5, no progress | `GenesisTest.fullSizeHasTheThresholdsOfTheDesign` |
 | executor-reads-below-floor | none in 100 | `ClientLimitsTest.readWaitsForItsFloor` |
 | fence-one-short | none in 100 | `StartCheckTest.wipedNodeSignsNothingThroughTwoViewsPastTheHighestCertificate` |
@@ -37,10 +36,9 @@ means that something the storm waited for never came. Seeds shift with any chang
 | signature-cached-by-root | none in 100 | `BatchVerifierTest.aForgedSignatureDoesNotPassBehindATrueOneOnTheSameRoot` |
 | snapshot-without-results | seed 22, an honest node stopped itself | `CatchUpTest.noBlockRunsOnASnapshotWhoseIdWindowIsMissing` |
 | storage-quorum-short | seed 1, `OrderedCertificates` | `GenesisTest.fullSizeHasTheThresholdsOfTheDesign` |
-| suspects-unbounded | none in 100 | `BadLeaderTest.atMostAThirdAreSuspectedWhenEveryLeaderFails` |
 | verifier-one-short | seed 5, `OrderedCertificates` | `ProofsTest.oneSignatureShortIsNoQuorumInAnyLayer` |
 | view-skipped | none in 100 | `SimplexPitfallsTest.blockThatSkipsAViewGetsNoVoteUntilThatViewsNullificationIsShown` |
-| own-vote-counted-early (added later) | seed 1, `HonestVotes` | `CollectorsOwnVoteTest.isNotCountedWhileItsSyncIsUnfinished` |
+| own-vote-counted-early (added later) | seed 1, `HonestVotes` | `OwnVoteTest.isNotCountedWhileItsSyncIsUnfinished` |
 | flood-never-paced (added later) | none in 25 | `GreedyMemberTest.aFloodOfTransactionsThatAreAllRefusedCannotGrowTheIdWindowBeyondItsBound` |
 | vote-not-synced | seed 1, `HonestVotes` | `CrashTest.wholeClusterLosesPowerAgainAndAgain` |
 | votes-forgotten | seed 1, no progress | `SimplexPitfallsTest.secondProposalGetsNoVoteAfterARestart` |
@@ -54,12 +52,10 @@ means that something the storm waited for never came. Seeds shift with any chang
 | checkpoint-not-atomic | seed 1, an honest node stopped itself | `CatchUpTest.restartAfterAPowerCutReplaysOnlyWhatFollowedTheCheckpoint` |
 | fenced-again-by-an-old-vote | none in 20 | `StartCheckTest.liarCannotFenceANodeAgainWithAVoteFromBeforeItsLastFence` |
 | holders-ignore-lag | none in 20 | `FloodingTest.holdersEnforceBackPressureOnADisperserThatIgnoresIt` |
-| leaders-ignore-lag | none in 20 | `NormalOperationTest.leadersProposeNoBatchesWhileExecutionIsFarBehind` |
 | minority-stops-admission | none in 20 | `FloodingTest.aMinorityOfExecutorsSlowsAdmissionButCannotStopIt` |
 | no-floor-for-dispersers | seed 20, an honest node stopped itself | `FloodingTest.onlyAQuorumOfExecutorsCanCutADisperserDownToOneBatchASecond` |
 | no-notarize-after-timeout | none in 20 | `SimplexPitfallsTest.nodeMayStillNotarizeAViewThatItTimedOut` |
 | ranking-has-no-claim | none in 20 | `SharedBudgetTest.twentyFloodersTakeNothingFromThePreferredAndStayNearTheTotal` |
-| suspicion-feeds-itself | none in 20 | `BadLeaderTest.viewsCutShortAreNoEvidenceSoOneTimelyProposalStillClearsTheLeader` |
 | full-batch-waits | none in 20 | `FloodingTest.aFullBatchIsSignedAlthoughSmallOnesHaveSpentTheBatchRate` |
 
 ## Against assets and holds (10 storms each, while storms had only transfers)
@@ -88,7 +84,6 @@ means that something the storm waited for never came. Seeds shift with any chang
 
 | Bug | First storm that fails | Named tests that fail |
 |---|---|---|
-| operations-take-no-room | none in 1 | `BatchVerifierTest.aTransactionOfManyOperationsVoidsABatchInWhichItTakesTooLittleRoom` |
 | parcel-forgets-its-zeros | none in 1 | `GreedyMemberTest.transactionsOfManyOperationsPayForThemInBytesAndRun` |
 
 ## Against a bad release (5 storms)
@@ -104,6 +99,42 @@ means that something the storm waited for never came. Seeds shift with any chang
 | conflict-without-displacement | none in 5 | `RivalBodiesTest.refusalCannotBeShownAsAConflictByTheReceiptOfTheBodyThatRan` |
 | displacement-unchecked | none in 5 | `VerdictsTest.theOfflineChecksReachEachVerdict` |
 | payment-of-two-transactions | none in 5 | `VerdictsTest.theOfflineChecksReachEachVerdict` |
+
+## Against certificates, reservations and the deadline (no storms)
+
+| Bug | Named tests that fail |
+|---|---|
+| absent-leaders-waited-for | `CrashTest.tenLeadersInARowPausedAtOnceCostOneTimeoutAndThenNone` |
+| any-node-has-a-lane | `StorageVerifierTest.onlyMembersAndTheirDispersersHaveLanes` |
+| certificate-one-holder-short | `StorageVerifierTest.oneBatchThatIsOneHolderShortSpoilsTheWhole` |
+| certificate-outgrows-its-limit | `CertificateBuilderTest.itNeverOutgrowsWhatVotersAccept` |
+| certificate-outside-its-life | `BadProposalTest.blockTimePastTheExpiryAlthoughTheVotersClockIsNot` |
+| certificates-unchecked | `BadProposalTest.certificateThatIsOneSignatureShort` |
+| closing-levels-unchecked | `ReservationTest.blockThatMisstatesAClosingLevelIsRefused` |
+| deadline-never-shrinks | `ViewDeadlineTest.slowNetworkStretchesItAndItShrinksWithinALapOfRecovery` |
+| deadline-never-stretched | `ViewDeadlineTest.slowNetworkStretchesItAndItShrinksWithinALapOfRecovery` |
+| early-proposal-sets-the-pace | `ViewDeadlineTest.blockShownEarlyToSomeVotersDoesNotMakeTheNextLeaderLookSlow` |
+| forged-acknowledgement-proposed | `AcknowledgementTest.forgedAcknowledgementsThatComeFirstAreFoundAndCostNoView` |
+| holder-counted-twice | `AcknowledgementTest.nobodyCanAcknowledgeInAnotherHoldersNameOrCountTwice` |
+| junk-acknowledgements-preferred | `AcknowledgementTest.acknowledgementsPaddedWithJunkAreLeftOutWhenHonestOnesWillDo` |
+| leader-trusts-five-executors | `BackPressureTest.executorsThatTellTheLeaderOneThingAndTheVotersAnotherCannotMakeAProposalFail` |
+| leader-twice-in-a-row | `GenesisTest.nobodyLeadsTwiceWithinOneViewMoreThanThereAreFaults` |
+| leader-waits-for-more-holders | `AcknowledgementTest.acknowledgementsShownToVotersButNotToTheLeaderCannotMakeItsViewFail` |
+| leaders-ignore-lag | `BackPressureTest.stalledExecutionStopsTheSpareFirstAndTheReservationsAfterIt` |
+| levels-forgotten-at-restart | `ReservationTest.restartedOrdererJudgesTheNextBlockByTheLevelsOfItsLastFinalOne` |
+| liars-make-a-block-due | `AcknowledgementTest.acknowledgementsShownToVotersButNotToTheLeaderCannotMakeItsViewFail` |
+| liars-stretch-the-deadline | `BadLeaderTest.tenLeadersInARowThatStallCostOneDeadlineEachAndCannotStretchIt` |
+| lost-vote-never-repeated | `CrashTest.bareQuorumKeepsFinalizingAlthoughMessagesAreLost` |
+| outvoted-node-seems-absent | `BadLeaderTest.leadersCannotMakeAnHonestOneSeemAbsentByEndingTheirViewsWithoutIt` |
+| overdraft-gets-a-vote | `ReservationTest.blockThatOverdrawsTheSpareIsRefused` |
+| own-vote-counted-early | `OwnVoteTest.isNotCountedWhileItsSyncIsUnfinished` |
+| pool-unbounded | `AcknowledgementTest.holderThatNamesEndlessJunkFillsOnlyItsOwnPlacesAndStopsNobody` |
+| proposal-restarts-the-deadline | `BadLeaderTest.twoLeadersThatStallCostOneDeadlineEachFromTheFirstMoment` |
+| signatures-are-no-work | `BatchVerifierTest.everySignatureIsWorkToo` |
+| spare-refilled-twice | `BlockBudgetTest.noStretchOfAValidChainWeighsMoreThanItsBound` |
+| spare-shared-by-batches | `ReservationTest.theSpareIsSharedEquallyAndMembersWithinTheirReservationsDoNotWaitForIt` |
+| voters-ignore-lag | `ReservationTest.blockThatTakesAllThatIsLeftGetsAVoteOnceExecutionHasRoom` |
+| work-unchecked | `BatchVerifierTest.aHeaderThatMisstatesItsWorkVoidsTheBatch` |
 
 ## What it showed
 

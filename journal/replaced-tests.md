@@ -230,3 +230,43 @@ for each lie, so every seed tells another story than before. **Nobody else has c
 | `StorageTakenOverTest`, `OrderingTakenOverTest` | Puppets send acknowledgements, and the attacker hides those, where it used to be certificates |
 | `RudeClientTest` | `Busy` and `Dispersed` are gone, so nothing is exempt from what the client must not be sent |
 | `FairBlame` | It now also fails when an honest member is blamed, which it used to ignore |
+
+## Ordering, after the collector and the suspects
+
+The ordering scenarios now offer a batch as a quorum's acknowledgements, in four members' lanes. The rate is still forty batches a
+second, each of the weight of half a megabyte. Seeds are unchanged. Puppet executors now report after every block with batches, as
+real ones do at that load. A test that is not listed here changed only in how it builds its blocks. **Nobody else has checked these yet.**
+
+**These limits are looser, because the design no longer keeps an opinion of a leader.** Each bad leader costs one deadline, every
+time. With *k* of them in a row the limit is 150 + 160*k* ms, and it now holds from the first moment, where most of the old tests
+first gave the voters 3 or 10 s to learn.
+
+| Was | Its limit | Is | Its limit |
+|---|---:|---|---:|
+| `leadersThatVoteButNeverProposeSoonCostLittle` | 350 | `twoLeadersThatStallCostOneDeadlineEachFromTheFirstMoment`, with five more ways to stall | 470 |
+| `tenLeadersInARowThatVoteButNeverProposeCostLittleEvenTheFirstTime` | 1,500 | `tenLeadersInARowThatNeverProposeKeepThePeakLoadWaitingThreeTicksMore`, since the backlog fills four blocks | 2,050 |
+| | | `tenLeadersInARowThatStallCostOneDeadlineEachAndCannotStretchIt`, at a quarter of that load | 1,750 |
+| `leadersThatAreSlowButJustInTimeDoNotKeepTheWaitHigh`, 50, 100 and 350 ms late | 350 | `slowLeadersCostNoMoreThanTheirDelayOrTheDeadline` | 350, 350, 470 |
+| `leadersThatDawdleEveryOtherTurnAreNotForgivenEachTime` | 250 at p95 | `leadersThatDawdleEveryOtherTurnGainNothingByIt` | 470 at most |
+| `restartedLeadersSitOutTheirTurnsWhileTheyAreSlowAndThenLeadAgain` | 200 | `restartedLeadersThatAreSlowCostADeadlineEachAndThenLeadAgain`. They must lead again after 1 s, not 11 | 470 |
+
+| Was | Is | Why |
+|---|---|---|
+| `censorsDelayACertificateByLittle` | `censorsDelayABatchByATickEach`, with the same limit | Stricter. A censor's node exposed it as an equivocator, so voters skipped it. Now no voter may blame it |
+| `leaderThatLeavesOutACertificateThatItWasSentBecomesASuspect` | the same test of censors | There are no suspects |
+| `viewsCutShortAreNoEvidenceSoOneTimelyProposalStillClearsTheLeader` | `leaderThatFailedForLongLeadsAgainInItsNextTurn` | It asserts that no further view fails |
+| `atMostAThirdAreSuspectedWhenEveryLeaderFails` | `orderingResumesSoonAfterEveryLeaderHasFailedForAMinute` | The same fault and limit. It asserts the deadline's cap |
+| `CollectorTest` | `VoteExchangeTest`, with the same faults and limits | A view has 1,890 messages, not 150. The leader that tells only a quorum now keeps back its proposal and votes too |
+| `blocksAreAboutEightyMillisecondsApartUnderLoad` | `blocksAreATickApartUnderLoad` | 99 to 101 blocks in 10 s |
+| `certificateOnAnIdleChainDoesNotWaitForThePace`, 40 ms | `batchOnAnIdleChainIsOrderedInTheTickOfItsAcknowledgements`, 60 ms | **Looser:** a leader proposes 35 ms after holders acknowledge |
+| `certificateCutInTheFutureWaitsForItsTime…`, 1,600 ms | `batchCutInTheFutureWaitsForItsTime…`, 1,625 ms | **Looser:** a tick and a view |
+| `certificateThatOnlyOneOrdererSawIsForwardedAndCostsNoView` | `batchThatOnlyOneOrdererSawIsOrderedInItsTurnAndCostsNoView` | **Looser:** nothing is forwarded, since honest holders tell every orderer |
+| `floodingDisperserFillsOnlyItsOwnShareOfThePool`, 150 places | `floodingLaneFillsOnlyItsOwnShareOfThePool`, 214 places | **Looser:** the share is 64 for each holder. The limit on the wait is unchanged |
+| `leadersProposeNoBatchesWhileExecutionIsFarBehind` | `BackPressureTest` | Stricter: it asserts the exact weights |
+| `blocksBelowALongRunWithoutFinalizationsAreServedWithABridge` | the same, with light batches in every lane | Under the old load the run no longer grows to a segment's size, and the test failed for want of a bridge |
+| Three tests in which a voter has a proposal and waits | the same, waiting 80, 110 and 100 ms for 200, 300 and 200 | They would outlast the deadline of 150 ms. They are the block that skips a view, the parent that is fetched, and the early block, which is now 100 ms early |
+| `halfThatMissedTheNotarizationIsBroughtAlong…` counted failed collectors | it asserts that both nodes leave the view within 150 ms | There is no collector |
+| `batchTwiceInOneBlock` | the same, blamed as *uncertified* | The certificate's own check now refuses it |
+| `forgedCertificateBehindAGenuineOne`, `forgedCertificateOfABatchWhoseGenuineOneWasChecked` | `forgedAcknowledgementsBehindGenuineOnes`, `forgedCertificateOfABatchThatTheVoterKnowsToBeHeld` | A block has one certificate |
+| `aTransactionOfManyOperationsVoidsABatchInWhichItTakesTooLittleRoom` | `aHeaderThatMisstatesItsWorkVoidsTheBatch` | Declared work has replaced the padding |
+| `CollidingSignaturesTest`, 8,000 transactions | as many as fill a batch, about 3,200 | A batch has at most 512 KiB. The limit is unchanged |

@@ -63,3 +63,27 @@
   at the next start; one that was only written, or was deleted, is caught inside the certificate. The planted `vote-not-synced`
   and the new `own-vote-counted-early` are each caught by `HonestVotes` in the first storm.
 - **Found by:** a sweep of 96,000 seeds on f6ca00b.
+
+## A bare quorum crawled again, once votes went to all
+
+- **Symptom:** with ten down and 2% of messages lost, 18 blocks in 15 s. The test demands more than 30.
+- **Cause:** the repeat of a vote inside its view had been removed together with the collector.
+- **Fix:** repeat it once, after half the deadline. A block goes again only to the peers that have not voted. Six seeds gave 18 to 28 blocks before, and 52 to 65 after.
+- **Found by:** `bareQuorumKeepsFinalizingAlthoughMessagesAreLost`, unchanged.
+
+## Liars alone could stretch the deadline
+
+- **Symptom:** on an idle chain, two liars among seven raised some voters' deadline from 150 ms to 1,247 ms.
+- **Cause:** a voter expected the next block a second after it was *shown* the last one. A liar showed its block to some voters a
+  second before the others. Those voters then timed the next, honest leader as slow, and more than f leaders seemed so.
+- **Fix:** for judging others, a voter counts from when the last block was notarized, or was expected if that was earlier. The
+  first bad leader of a run gains the few milliseconds between a proposal and its notarization.
+- **Found by:** reading the code. `blockShownEarlyToSomeVotersDoesNotMakeTheNextLeaderLookSlow` fails without the fix.
+
+## Liars could make an honest leader seem absent
+
+- **Symptom:** the honest leader after three liars was skipped, so a run of bad views was longer than the run of liars.
+- **Cause:** the liars ended their views, by nullifying or by finalizing, before that leader had voted in them. A node that holds
+  the certificate had no reason to vote, and a node that has not voted for one deadline counts as absent.
+- **Fix:** a node whose view ends without its vote adds its vote to the outcome. The guard judges that vote like any other.
+- **Found by:** reading the code. Both `leadersCannotMakeAnHonestOneSeemAbsent` tests fail without the fix.
