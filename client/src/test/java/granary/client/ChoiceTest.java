@@ -12,22 +12,6 @@ class ChoiceTest {
     private static final Genesis GENESIS = SampleGenesis.GENESIS;
 
     @Test
-    void membersShareFourDispersersAndFourFallBacksFromOutsideTheTopThird() {
-        List<NodeId> ranking = GENESIS.disperserRanking();
-        List<List<NodeId>> orders = IntStream.range(0, 45)
-                .mapToObj(member -> DisperserChoice.order(GENESIS, member))
-                .toList();
-
-        assertThat(orders).allSatisfy(order -> assertThat(order).containsExactlyInAnyOrderElementsOf(ranking));
-        assertThat(orders.stream().map(List::getFirst).distinct()).containsExactlyElementsOf(ranking.subList(0, 4));
-        assertThat(orders.stream()
-                        .flatMap(order -> order.subList(1, 5).stream())
-                        .distinct())
-                .hasSize(4)
-                .isSubsetOf(ranking.subList(20, 60));
-    }
-
-    @Test
     void membersSpreadOverAllExecutorsAndEachCanReachEveryOne() {
         List<NodeId> executors = GENESIS.execution().nodes();
         List<List<NodeId>> orders = IntStream.range(0, 45)

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 
 /** A network of full size with real keys, on which nothing runs. */
 final class SampleGenesis {
-    static final Verifier VERIFIER = new Verifier(genesis(), Ed25519.SCHEME);
+    static final Verifier VERIFIER = new Verifier(withMembers(1), Ed25519.SCHEME);
     static final Genesis GENESIS = VERIFIER.genesis();
 
     private SampleGenesis() {}
@@ -42,12 +42,12 @@ final class SampleGenesis {
                 Bytes.wrap("wheat".getBytes(StandardCharsets.UTF_8)));
     }
 
-    private static Genesis genesis() {
+    static Genesis withMembers(int members) {
         return new Genesis(
                 "sample",
                 0,
                 Timing.STANDARD,
-                List.of(new Member("member", signer("client").publicKey())),
+                IntStream.range(0, members).mapToObj(index -> index == 0 ? "" : " " + index).map(suffix -> new Member("member" + suffix, signer("client" + suffix).publicKey())).toList(),
                 List.of(committee(Layer.ORDERING, 31), committee(Layer.STORAGE, 60), committee(Layer.EXECUTION, 13)),
                 new OpeningAccounts.Pin(2, Hash.ZERO));
     }

@@ -2,26 +2,35 @@ package granary.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.port.Clock;
+import granary.protocol.transaction.Transaction;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members' windows around a ledger that is one queue, with a fixed rate and a fixed least wait. */
-class WindowTest {
+class WindowTest implements Clock {
     private static final int MEMBERS = 45;
     private static final int PARCEL = 100;
     private static final int STEP_MILLIS = 20;
     private static final long LEAST_WAIT_MILLIS = 300;
+    private static final Genesis GENESIS = SampleGenesis.withMembers(MEMBERS);
+    private static final Signer PAYER = SampleGenesis.signer("payer");
+    private static final Transaction TRANSFER =
+            Transaction.signAlone(SampleGenesis.GENESIS, SampleGenesis.transfer(5, List.of(PAYER)), PAYER);
 
-    private record Sent(int member, int ahead, long atMillis) {}
+    private record Sent(int member, long atMillis) {}
 
-    private final List<Window> windows =
-            Stream.generate(Window::new).limit(MEMBERS).toList();
+    private final List<Window> windows = IntStream.range(0, MEMBERS)
+            .mapToObj(member -> new Window(GENESIS, member, this))
+            .toList();
     private final Deque<Sent> queue = new ArrayDeque<>();
     private final long[] offeredPerSecond = new long[MEMBERS];
     private final long[] waitingThousandths = new long[MEMBERS];
@@ -57,6 +66,21 @@ class WindowTest {
         assertThat(waitingThousandths[7]).isZero();
     }
 
+    @Override
+    public long wallMillis() {
+        return nowMillis;
+    }
+
+    @Override
+    public long steadyMillis() {
+        return nowMillis;
+    }
+
+    @Override
+    public Timer after(long delayMillis, Runnable event) {
+        throw new AssertionError("a window needs no timers");
+    }
+
     private void run(int seconds, int capacity) {
         Arrays.fill(saved, 0);
         longestWaitMillis = 0;
@@ -77,8 +101,7 @@ class WindowTest {
 
     private void save(Sent sent) {
         Window window = windows.get(sent.member);
-        window.add(-PARCEL, 0);
-        window.saved(PARCEL, sent.ahead, nowMillis - sent.atMillis);
+        IntStream.range(0, PARCEL).forEach(_ -> window.remove(TRANSFER, true));
         saved[sent.member] += PARCEL;
         longestWaitMillis = Math.max(longestWaitMillis, nowMillis - sent.atMillis);
     }
@@ -88,8 +111,8 @@ class WindowTest {
         waitingThousandths[member] += offeredPerSecond[member] * STEP_MILLIS;
         while (waitingThousandths[member] >= PARCEL * 1000 && !window.isFull()) {
             waitingThousandths[member] -= PARCEL * 1000;
-            queue.add(new Sent(member, window.transactions(), nowMillis));
-            window.add(PARCEL, 0);
+            queue.add(new Sent(member, nowMillis));
+            IntStream.range(0, PARCEL).forEach(_ -> window.add(TRANSFER));
         }
     }
 }

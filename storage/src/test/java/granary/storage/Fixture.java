@@ -41,10 +41,6 @@ final class Fixture implements Clock {
         throw new AssertionError("budgets need no timers");
     }
 
-    static int ranked(int rank) {
-        return GENESIS.disperserRanking().get(rank).index();
-    }
-
     private static Genesis genesis() {
         var random = new SplittableRandom(1);
         Supplier<PublicKey> keys = () -> {

@@ -130,8 +130,11 @@ public final class Disperser {
             ticking = true;
             Tick.CUT.schedule(periodMillis, clock, () -> {
                 ticking = false;
-                // The tick that this timer was set for has come, even if the clocks disagree by a moment.
-                nextCutMillis = Math.min(nextCutMillis, clock.steadyMillis());
+                // The tick that this timer was set for has come, even if the clocks disagree by a moment. But a
+                // check that ended just before the timer fired may already have had this tick's batch cut.
+                if (nextCutMillis - clock.steadyMillis() < periodMillis / 2) {
+                    nextCutMillis = Math.min(nextCutMillis, clock.steadyMillis());
+                }
                 intake.dropUnwanted();
                 cutIfDue();
                 offerOverdue();

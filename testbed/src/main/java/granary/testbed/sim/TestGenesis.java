@@ -56,22 +56,27 @@ public final class TestGenesis {
     }
 
     public TestGenesis(Size size, Timing timing, List<Long> balances) {
-        this(size, timing, balances, MEMBERS, new CheapSignatures(), BatchCode::new);
+        this(size, timing, balances, Capacity.standard(MEMBERS, size.storage()), new CheapSignatures(), BatchCode::new);
+    }
+
+    /** With one member for each reservation. */
+    public TestGenesis(Size size, Timing timing, Capacity capacity) {
+        this(size, timing, Collections.nCopies(ACCOUNTS, OPENING_BALANCE), capacity, new CheapSignatures(), BatchCode::new);
     }
 
     /** With any number of members, among whom the accounts are dealt out, and with all work charged to the meter. */
     public TestGenesis(Size size, Timing timing, List<Long> balances, int members, WorkMeter meter) {
-        this(size, timing, balances, members, meter.metering(new CheapSignatures()), meter::meteredCode);
+        this(size, timing, balances, Capacity.standard(members, size.storage()), meter.metering(new CheapSignatures()), meter::meteredCode);
     }
 
     private TestGenesis(
             Size size,
             Timing timing,
             List<Long> balances,
-            int memberCount,
+            Capacity capacity,
             SignatureScheme scheme,
             Function<Genesis, BatchCode> code) {
-        this.memberCount = memberCount;
+        memberCount = capacity.reservations().size();
         this.scheme = scheme;
         accounts = OpeningAccounts.of(IntStream.range(0, balances.size())
                 .mapToObj(account -> new OpeningAccounts.Opening(
@@ -84,7 +89,7 @@ public final class TestGenesis {
         List<Committee> committees = Stream.of(Layer.values())
                 .map(layer -> committee(layer, size.of(layer)))
                 .toList();
-        var genesis = new Genesis("simulated", CREATED_MILLIS, timing, members, committees, accounts.pin());
+        var genesis = new Genesis("simulated", CREATED_MILLIS, timing, capacity, members, committees, accounts.pin());
         verifier = new Verifier(genesis, scheme, code.apply(genesis));
     }
 

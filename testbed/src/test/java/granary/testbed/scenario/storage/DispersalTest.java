@@ -2,21 +2,22 @@ package granary.testbed.scenario.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.codec.Bytes;
-import granary.protocol.message.ClientMessage.Busy;
-import granary.protocol.message.ClientMessage.Dispersed;
-import granary.protocol.message.ClientMessage.Invalid;
-import granary.protocol.message.StorageMessage.Available;
-import granary.protocol.message.StorageMessage.Deferred;
+import granary.protocol.genesis.Timing;
+import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.message.StorageMessage.Acknowledged;
+import granary.protocol.message.StorageMessage.Forwarded;
+import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.message.StorageMessage.Store;
-import granary.protocol.message.StorageMessage.Stored;
 import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Fault;
 import granary.testbed.sim.Links;
 import granary.testbed.sim.Puppet;
 import granary.testbed.sim.SimNode;
+import granary.testbed.sim.TestGenesis;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -26,25 +27,37 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DispersalTest {
-    @Test
-    void anIdleDisperserCutsAtOnceAndTellsEveryOrdererAndExecutor() {
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30, 60, 95})
+    void aLoneTransferIsAcknowledgedToEveryOrdererHalfATickAfterTheNextCut(int phaseMillis) {
         var layer = new StorageLayer(StorageLayer.SMALL);
-        Bytes transfer = layer.transfer();
+        layer.world.runFor(1000 + Math.floorMod(phaseMillis - layer.world.wallMillis(), 100));
 
-        long request = layer.submit(0, 0, List.of(transfer));
-        layer.world.runFor(30);
+        Bytes transfer = layer.submitTransfer(0);
+        layer.world.runFor(160 - phaseMillis);
 
-        assertThat(layer.isDispersed(0, request)).isTrue();
         assertThat(layer.chain.orderers())
-                .allMatch(node -> node.received(Available.class).size() == 1);
+                .allMatch(node -> node.received(Acknowledged.class).size() == 4);
         assertThat(layer.chain.executors())
-                .allMatch(node -> node.received(Available.class).size() == 1);
+                .allMatch(node -> node.received(Forwarded.class).size() == 2);
         assertThat(layer.read(layer.chain.certificates().getFirst()).orThrow().value())
                 .containsExactly(Transaction.parse(transfer));
     }
 
     @Test
-    void eachKindOfBadTransactionIsNamedAndSpoilsNoOther() {
+    void aDisperserTakesTransactionsOnlyFromItsOwnMembers() {
+        var layer = new StorageLayer(StorageLayer.SMALL);
+
+        layer.client(1).send(layer.ranked(0), new Submit(List.of(layer.transfer())));
+        layer.world.runFor(1000);
+
+        assertThat(layer.chain.certificates()).isEmpty();
+        assertThat(layer.node(0).monitor().figure("blamed." + Fault.UNEXPECTED_MESSAGE)).isEqualTo(1);
+    }
+
+    @Test
+    void eachKindOfBadTransactionIsLeftOutAndSpoilsNoOther() {
         var layer = new StorageLayer(StorageLayer.SMALL);
         layer.world.runFor(10_000);
         long nowMillis = layer.world.wallMillis();
@@ -54,8 +67,7 @@ class DispersalTest {
         Body body = layer.body(nowMillis, 0);
         var foreign = new Body(body.networkTag() + 1, body.id(), 0, body.signers(), body.operations(), body.memo());
 
-        long request = layer.submit(
-                0,
+        layer.submit(
                 0,
                 List.of(
                         Bytes.wrap(forged),
@@ -72,16 +84,7 @@ class DispersalTest {
                         Bytes.EMPTY));
         layer.world.runFor(500);
 
-        assertThat(layer.client(0).received(Invalid.class))
-                .containsExactlyInAnyOrder(
-                        new Invalid(request, 0, Fault.BAD_SIGNATURE),
-                        new Invalid(request, 1, Fault.MALFORMED),
-                        new Invalid(request, 2, Fault.OVERSIZED),
-                        new Invalid(request, 4, Fault.WRONG_NETWORK),
-                        new Invalid(request, 5, Fault.TOO_EARLY),
-                        new Invalid(request, 6, Fault.TOO_LATE),
-                        new Invalid(request, 7, Fault.MALFORMED));
-        assertThat(layer.isDispersed(0, request)).isTrue();
+        assertThat(layer.node(0).monitor().figure("transactions_invalid")).isEqualTo(7);
         assertThat(layer.read(layer.chain.certificates().getFirst()).orThrow().value())
                 .containsExactly(Transaction.parse(good));
     }
@@ -91,140 +94,131 @@ class DispersalTest {
     void underLoadItCutsTenBatchesASecondWhateverTheSizeOfTransactions(int memoBytes) {
         var layer = new StorageLayer(StorageLayer.SMALL);
         for (int i = 0; i < 1000; i++) {
-            layer.submit(0, 0, List.of(layer.transferAt(layer.world.wallMillis(), memoBytes)));
+            layer.submit(0, List.of(layer.transferAt(layer.world.wallMillis(), memoBytes)));
             layer.world.runFor(3);
         }
-        layer.await(() -> layer.client(0).received(Dispersed.class).size() == 1000);
+        layer.world.runFor(200);
 
+        assertThat(layer.certifiedTransactions()).hasSize(1000);
         assertThat(layer.chain.certificates()).hasSizeBetween(29, 32);
     }
 
     @Test
-    void aRequestLargerThanABatchIsAnsweredOnceAllOfItIsCertified() {
+    void aSubmissionLargerThanABatchIsCutAtOnceAndWhole() {
         var layer = new StorageLayer(StorageLayer.SMALL);
         Bytes large = layer.transferAt(layer.world.wallMillis(), 7000);
 
-        long request = layer.submit(0, 0, Collections.nCopies(500, large));
-        layer.await(() -> layer.isDispersed(0, request));
+        layer.submit(0, Collections.nCopies(500, large));
+        layer.world.runFor(300);
 
-        assertThat(layer.node(0).monitor().figure("batches_certified"))
-                .isGreaterThan(1)
-                .isEqualTo(layer.node(0).monitor().figure("batches_cut"));
-        assertThat(layer.node(0).monitor().figure("bytes_cut")).isEqualTo(500L * (large.length() + 2));
+        assertThat(layer.chain.certificates()).hasSizeBetween(7, 8);
+        assertThat(layer.certifiedTransactions()).hasSize(500);
+        assertThat(layer.node(0).monitor().figure("dispersed_bytes")).isEqualTo(500L * (large.length() + 2));
     }
 
     @Test
     void aMemberThatDumpsItsBooksDoesNotHoldUpAnother() {
-        var layer = new StorageLayer(StorageLayer.SMALL);
+        var layer = new StorageLayer(StorageLayer.withOneDisperser());
         List<Bytes> thousand = Collections.nCopies(1000, layer.transferAt(layer.world.wallMillis(), 350));
-        IntStream.range(0, 200).forEach(_ -> layer.submit(1, 0, thousand));
+        IntStream.range(0, 200).forEach(_ -> layer.submit(1, thousand));
         layer.world.runFor(5);
 
-        long modest = layer.submit(0, 0, List.of(layer.transfer()));
-        layer.await(() -> layer.isDispersed(0, modest));
+        Bytes modest = layer.submitTransfer(0);
         layer.world.runFor(2000);
 
-        List<AvailabilityCertificate> batches = layer.chain.certificates();
-        assertThat(layer.client(1).received(Busy.class)).hasSizeGreaterThan(150);
-        assertThat(layer.client(1).received(Busy.class).size()
-                        + layer.client(1).received(Dispersed.class).size())
-                .isEqualTo(200);
-        assertThat(layer.read(batches.getLast()).orThrow().value())
+        assertThat(layer.node(0).monitor().figure("submits_dropped")).isGreaterThan(150);
+        assertThat(layer.certifiedTransactions()).contains(modest);
+        assertThat(layer.contentsOf(layer.chain.certificates().getLast()))
                 .as("it went ahead of what the other member had queued")
-                .allMatch(transaction -> transaction.bytes().equals(thousand.getFirst()));
+                .containsOnly(thousand.getFirst());
     }
 
     @Test
     void batchesAreCertifiedAndReadWithTwentyOfSixtySilent() {
         var layer = new StorageLayer(StorageLayer.FULL);
-        AvailabilityCertificate before = layer.order(0);
+        Certified before = layer.order(0);
         layer.honest().stream()
                 .skip(1)
-                .filter(node -> before.holders().includes(node.id().index()))
+                .filter(node -> before.holders().contains(node.id().index()))
                 .limit(20)
                 .forEach(SimNode::pause);
 
-        AvailabilityCertificate after = layer.order(0);
+        Certified after = layer.order(0);
 
         assertThat(layer.read(before).holds()).isTrue();
         assertThat(layer.read(after).holds()).isTrue();
     }
 
     @Test
-    void withoutAQuorumOfHoldersNothingIsCertifiedUntilOneReturns() {
+    void withoutAQuorumOfHoldersNothingIsCutAndWhatItsMemberHasGivenUpIsDropped() {
         var layer = new StorageLayer(StorageLayer.SMALL);
         layer.node(2).crash();
         layer.node(3).crash();
+        layer.world.runFor(10);
 
-        long request = layer.submit(0, 0, List.of(layer.transfer()));
+        layer.submitTransfer(0);
         layer.world.runFor(1500);
-        assertThat(layer.chain.certificates()).isEmpty();
+        assertThat(layer.node(0).monitor().figure("batches_cut")).isZero();
 
+        Bytes fresh = layer.submitTransfer(0);
         layer.node(3).start();
-        layer.await(() -> layer.isDispersed(0, request));
+        layer.await(() -> layer.isCertified(fresh));
+        assertThat(layer.certifiedTransactions()).containsExactly(fresh);
     }
 
     @Test
-    void aBatchThatCannotBeCertifiedEndsInBusy() {
-        var layer = new StorageLayer(StorageLayer.SMALL);
-        layer.node(2).pause();
-        layer.node(3).pause();
-
-        assertThat(layer.takesTransfer(0)).isFalse();
-    }
-
-    @Test
-    void liesFromAMinorityOfHoldersNeitherSlowABatchNorEnterItsCertificate() {
+    void holdersThatKeepAskingForTheirPiecesNeitherSlowABatchNorGetThemAgain() {
         var layer = new StorageLayer(StorageLayer.MEDIUM, 8, 9, 10, 11);
-        for (int rank : new int[] {8, 9, 10}) {
+        for (int rank = 8; rank < 12; rank++) {
             Puppet liar = layer.liar(rank);
-            int waitMillis = rank == 8 ? 0 : Integer.MAX_VALUE;
-            liar.on(
-                    Store.class,
-                    (sender, store) -> liar.send(
-                            sender, new Deferred(store.signedHeader().header().id(), waitMillis)));
+            liar.on(Store.class, (sender, store) -> liar.send(sender, new PiecesWanted(List.of(store.signedHeader().header().id()))));
         }
-        Puppet forger = layer.liar(11);
-        forger.on(
-                Store.class,
-                (sender, store) -> forger.send(
-                        sender,
-                        new Stored(
-                                store.signedHeader().header().id(),
-                                store.signedHeader().signature())));
 
         for (int i = 0; i < 20; i++) {
-            long request = layer.submit(0, 0, List.of(layer.transfer()));
-            layer.world.runFor(100);
-            assertThat(layer.isDispersed(0, request)).isTrue();
+            Bytes transfer = layer.submitTransfer(0);
+            layer.world.runUntil(() -> layer.isCertified(transfer), 160);
         }
 
-        assertThat(layer.node(0).monitor().hasBlamed(layer.ranked(11), Fault.BAD_SIGNATURE))
-                .isTrue();
-        assertThat(layer.liar(8).received(Store.class))
-                .as("pieces sent to one that always asks again")
-                .hasSizeLessThan(20 * 8);
+        assertThat(layer.liar(8).received(Store.class)).hasSize(20);
     }
 
     @Test
-    void lostPiecesAndLostCertificatesAreSentAgain() {
+    void lostAcknowledgementsAreSentAgainUntilTheBatchIsOrdered() {
         var layer = new StorageLayer(StorageLayer.SMALL);
-        Links.Rule pieces = layer.world.links().drop(envelope -> envelope.carries(Store.class));
-        Links.Rule certificates = layer.world.links().drop(envelope -> envelope.carries(Available.class));
-        long request = layer.submit(0, 0, List.of(layer.transfer()));
-        layer.world.runFor(100);
+        Links.Rule lost = layer.world.links().drop(envelope -> envelope.carries(Acknowledged.class));
+        Bytes transfer = layer.submitTransfer(0);
+        layer.world.runFor(200);
+        lost.lift();
 
-        pieces.lift();
-        layer.await(() -> layer.isDispersed(0, request));
-        certificates.lift();
-        layer.await(() -> !layer.chain.certificates().isEmpty());
+        layer.world.runUntil(() -> layer.isCertified(transfer), 2 * layer.world.genesis().timing().receiptDeadlineMillis() + 100);
         layer.world.runFor(10_000);
 
         assertThat(layer.chain.hasOrdered(layer.chain.certificates().getFirst().batch()))
                 .isTrue();
-        assertThat(layer.chain.orderers().getFirst().received(Available.class))
+        assertThat(layer.chain.orderers().getFirst().received(Acknowledged.class))
                 .as("reminders end once it is ordered")
-                .hasSize(1);
+                .hasSize(4);
+    }
+
+    @Test
+    void anOrdererThatConnectsIsAtOnceSentEveryAcknowledgementThatIsStillOfUse() {
+        var layer = new StorageLayer(StorageLayer.SMALL);
+        layer.order(0);
+        layer.settle(layer.honest());
+        Puppet orderer = layer.chain.orderers().getLast();
+        orderer.process().crash();
+        layer.chain.setTakingCertificates(false);
+        List<SignedHeader> waiting = List.of(layer.certify(0).signedHeader(), layer.certify(1).signedHeader());
+        layer.world.runFor(20);
+        orderer.forgetReceived();
+
+        orderer.process().start();
+        layer.world.runFor(10);
+
+        assertThat(orderer.received(Acknowledged.class))
+                .hasSize(8)
+                .flatExtracting(message -> message.acknowledgement().batches())
+                .hasSameElementsAs(waiting);
     }
 
     @ParameterizedTest
@@ -238,33 +232,32 @@ class DispersalTest {
     }
 
     @Test
-    void whileOrderingIsStoppedItSaysBusyAndAfterwardsGoesOn() {
-        var layer = new StorageLayer(StorageLayer.SMALL);
-        layer.chain.setRunning(false);
-        long stranded = layer.submit(1, 0, List.of(layer.transfer()));
-        layer.world.runFor(6000);
-        assertThat(layer.isDispersed(1, stranded)).isTrue();
-        assertThat(layer.takesTransfer(0)).isFalse();
+    void whileNothingIsOrderedItStopsCuttingAndRemindersStayAtOneATick() {
+        var layer = new StorageLayer(new TestGenesis(StorageLayer.SMALL, Timing.STANDARD, 5));
+        layer.chain.setTakingCertificates(false);
+        for (int tick = 0; tick < 100; tick++) {
+            layer.submitTransfer(0);
+            layer.world.runFor(100);
+        }
+        assertThat(layer.node(0).monitor().figure("batches_cut")).isEqualTo(StorageMessage.MAX_OFFERED);
+        assertThat(layer.node(1).monitor().figure("acknowledgements_resent")).isBetween(80L, 100L);
 
-        layer.chain.setRunning(true);
+        layer.chain.setTakingCertificates(true);
+        layer.world.runFor(1000);
 
-        layer.await(() -> layer.isBusy(1, stranded));
-        assertThat(layer.read(layer.order(0)).holds()).isTrue();
+        assertThat(layer.takesTransfer(0)).isTrue();
     }
 
     @Test
-    void itSaysBusyWhileTooFewExecutorsKeepUpToSealAnything() {
+    void afterOrderingHasStoodStillForLongerThanALifetimeItGoesOn() {
         var layer = new StorageLayer(StorageLayer.SMALL);
-        layer.chain.stopExecutors(2);
-        layer.world.runFor(15_000);
-        assertThat(layer.takesTransfer(0)).as("with a seal's worth left").isTrue();
+        layer.chain.setRunning(false);
+        Certified stranded = layer.certify(0);
+        layer.world.runFor(6000);
 
-        layer.chain.stopExecutors(3);
-        layer.world.runFor(15_000);
-        assertThat(layer.takesTransfer(0)).isFalse();
+        layer.chain.setRunning(true);
 
-        layer.chain.stopExecutors(0);
-        layer.world.runFor(500);
-        assertThat(layer.takesTransfer(0)).isTrue();
+        assertThat(layer.read(layer.order(0)).holds()).isTrue();
+        assertThat(layer.chain.hasOrdered(stranded.batch())).isFalse();
     }
 }

@@ -6,6 +6,7 @@ import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Segment;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
@@ -13,6 +14,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.testbed.sim.Puppet;
 import granary.testbed.sim.SimNode;
+import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.Weather;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a piece may be deleted: by the finalized chain's time, and by nothing else. */
 class ExpiryTest {
+    /** A piece may wait this long before its sync begins. */
+    private static final long ONE_TICK_MILLIS = TestGenesis.SHORT_TIMING.tickMillis();
+
     private final StorageLayer layer = new StorageLayer(StorageLayer.SMALL, 0);
     private final SimNode holder = layer.node(1);
     private final HandCut batch = HandCut.of(layer, 0);
@@ -53,7 +58,7 @@ class ExpiryTest {
     @Test
     void aCertificateOrderedInItsLastMillisecondFindsItsPiecesWhateverTheClocksSay() {
         layer.chain.setRunning(false);
-        AvailabilityCertificate certificate = batch.certify(layer.honest());
+        Certified certificate = batch.certify(layer.honest());
         holder.setClockSkew(86_400_000);
         layer.chain.append(batch.header().expiryMillis() - 1, List.of());
         layer.world.runFor(5 * layer.lifetimeMillis());
@@ -68,7 +73,7 @@ class ExpiryTest {
 
     @Test
     void aCertificateInABlockOutsideItsLifetimeCountsForNothing() {
-        AvailabilityCertificate certificate = batch.certify(layer.honest());
+        Certified certificate = batch.certify(layer.honest());
         layer.outlive(batch.header(), layer.honest());
 
         layer.chain.append(layer.chain.tip().timeMillis() + 1, List.of(certificate));
@@ -123,12 +128,12 @@ class ExpiryTest {
     @Test
     void aLatePieceIsNotTakenForUnorderedWhileTheChainStandsOnItsExpiry() {
         layer.chain.setRunning(false);
-        AvailabilityCertificate certificate = batch.certify(List.of(layer.node(2), layer.node(3)), 0);
+        Certified certificate = batch.certify(List.of(layer.node(2), layer.node(3)), 0);
         layer.chain.append(batch.header().expiryMillis(), List.of(certificate));
         layer.settle(layer.honest());
 
         batch.sendTo(List.of(holder));
-        layer.world.runFor(100);
+        layer.world.runFor(ONE_TICK_MILLIS + 100);
         layer.chain.setRunning(true);
         layer.outlive(batch.header(), layer.honest());
 
@@ -137,14 +142,30 @@ class ExpiryTest {
 
     @Test
     void aPieceWhoseBatchIsOrderedWhileItIsBeingSyncedStays() {
-        AvailabilityCertificate certificate = batch.certify(List.of(layer.node(2), layer.node(3)), 0);
+        Certified certificate = batch.certify(List.of(layer.node(2), layer.node(3)), 0);
         layer.world.setWeather(new Weather(2000, 1000, 6_000_000, 0, 0, 0, 0));
         batch.sendTo(List.of(holder));
-        layer.world.runFor(10);
+        layer.world.runFor(ONE_TICK_MILLIS + 10);
         layer.world.setWeather(Weather.CALM);
 
         layer.chain.see(certificate);
         layer.world.runFor(10_000);
+        layer.outlive(batch.header(), layer.honest());
+
+        assertThat(keepsPieceOf(batch)).isTrue();
+    }
+
+    @Test
+    void aPieceWhoseBatchIsOrderedWhileItWaitsForTheTickStays() {
+        layer.chain.setRunning(false);
+        Certified certificate = batch.certify(List.of(layer.node(2), layer.node(3)), 0);
+        layer.world.runFor(1000 + Math.floorMod(55 - layer.world.wallMillis(), ONE_TICK_MILLIS));
+        batch.sendTo(List.of(holder));
+        layer.world.runFor(5);
+
+        layer.chain.append(layer.world.wallMillis(), List.of(certificate));
+        layer.world.runUntil(() -> holder.height() == layer.chain.tip().height(), ONE_TICK_MILLIS / 2);
+        layer.chain.setRunning(true);
         layer.outlive(batch.header(), layer.honest());
 
         assertThat(keepsPieceOf(batch)).isTrue();
@@ -164,7 +185,7 @@ class ExpiryTest {
         batch.certify(layer.honest());
         layer.world.runFor(1000);
         BlockHeader tip = layer.chain.tip();
-        Block block = Block.after(tip, tip.view() + 1, batch.header().expiryMillis() + 1, List.of());
+        Block block = Block.after(tip, tip.view() + 1, batch.header().expiryMillis() + 1, AvailabilityCertificate.EMPTY, Reservations.FULL);
         Vote vote = Vote.toFinalize(block.header().view(), block.digest());
         var oneShort = new VoteCertificate(vote, layer.world.keys().signedBy(Layer.ORDERING, 2, vote));
 

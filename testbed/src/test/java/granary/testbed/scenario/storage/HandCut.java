@@ -3,23 +3,24 @@ package granary.testbed.scenario.storage;
 import granary.protocol.batch.BatchBytes;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.CertificateBuilder.Part;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signature;
-import granary.protocol.crypto.Signatures;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Principal;
 import granary.protocol.message.StorageMessage.Store;
-import granary.protocol.message.StorageMessage.Stored;
-import granary.testbed.sim.Puppet;
 import granary.testbed.sim.SimNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.TreeMap;
 
-/** A batch that a test cuts by hand, in the name of a disperser that it plays. */
-record HandCut(StorageLayer layer, int rank, SignedHeader signedHeader, BatchCode.Coded coded) {
+/** A batch that a test cuts by hand, in a lane whose owner it plays. It is ordered only when the test says so. */
+record HandCut(StorageLayer layer, SignedHeader signedHeader, BatchCode.Coded coded) {
     static HandCut of(StorageLayer layer, int rank) {
         return of(
                 layer,
@@ -33,10 +34,27 @@ record HandCut(StorageLayer layer, int rank, SignedHeader signedHeader, BatchCod
     }
 
     static HandCut of(StorageLayer layer, int rank, BatchCode.Coded coded, long cutMillis, long expiryMillis) {
-        NodeId disperser = layer.ranked(rank);
-        var header = new BatchHeader(disperser.index(), coded.batch().length(), coded.root(), cutMillis, expiryMillis);
-        Signature signature = layer.world.keys().identity(disperser).sign(SignedHeader.cut(header.id()));
-        return new HandCut(layer, rank, new SignedHeader(header, signature), coded);
+        return in(layer, layer.ranked(rank), coded, cutMillis, expiryMillis);
+    }
+
+    static HandCut in(StorageLayer layer, Principal lane) {
+        return in(layer, lane, of(layer, 0).coded());
+    }
+
+    static HandCut in(StorageLayer layer, Principal lane, BatchCode.Coded coded) {
+        long nowMillis = layer.world.wallMillis();
+        return in(layer, lane, coded, nowMillis, nowMillis + layer.lifetimeMillis());
+    }
+
+    static HandCut in(StorageLayer layer, Principal lane, BatchCode.Coded coded, long cutMillis, long expiryMillis) {
+        var header = new BatchHeader(lane, coded.batch().length(), 1, coded.root(), cutMillis, expiryMillis);
+        Signer signer = switch (lane) {
+            case NodeId node -> layer.world.keys().identity(node).signer();
+            case MemberId member -> layer.world.keys().memberSigner(member.index());
+        };
+        Signature signature = signer.sign(layer.world.genesis().bytesToSign(SignedHeader.cut(header.id())));
+        layer.chain.withhold(header.id());
+        return new HandCut(layer, new SignedHeader(header, signature), coded);
     }
 
     /** Each piece is under the root, but one of them is not what the code gives. */
@@ -62,43 +80,44 @@ record HandCut(StorageLayer layer, int rank, SignedHeader signedHeader, BatchCod
     }
 
     void sendTo(List<SimNode> holders) {
-        holders.forEach(holder -> layer.liar(rank).send(holder.id(), new Store(signedHeader, pieceOf(holder))));
+        holders.forEach(holder -> layer.ownerOf(header().disperser()).send(holder.id(), storeFor(holder)));
     }
 
-    /** The signatures that have come back, by holder. */
-    SortedMap<Integer, Signature> promises() {
-        var promises = new TreeMap<Integer, Signature>();
-        Hash batch = header().id();
-        for (Puppet.Received received : layer.liar(rank).received()) {
-            if (received.message() instanceof Stored stored && stored.batch().equals(batch)) {
-                promises.put(((NodeId) received.sender()).index(), stored.signature());
-            }
-        }
-        return promises;
+    Store storeFor(SimNode holder) {
+        return new Store(signedHeader, pieceOf(holder));
+    }
+
+    /** The acknowledgements that have reached the orderers, by holder. */
+    SortedMap<Integer, Part> promises() {
+        return layer.chain.acknowledgementsOf(header().id());
+    }
+
+    boolean wasSignedBy(SimNode holder) {
+        return promises().containsKey(holder.id().index());
     }
 
     /** Whether the holder signs within a second of being sent its piece. */
     boolean isSignedBy(SimNode holder) {
-        layer.liar(rank).forgetReceived();
+        promises().remove(holder.id().index());
         sendTo(List.of(holder));
-        return layer.world.reaches(() -> promises().containsKey(holder.id().index()), 1000);
+        return layer.world.reaches(() -> wasSignedBy(holder), 1000);
     }
 
     /** Gets these holders' signatures, and adds those of the liars at these ranks, who keep nothing. */
-    AvailabilityCertificate certify(List<SimNode> holders, int... lyingRanks) {
+    Certified certify(List<SimNode> holders, int... lyingRanks) {
         sendTo(holders);
-        layer.await(() -> promises().size() == holders.size());
-        SortedMap<Integer, Signature> signatures = promises();
+        layer.await(() -> holders.stream().allMatch(this::wasSignedBy));
+        var parts = new ArrayList<>(promises().values());
+        List<Hash> ids = List.of(header().id());
         for (int lyingRank : lyingRanks) {
             NodeId liar = layer.ranked(lyingRank);
-            signatures.put(
-                    liar.index(), layer.world.keys().identity(liar).sign(AvailabilityCertificate.held(header().id())));
+            parts.add(new Part(ids, liar.index(), layer.world.keys().identity(liar).sign(Acknowledgement.held(ids))));
         }
-        return new AvailabilityCertificate(signedHeader, Signatures.of(signatures));
+        return new Certified(signedHeader, parts);
     }
 
-    AvailabilityCertificate order(List<SimNode> holders, int... lyingRanks) {
-        AvailabilityCertificate certificate = certify(holders, lyingRanks);
+    Certified order(List<SimNode> holders, int... lyingRanks) {
+        Certified certificate = certify(holders, lyingRanks);
         layer.chain.see(certificate);
         layer.await(() -> layer.chain.hasOrdered(certificate.batch()));
         return certificate;

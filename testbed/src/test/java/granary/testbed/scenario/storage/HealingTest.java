@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.BatchHeader;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
@@ -35,7 +35,7 @@ class HealingTest {
         var layer = new StorageLayer(StorageLayer.FULL, TWENTY);
         List<SimNode> signers = layer.honest().subList(0, 20);
         HandCut batch = HandCut.of(layer, 0);
-        AvailabilityCertificate certificate = batch.certify(signers, TWENTY);
+        Certified certificate = batch.certify(signers, TWENTY);
         assertThat(layer.read(certificate).holds()).isTrue();
 
         layer.chain.see(certificate);
@@ -50,7 +50,7 @@ class HealingTest {
     void aWronglyCodedBatchIsVoidFromAnyPiecesAndStaysProvableAfterEveryDiskIsWiped() {
         var layer = new StorageLayer(StorageLayer.MEDIUM, 0);
         HandCut batch = HandCut.wronglyCoded(layer, 0);
-        AvailabilityCertificate certificate = batch.order(layer.honest());
+        Certified certificate = batch.order(layer.honest());
         var voided = new Rejected<List<Transaction>>(Fault.BAD_CODING);
 
         for (int first = 0; first < 8; first++) {
@@ -82,9 +82,9 @@ class HealingTest {
     @Test
     void askingManyTimesAtOnceForTheProofOfAWronglyCodedBatchReadsLittleBeyondTheBudget() {
         var layer = new StorageLayer(StorageLayer.FULL, 0);
-        var junk = new byte[60][(2 << 20) / 20 + 1];
+        var junk = new byte[60][BatchHeader.MAX_LENGTH / 20 + 1];
         junk[0][0] = 1;
-        HandCut batch = HandCut.of(layer, 0, BatchCode.commit(new byte[2 << 20], junk));
+        HandCut batch = HandCut.of(layer, 0, BatchCode.commit(new byte[BatchHeader.MAX_LENGTH], junk));
         SimNode healer = layer.honest().getLast();
         batch.order(layer.honest().subList(0, layer.honest().size() - 1));
         layer.await(() -> healer.monitor().figure("pieces_healed") == 1);
@@ -92,26 +92,26 @@ class HealingTest {
         var request = new PieceRequest(batch.header().id(), batch.header().expiryMillis());
         healer.pause();
 
-        for (int i = 0; i < 17; i++) {
+        for (int i = 0; i < 68; i++) {
             layer.client(0).send(healer.id(), request);
         }
         layer.world.runFor(100);
         healer.resume();
         layer.world.runFor(1000);
 
-        // The budget is 8 MB, and each proof has 2.
-        assertThat(healer.monitor().figure("reads_refused")).isBetween(11L, 13L);
+        // The budget is 8 MB, and each proof has half of one.
+        assertThat(healer.monitor().figure("reads_refused")).isBetween(50L, 53L);
     }
 
     @Test
     void wipingEveryNodeAThirdAtATimeLosesNothing() {
         var layer = new StorageLayer(StorageLayer.FULL);
-        List<AvailabilityCertificate> history = List.of(layer.order(0), layer.order(1), layer.order(2));
+        List<Certified> history = List.of(layer.order(0), layer.order(1), layer.order(2));
         layer.settle(layer.honest());
 
         wipeInTurn(layer, 20);
 
-        for (AvailabilityCertificate certificate : history) {
+        for (Certified certificate : history) {
             assertThat(layer.honest()).allMatch(node -> layer.servesOwnPiece(node, certificate.header()));
         }
     }
@@ -145,7 +145,7 @@ class HealingTest {
     void aWipedNodeFollowsALongHistoryNoFasterThanItHeals() {
         var layer = new StorageLayer(StorageLayer.SMALL);
         while (layer.node(0).monitor().figure("pieces_kept") < 6000) {
-            IntStream.range(0, 3).forEach(rank -> layer.submit(0, rank, List.of(layer.transfer())));
+            IntStream.range(0, 3).forEach(layer::submitTransfer);
             layer.world.runFor(100);
         }
         layer.world.runFor(1000);

@@ -3,9 +3,7 @@ package granary.testbed.scenario.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.codec.Bytes;
-import granary.protocol.message.ClientMessage.Invalid;
 import granary.protocol.transaction.Transaction;
-import granary.protocol.verify.Fault;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,25 +11,21 @@ import org.junit.jupiter.api.Test;
 class IntakeTest {
     private static final int FORGER = 1;
 
-    private final StorageLayer layer = new StorageLayer(StorageLayer.SMALL);
+    private final StorageLayer layer = new StorageLayer(StorageLayer.withOneDisperser());
 
     @Test
-    void aForgeryInAJointCheckIsNamedToItsSenderAndSpoilsNothingElse() {
-        startABeat();
+    void aForgeryInAJointCheckIsLeftOutAndSpoilsNothingElse() {
+        startATick();
         List<Bytes> good = List.of(layer.transfer(), layer.transfer(), layer.transfer());
 
         long checks = checksOf(() -> {
-            layer.submit(0, 0, List.of(good.get(0)));
-            layer.submit(FORGER, 0, List.of(good.get(1), forgery()));
-            layer.submit(2, 0, List.of(good.get(2)));
+            layer.submit(0, List.of(good.get(0)));
+            layer.submit(FORGER, List.of(good.get(1), forgery()));
+            layer.submit(2, List.of(good.get(2)));
         });
 
         assertThat(checks).isEqualTo(1);
-        assertThat(layer.client(0).received(Invalid.class)).isEmpty();
-        assertThat(layer.client(2).received(Invalid.class)).isEmpty();
-        assertThat(layer.client(FORGER).received(Invalid.class))
-                .singleElement()
-                .matches(invalid -> invalid.index() == 1 && invalid.fault() == Fault.BAD_SIGNATURE);
+        assertThat(figure("transactions_invalid")).isEqualTo(1);
         assertThat(layer.read(layer.chain.certificates().getLast()).orThrow().value())
                 .map(Transaction::bytes)
                 .containsExactlyInAnyOrderElementsOf(good);
@@ -39,28 +33,28 @@ class IntakeTest {
 
     @Test
     void aForgerIsCheckedApartForAMinute() {
-        layer.submit(FORGER, 0, List.of(forgery()));
+        layer.submit(FORGER, List.of(forgery()));
         layer.world.runFor(1000);
 
-        startABeat();
+        startATick();
         assertThat(checksOf(this::submitTwoEach))
                 .as("the others together, and its two")
                 .isEqualTo(3);
 
         layer.world.runFor(60_000);
-        startABeat();
+        startATick();
         assertThat(checksOf(this::submitTwoEach)).isEqualTo(1);
     }
 
     @Test
     void aSteadyTrickleIsCheckedInBulkAndMissesNoCut() {
-        var requests = new ArrayList<Long>();
+        var transfers = new ArrayList<Bytes>();
         long checks = checksOf(() -> {
             for (int i = 0; i < 1000; i++) {
-                requests.add(layer.submit(0, 0, List.of(layer.transfer())));
+                transfers.add(layer.submitTransfer(0));
                 layer.world.runFor(1);
-                assertThat(i < 130 || layer.isDispersed(0, requests.get(i - 130)))
-                        .as("a beat and a dispersal later")
+                assertThat(i < 170 || layer.isCertified(transfers.get(i - 170)))
+                        .as("a tick and a half, and a sync, later")
                         .isTrue();
             }
         });
@@ -68,16 +62,16 @@ class IntakeTest {
         assertThat(checks).isLessThan(150);
     }
 
-    /** After a cut the next is at least half a beat away, so what comes now waits for company. */
-    private void startABeat() {
+    /** After a cut the next is at least half a tick away, so what comes now waits for company. */
+    private void startATick() {
         long cut = figure("batches_cut");
-        layer.submit(4, 0, List.of(layer.transfer()));
+        layer.submit(4, List.of(layer.transfer()));
         layer.await(() -> figure("batches_cut") > cut);
     }
 
     private void submitTwoEach() {
         for (int i = 0; i < 6; i++) {
-            layer.submit(i % 3, 0, List.of(layer.transfer()));
+            layer.submit(i % 3, List.of(layer.transfer()));
         }
     }
 

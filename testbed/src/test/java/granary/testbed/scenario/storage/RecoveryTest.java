@@ -2,9 +2,9 @@ package granary.testbed.scenario.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.Acknowledgement;
+import granary.protocol.certificate.CertificateBuilder.Part;
 import granary.protocol.crypto.Hash;
-import granary.protocol.crypto.Signatures;
 import granary.protocol.genesis.Layer;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.NodeStatus;
@@ -13,6 +13,7 @@ import granary.testbed.sim.Links;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNode;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,8 +23,8 @@ class RecoveryTest {
     @Test
     void theWholeLayerComesBackFromAPowerCut() {
         var layer = new StorageLayer(StorageLayer.MEDIUM);
-        AvailabilityCertificate ordered = layer.order(0);
-        AvailabilityCertificate certified = layer.certify(1);
+        Certified ordered = layer.order(0);
+        Certified certified = layer.certify(1);
 
         layer.honest().forEach(SimNode::cutPower);
         layer.world.runFor(2 * layer.lifetimeMillis());
@@ -58,23 +59,22 @@ class RecoveryTest {
     }
 
     @Test
-    void onlyAPreferredDisperserTurnsMembersAwayWhileItHealsALongAbsence() {
+    void aDisperserServesItsMembersWhileItHealsALongAbsence() {
         var layer = new StorageLayer(StorageLayer.MEDIUM);
-        List<SimNode> absent = List.of(layer.node(0), layer.node(8));
-        absent.forEach(SimNode::crash);
-        for (int batch = 0; batch < 4200; batch++) {
-            layer.certify(1);
-            layer.client(0).forgetReceived();
+        SimNode absent = layer.node(0);
+        absent.crash();
+        while (layer.node(1).monitor().figure("pieces_kept") < 4200) {
+            IntStream.range(1, 5).forEach(layer::submitTransfer);
+            layer.world.runFor(100);
         }
         Links.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
-        absent.forEach(SimNode::start);
-        layer.await(() -> absent.stream().allMatch(node -> node.status().state() == NodeStatus.State.REFILLING));
+        absent.start();
+        layer.await(() -> absent.status().state() == NodeStatus.State.REFILLING);
 
-        assertThat(layer.takesTransfer(0)).isFalse();
-        assertThat(layer.takesTransfer(8)).isTrue();
+        assertThat(layer.takesTransfer(0)).isTrue();
 
         noPieces.lift();
-        layer.world.runUntil(layer.node(0)::isReady, 4 * StorageLayer.DEADLINE_MILLIS);
+        layer.world.runUntil(absent::isReady, 4 * StorageLayer.DEADLINE_MILLIS);
         assertThat(layer.takesTransfer(0)).isTrue();
     }
 
@@ -83,7 +83,7 @@ class RecoveryTest {
         var layer = new StorageLayer(StorageLayer.MEDIUM, 0);
         SimNode node = layer.node(5);
         node.crash();
-        AvailabilityCertificate missed = layer.order(1);
+        Certified missed = layer.order(1);
         Links.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
         node.start();
         layer.world.runFor(1000);
@@ -104,7 +104,7 @@ class RecoveryTest {
         var layer = new StorageLayer(StorageLayer.SMALL, 0);
         SimNode node = layer.node(1);
         SimDisk.Copy older = empty ? SimDisk.Copy.EMPTY : node.disk().copy();
-        AvailabilityCertificate promised = HandCut.of(layer, 0).order(layer.honest());
+        Certified promised = HandCut.of(layer, 0).order(layer.honest());
         Links.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
         node.rollBack(older);
         layer.world.runFor(15_000);
@@ -126,7 +126,7 @@ class RecoveryTest {
         long cutMillis = layer.world.wallMillis() + 4000;
         HandCut batch =
                 HandCut.of(layer, 0, HandCut.of(layer, 0).coded(), cutMillis, cutMillis + layer.lifetimeMillis());
-        AvailabilityCertificate heldBack = batch.certify(layer.honest());
+        Certified heldBack = batch.certify(layer.honest());
         node.wipe();
         if (restartMeanwhile) {
             layer.world.runFor(1000);
@@ -192,9 +192,11 @@ class RecoveryTest {
     void aForgedCertificateInTheChainMakesNoNodeBelieveInALossOrWaitForEver() {
         var layer = new StorageLayer(StorageLayer.SMALL, 0);
         HandCut never = HandCut.of(layer, 0);
-        Signatures wrong = layer.world.keys().quorum(Layer.STORAGE, AvailabilityCertificate.held(Hash.ZERO));
+        List<Part> wrong = layer.world.keys().quorum(Layer.STORAGE, Acknowledgement.held(List.of(Hash.ZERO))).entries().stream()
+                .map(entry -> new Part(List.of(never.header().id()), entry.signer(), entry.signature()))
+                .toList();
         layer.chain.append(
-                layer.world.wallMillis() + 1, List.of(new AvailabilityCertificate(never.signedHeader(), wrong)));
+                layer.world.wallMillis() + 1, List.of(new Certified(never.signedHeader(), wrong)));
         layer.world.runFor(1000);
 
         assertThat(layer.honest()).allMatch(node -> HandCut.of(layer, 0).isSignedBy(node));

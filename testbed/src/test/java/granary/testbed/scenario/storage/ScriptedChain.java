@@ -2,10 +2,14 @@ package granary.testbed.scenario.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.CertificateBuilder;
+import granary.protocol.certificate.CertificateBuilder.Part;
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Segment;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
@@ -17,8 +21,7 @@ import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.message.ChainMessage.TipRequest;
-import granary.protocol.message.ExecutionMessage.Progress;
-import granary.protocol.message.StorageMessage.Available;
+import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.testbed.sim.Puppet;
 import granary.testbed.sim.World;
 import java.util.ArrayList;
@@ -28,8 +31,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
-/** Plays the ordering and execution layers, so that a test decides what is ordered, when, and how far execution is. */
+/** Plays the ordering and execution layers, so that a test decides what is ordered, and when. */
 final class ScriptedChain {
     private static final long BLOCK_MILLIS = 200;
     private static final int SEGMENT_BLOCKS = 16;
@@ -38,14 +43,15 @@ final class ScriptedChain {
     private final List<Puppet> orderers = new ArrayList<>();
     private final List<Puppet> executors = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
-    private final Map<Hash, AvailabilityCertificate> seen = new LinkedHashMap<>();
+    private final Map<Hash, Certified> seen = new LinkedHashMap<>();
+    private final Map<Hash, SortedMap<Integer, Part>> acknowledgements = new HashMap<>();
+    private final Set<Hash> withheld = new HashSet<>();
     private final Set<Hash> ordered = new HashSet<>();
     private final Map<Long, VoteCertificate> finalizations = new HashMap<>();
     private final Map<Request, Long> waiting = new LinkedHashMap<>();
     private BlockHeader tip;
     private boolean running = true;
     private boolean takingCertificates = true;
-    private int stoppedExecutors;
 
     private record Request(Puppet orderer, Peer follower) {}
 
@@ -54,14 +60,14 @@ final class ScriptedChain {
         tip = BlockHeader.first(world.genesis());
         for (NodeId id : world.genesis().ordering().nodes()) {
             Puppet orderer = world.puppet(id);
-            orderer.on(Available.class, (_, available) -> see(available.certificate()))
-                    .on(TipRequest.class, (follower, request) -> orderer.send(follower, tipFor(request)))
+            orderer.on(TipRequest.class, (follower, request) -> orderer.send(follower, tipFor(request)))
                     .on(BlocksRequest.class, (follower, request) -> {
                         waiting.put(new Request(orderer, follower), request.fromHeight());
                         answerWaiting();
                     });
             orderers.add(orderer);
         }
+        orderers.getFirst().on(Acknowledged.class, (_, message) -> hear(message.acknowledgement()));
         world.genesis().execution().nodes().forEach(id -> executors.add(world.puppet(id)));
         world.after(BLOCK_MILLIS, this::onBeat);
     }
@@ -78,8 +84,8 @@ final class ScriptedChain {
         return tip;
     }
 
-    /** Every certificate that has reached an orderer, in order of arrival. */
-    List<AvailabilityCertificate> certificates() {
+    /** Every batch that may be ordered or has been, in the order in which they were certified. */
+    List<Certified> certificates() {
         return List.copyOf(seen.values());
     }
 
@@ -96,30 +102,44 @@ final class ScriptedChain {
         takingCertificates = taking;
     }
 
-    /** The last executors report no more progress. */
-    void stopExecutors(int count) {
-        stoppedExecutors = count;
+    /** The batch is ordered only when the test hands over its certificate. */
+    void withhold(Hash batch) {
+        withheld.add(batch);
     }
 
-    void see(AvailabilityCertificate certificate) {
-        if (!seen.containsKey(certificate.batch())) {
-            assertThat(world.keys()
-                            .verifier()
-                            .storage()
-                            .certificate(certificate)
-                            .holds())
-                    .isTrue();
-            seen.put(certificate.batch(), certificate);
-        }
+    /** The valid acknowledgements of the batch that have reached the first orderer, by holder. */
+    SortedMap<Integer, Part> acknowledgementsOf(Hash batch) {
+        return acknowledgements.computeIfAbsent(batch, _ -> new TreeMap<>());
     }
 
-    /** Finalizes a block with whatever time and certificates it is given. */
-    void append(long timeMillis, List<AvailabilityCertificate> certificates) {
-        Block block = Block.after(tip, tip.view() + 1, timeMillis, certificates);
+    void see(Certified certificate) {
+        seen.putIfAbsent(certificate.batch(), certificate);
+    }
+
+    /** Finalizes a block with whatever time and batches it is given. */
+    void append(long timeMillis, List<Certified> certificates) {
+        var builder = new CertificateBuilder(world.genesis().storage());
+        certificates.stream()
+                .filter(certificate -> builder.add(certificate.signedHeader(), certificate.parts()))
+                .forEach(certificate -> ordered.add(certificate.batch()));
+        Block block = Block.after(tip, tip.view() + 1, timeMillis, builder.build(), Reservations.FULL);
         blocks.add(block);
         tip = block.header();
-        certificates.forEach(certificate -> ordered.add(certificate.batch()));
         answerWaiting();
+    }
+
+    private void hear(Acknowledgement acknowledgement) {
+        Part part = Part.of(acknowledgement);
+        assertThat(part.signature())
+                .isEqualTo(world.keys().identity(NodeId.storage(part.holder())).sign(Acknowledgement.held(part.ids())));
+        for (SignedHeader signed : acknowledgement.batches()) {
+            Hash batch = signed.header().id();
+            SortedMap<Integer, Part> parts = acknowledgementsOf(batch);
+            parts.put(part.holder(), part);
+            if (parts.size() == world.genesis().storage().quorum() && !withheld.contains(batch)) {
+                see(new Certified(signed, List.copyOf(parts.values())));
+            }
+        }
     }
 
     private void onBeat() {
@@ -128,20 +148,17 @@ final class ScriptedChain {
             long timeMillis = Math.max(tip.timeMillis() + 1, world.wallMillis());
             append(timeMillis, takingCertificates ? due(timeMillis) : List.of());
         }
-        for (Puppet executor : executors.subList(0, executors.size() - stoppedExecutors)) {
-            executor.sendToAll(world.genesis().storage().nodes(), new Progress(tip.height()));
-        }
     }
 
-    private List<AvailabilityCertificate> due(long timeMillis) {
-        var due = new ArrayList<AvailabilityCertificate>();
-        long bytes = 0;
-        for (AvailabilityCertificate certificate : seen.values()) {
+    private List<Certified> due(long timeMillis) {
+        var due = new ArrayList<Certified>();
+        int weight = 0;
+        for (Certified certificate : seen.values()) {
             BatchHeader header = certificate.header();
-            boolean fits = due.size() < Block.MAX_CERTIFICATES && bytes + header.length() <= Block.MAX_NAMED_BYTES;
+            boolean fits = weight + header.weight() <= Block.MAX_WEIGHT;
             if (fits && header.mayBeOrderedAt(timeMillis) && !ordered.contains(certificate.batch())) {
                 due.add(certificate);
-                bytes += header.length();
+                weight += header.weight();
             }
         }
         return due;

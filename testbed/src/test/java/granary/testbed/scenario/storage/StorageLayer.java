@@ -4,41 +4,56 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
-import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Hash;
 import granary.protocol.follow.PieceFetcher;
+import granary.protocol.genesis.Capacity;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.message.ClientMessage.Busy;
-import granary.protocol.message.ClientMessage.Dispersed;
+import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Principal;
 import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
+import granary.protocol.verify.BatchVerifier;
 import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verified;
 import granary.storage.StorageNode;
+import granary.testbed.sim.Observer;
 import granary.testbed.sim.Puppet;
 import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.Size;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.World;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
-/** Real storage nodes between a {@link ScriptedChain} and clients that the test plays. */
+/**
+ * Real storage nodes between a {@link ScriptedChain} and clients that the test plays. Tests name the nodes by rank: first
+ * the dispersers, in the order of their members, and then the others.
+ */
 final class StorageLayer {
     static final Size SMALL = Size.SMALL;
-    /** Four preferred dispersers, and four pieces to a batch. */
+    /** A disperser for each of the five members, and four pieces to a batch. */
     static final Size MEDIUM = new Size(4, 12, 4);
 
     static final Size FULL = new Size(4, 60, 13);
@@ -48,7 +63,9 @@ final class StorageLayer {
     final ScriptedChain chain;
     private final Map<Integer, Puppet> clients = new HashMap<>();
     private final Map<NodeId, Puppet> liars = new TreeMap<>();
-    private long requests;
+    private final List<NodeId> ranking;
+    private final Map<Hash, Set<Piece>> piecesSent = new HashMap<>();
+    private final Map<Hash, List<Bytes>> contents = new HashMap<>();
 
     /** Starts the layer and waits until it is ready. The seats at these ranks are puppets. */
     StorageLayer(Size size, int... lyingRanks) {
@@ -58,6 +75,19 @@ final class StorageLayer {
     StorageLayer(TestGenesis keys, int... lyingRanks) {
         world = new World(1, keys);
         chain = new ScriptedChain(world);
+        ranking = Stream.concat(world.genesis().dispersers().stream(), world.genesis().storage().nodes().stream())
+                .distinct()
+                .toList();
+        world.observe(new Observer() {
+            @Override
+            public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
+                if (message instanceof Store store && from.isHonest()) {
+                    piecesSent
+                            .computeIfAbsent(store.signedHeader().header().id(), _ -> new LinkedHashSet<>())
+                            .add(store.piece());
+                }
+            }
+        });
         Arrays.stream(lyingRanks).forEach(rank -> liars.put(ranked(rank), world.puppet(ranked(rank))));
         for (NodeId id : world.genesis().storage().nodes()) {
             if (!liars.containsKey(id)) {
@@ -67,8 +97,16 @@ final class StorageLayer {
         awaitReady(honest());
     }
 
+    /** The smallest layer, with every member at the first node. */
+    static TestGenesis withOneDisperser() {
+        return new TestGenesis(
+                SMALL,
+                TestGenesis.SHORT_TIMING,
+                Capacity.sharedEqually(Capacity.STANDARD_PER_SECOND, TestGenesis.MEMBERS, 1, SMALL.storage()));
+    }
+
     NodeId ranked(int rank) {
-        return world.genesis().disperserRanking().get(rank);
+        return ranking.get(rank);
     }
 
     SimNode node(int rank) {
@@ -81,7 +119,7 @@ final class StorageLayer {
 
     /** In order of rank. */
     List<SimNode> honest() {
-        return world.genesis().disperserRanking().stream()
+        return ranking.stream()
                 .filter(id -> !liars.containsKey(id))
                 .map(world::node)
                 .toList();
@@ -89,6 +127,14 @@ final class StorageLayer {
 
     Puppet client(int member) {
         return clients.computeIfAbsent(member, world::puppetClient);
+    }
+
+    /** The puppet whose link a batch of that lane must come over. */
+    Puppet ownerOf(Principal lane) {
+        return switch (lane) {
+            case NodeId node -> liars.get(node);
+            case MemberId member -> client(member.index());
+        };
     }
 
     long lifetimeMillis() {
@@ -139,40 +185,61 @@ final class StorageLayer {
                 Bytes.wrap(memo));
     }
 
-    long submit(int member, int rank, List<Bytes> transactions) {
-        client(member).send(ranked(rank), new Submit(++requests, transactions));
-        return requests;
+    void submit(int member, List<Bytes> transactions) {
+        client(member).send(world.genesis().disperserOf(member).orElseThrow(), new Submit(transactions));
     }
 
-    boolean isDispersed(int member, long request) {
-        return client(member).received(Dispersed.class).contains(new Dispersed(request));
+    /** Submits a new transfer for the member, and returns it. */
+    Bytes submitTransfer(int member) {
+        Bytes transfer = transfer();
+        submit(member, List.of(transfer));
+        return transfer;
     }
 
-    boolean isBusy(int member, long request) {
-        return client(member).received(Busy.class).stream().anyMatch(busy -> busy.request() == request);
+    /** The transactions of a batch that an honest disperser cut. */
+    List<Bytes> contentsOf(Certified certificate) {
+        BatchVerifier verifier = world.keys().verifier().batches();
+        BatchHeader header = certificate.header();
+        return contents.computeIfAbsent(certificate.batch(), batch -> {
+            List<Verified<Piece>> pieces = piecesSent.get(batch).stream()
+                    .limit(world.genesis().piecesNeeded())
+                    .map(piece -> verifier.piece(header, piece).orThrow())
+                    .toList();
+            return verifier.batch(header, pieces).orThrow().value().stream()
+                    .map(Transaction::bytes)
+                    .toList();
+        });
     }
 
-    /** Submits one transfer, and says whether the answer was "dispersed" or "busy". */
-    boolean takesTransfer(int rank) {
-        long request = submit(0, rank, List.of(transfer()));
-        await(() -> isDispersed(0, request) || isBusy(0, request));
-        return isDispersed(0, request);
+    /** In the order in which their batches were certified. */
+    List<Bytes> certifiedTransactions() {
+        return chain.certificates().stream()
+                .flatMap(certificate -> contentsOf(certificate).stream())
+                .toList();
     }
 
-    /** Sends one transfer through a disperser, again for as long as it is busy, and returns the batch's certificate. */
-    AvailabilityCertificate certify(int rank) {
-        int before = chain.certificates().size();
+    boolean isCertified(Bytes transaction) {
+        return chain.certificates().reversed().stream()
+                .anyMatch(certificate -> contentsOf(certificate).contains(transaction));
+    }
+
+    /** Whether a transfer that the member submits is certified before the member would stop waiting for it. */
+    boolean takesTransfer(int member) {
+        Bytes transfer = submitTransfer(member);
+        return world.reaches(() -> isCertified(transfer), world.genesis().timing().receiptDeadlineMillis());
+    }
+
+    /** Sends a transfer through the member's disperser, again for as long as it is dropped, and returns its batch. */
+    Certified certify(int member) {
         long deadlineMillis = world.elapsedMillis() + DEADLINE_MILLIS;
-        while (!takesTransfer(rank)) {
+        while (!takesTransfer(member)) {
             assertThat(world.elapsedMillis()).isLessThan(deadlineMillis);
-            world.runFor(250);
         }
-        await(() -> chain.certificates().size() > before);
         return chain.certificates().getLast();
     }
 
-    AvailabilityCertificate order(int rank) {
-        AvailabilityCertificate certificate = certify(rank);
+    Certified order(int member) {
+        Certified certificate = certify(member);
         await(() -> chain.hasOrdered(certificate.batch()));
         return certificate;
     }
@@ -201,12 +268,12 @@ final class StorageLayer {
     }
 
     /** Reads the batch as an executor does. */
-    Verdict<List<Transaction>> read(AvailabilityCertificate certificate) {
+    Verdict<List<Transaction>> read(Certified certificate) {
         Puppet reader = world.puppetClient(1);
         var fetcher = new PieceFetcher(world.keys().verifier(), reader.host());
         var fetched = new ArrayList<Verified<Piece>>();
         reader.on(Pieces.class, (sender, pieces) -> fetcher.receive((NodeId) sender, pieces));
-        fetcher.fetch(certificate, fetched::addAll);
+        fetcher.fetch(new CertifiedBatch(certificate.signedHeader(), certificate.holders()), fetched::addAll);
         await(() -> !fetched.isEmpty());
         return world.keys().verifier().batches().batch(certificate.header(), fetched);
     }
