@@ -70,6 +70,14 @@ final class ExecutorChoice {
         return chosen;
     }
 
+    /** Successive turns go round all that are usable, a quorum at a time. */
+    List<NodeId> quorumInTurn(long turn) {
+        List<NodeId> usable = first(size());
+        return IntStream.range(0, Math.min(quorum, usable.size()))
+                .mapToObj(i -> usable.get(Math.floorMod(turn * quorum + i, usable.size())))
+                .toList();
+    }
+
     /** One, and now and then a rival too: our own executor if we have left it, or another if answers are slow. */
     List<NodeId> toAskFirst(long nowMillis, boolean slow) {
         List<NodeId> best = first(1);

@@ -8,7 +8,6 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Fault;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * nothing has been late for a while. The client never works out who was at fault.
  */
 final class Outbox implements Docket<Pending> {
-    private static final long LINGER_MILLIS = 20;
+    static final long LINGER_MILLIS = 20;
+
     private static final long REVIEW_MILLIS = 25;
 
     /** Each return to a shortcut that is still broken costs the transfers of one deadline that deadline. */
@@ -193,18 +193,17 @@ final class Outbox implements Docket<Pending> {
     private void review() {
         List.copyOf(parcels.values()).forEach(this::keepCallersDeadlines);
         long nowMillis = clock.steadyMillis();
-        var overdue = new ArrayList<Parcel>();
-        for (Parcel parcel : launched()) {
+        List<Parcel> launched = launched();
+        for (Parcel parcel : launched) {
             if (nowMillis >= parcel.overdueMillis) {
                 parcel.overdueMillis = nowMillis + receiptDeadlineMillis;
                 parcel.late = true;
                 lateMillis = nowMillis;
                 sending.sendInOwnLane(parcel);
-                overdue.add(parcel);
+                watching.onOverdue(parcel);
             }
-            watching.widenIfHidden(parcel);
         }
-        watching.onOverdue(overdue);
+        watching.review(launched);
         send();
         reviewing = false;
         keepReviewing();

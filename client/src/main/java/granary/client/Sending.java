@@ -29,6 +29,7 @@ final class Sending implements Disperser.Owner {
         private final Parcel parcel;
         private final List<Pending> contents;
         private final List<Bytes> transactions;
+        private boolean ended;
 
         Copy(Parcel parcel) {
             this.parcel = parcel;
@@ -55,7 +56,7 @@ final class Sending implements Disperser.Owner {
         @Override
         public void refused(int index, Fault fault) {
             if (fault == Fault.TOO_EARLY) {
-                parcel.inOwnLane = false;
+                end();
             } else if (fault != Fault.TOO_LATE && contents.get(index).isOpen()) {
                 invalid.accept(contents.get(index), fault);
             }
@@ -63,7 +64,15 @@ final class Sending implements Disperser.Owner {
 
         @Override
         public void expired() {
-            parcel.inOwnLane = false;
+            end();
+        }
+
+        /** A copy may lie in several batches. The expiry of the second says nothing of the copy that followed the first. */
+        private void end() {
+            if (!ended) {
+                ended = true;
+                parcel.inOwnLane = false;
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import granary.protocol.crypto.Domain;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
@@ -23,7 +24,7 @@ import java.util.stream.IntStream;
 
 /** A network of full size with real keys, on which nothing runs. */
 final class SampleGenesis {
-    static final Verifier VERIFIER = new Verifier(withMembers(1), Ed25519.SCHEME);
+    static final Verifier VERIFIER = new Verifier(with(Capacity.standard(1, 60)), Ed25519.SCHEME);
     static final Genesis GENESIS = VERIFIER.genesis();
 
     private SampleGenesis() {}
@@ -42,12 +43,13 @@ final class SampleGenesis {
                 Bytes.wrap("wheat".getBytes(StandardCharsets.UTF_8)));
     }
 
-    static Genesis withMembers(int members) {
+    static Genesis with(Capacity capacity) {
         return new Genesis(
                 "sample",
                 0,
                 Timing.STANDARD,
-                IntStream.range(0, members).mapToObj(index -> index == 0 ? "" : " " + index).map(suffix -> new Member("member" + suffix, signer("client" + suffix).publicKey())).toList(),
+ capacity,
+                IntStream.range(0, capacity.reservations().size()).mapToObj(index -> index == 0 ? "" : " " + index).map(suffix -> new Member("member" + suffix, signer("client" + suffix).publicKey())).toList(),
                 List.of(committee(Layer.ORDERING, 31), committee(Layer.STORAGE, 60), committee(Layer.EXECUTION, 13)),
                 new OpeningAccounts.Pin(2, Hash.ZERO));
     }

@@ -3,10 +3,12 @@ package granary.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.port.Clock;
 import granary.protocol.transaction.Transaction;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -15,32 +17,29 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Members' windows around a ledger that is one queue, with a fixed rate and a fixed least wait. */
+/** Members' windows around a ledger that serves the members in turn at the rate in its genesis, after a fixed least wait. */
 class WindowTest implements Clock {
     private static final int MEMBERS = 45;
     private static final int PARCEL = 100;
     private static final int STEP_MILLIS = 20;
     private static final long LEAST_WAIT_MILLIS = 300;
-    private static final Genesis GENESIS = SampleGenesis.withMembers(MEMBERS);
     private static final Signer PAYER = SampleGenesis.signer("payer");
     private static final Transaction TRANSFER =
             Transaction.signAlone(SampleGenesis.GENESIS, SampleGenesis.transfer(5, List.of(PAYER)), PAYER);
 
-    private record Sent(int member, long atMillis) {}
-
-    private final List<Window> windows = IntStream.range(0, MEMBERS)
-            .mapToObj(member -> new Window(GENESIS, member, this))
-            .toList();
-    private final Deque<Sent> queue = new ArrayDeque<>();
+    private final List<Window> windows = new ArrayList<>();
+    private final List<Deque<Long>> sentMillis = new ArrayList<>();
     private final long[] offeredPerSecond = new long[MEMBERS];
     private final long[] waitingThousandths = new long[MEMBERS];
     private final long[] saved = new long[MEMBERS];
+    private int turn;
     private long nowMillis;
     private long longestWaitMillis;
 
     @ParameterizedTest
     @ValueSource(ints = {20_000, 50_000})
     void overloadWaitsInTheClientsAndTheLedgerIsFullyAndEvenlyUsed(int capacity) {
+        found(capacity);
         Arrays.fill(offeredPerSecond, 1500);
         offeredPerSecond[0] = 14_000;
         run(30, capacity);
@@ -54,6 +53,7 @@ class WindowTest implements Clock {
 
     @Test
     void oneMemberMayUseAllThatTheOthersLeaveAsSoonAsAnOverloadIsOver() {
+        found(50_000);
         Arrays.fill(offeredPerSecond, 2000);
         run(10, 50_000);
         Arrays.fill(offeredPerSecond, 0);
@@ -81,13 +81,21 @@ class WindowTest implements Clock {
         throw new AssertionError("a window needs no timers");
     }
 
+    private void found(int capacity) {
+        Genesis genesis = SampleGenesis.with(Capacity.sharedEqually(capacity, MEMBERS, 9, 60));
+        for (int member = 0; member < MEMBERS; member++) {
+            windows.add(new Window(genesis, member, this));
+            sentMillis.add(new ArrayDeque<>());
+        }
+    }
+
     private void run(int seconds, int capacity) {
         Arrays.fill(saved, 0);
         longestWaitMillis = 0;
         for (int step = 0; step < seconds * 1000 / STEP_MILLIS; step++) {
             nowMillis += STEP_MILLIS;
-            for (int left = capacity * STEP_MILLIS / 1000 / PARCEL; left > 0 && isOldestDue(); left--) {
-                save(queue.remove());
+            for (int left = capacity * STEP_MILLIS / 1000 / PARCEL; left > 0 && findNextDue(); left--) {
+                save(turn, sentMillis.get(turn).remove());
             }
             for (int member = 0; member < MEMBERS; member++) {
                 send(member);
@@ -95,15 +103,22 @@ class WindowTest implements Clock {
         }
     }
 
-    private boolean isOldestDue() {
-        return !queue.isEmpty() && nowMillis - queue.getFirst().atMillis >= LEAST_WAIT_MILLIS;
+    private boolean findNextDue() {
+        for (int tried = 0; tried < MEMBERS; tried++) {
+            turn = (turn + 1) % MEMBERS;
+            Deque<Long> queue = sentMillis.get(turn);
+            if (!queue.isEmpty() && nowMillis - queue.getFirst() >= LEAST_WAIT_MILLIS) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    private void save(Sent sent) {
-        Window window = windows.get(sent.member);
+    private void save(int member, long atMillis) {
+        Window window = windows.get(member);
         IntStream.range(0, PARCEL).forEach(_ -> window.remove(TRANSFER, true));
-        saved[sent.member] += PARCEL;
-        longestWaitMillis = Math.max(longestWaitMillis, nowMillis - sent.atMillis);
+        saved[member] += PARCEL;
+        longestWaitMillis = Math.max(longestWaitMillis, nowMillis - atMillis);
     }
 
     private void send(int member) {
@@ -111,7 +126,7 @@ class WindowTest implements Clock {
         waitingThousandths[member] += offeredPerSecond[member] * STEP_MILLIS;
         while (waitingThousandths[member] >= PARCEL * 1000 && !window.isFull()) {
             waitingThousandths[member] -= PARCEL * 1000;
-            queue.add(new Sent(member, nowMillis));
+            sentMillis.get(member).add(nowMillis);
             IntStream.range(0, PARCEL).forEach(_ -> window.add(TRANSFER));
         }
     }

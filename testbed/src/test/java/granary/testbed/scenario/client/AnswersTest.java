@@ -123,7 +123,7 @@ class AnswersTest {
         var expired = (Answer.Expired) stage.answerTo(late);
 
         assertThat(expired.executors().count()).isEqualTo(5);
-        assertThat(stage.client.monitor().figure("client.dispersers_left")).isZero();
+        assertThat(stage.client.monitor().figure("client.in_own_lane")).isZero();
     }
 
     @Test
@@ -146,7 +146,7 @@ class AnswersTest {
         var id = TransactionId.at(stage.world.wallMillis() + 15_000, stage.world.random());
 
         assertThat(stage.answerTo(stage.keys.transfer(id, 0, 1, 5))).isInstanceOf(Answer.Settled.class);
-        assertThat(stage.client.monitor().figure("client.dispersers_left")).isZero();
+        assertThat(stage.client.monitor().figure("client.in_own_lane")).isZero();
     }
 
     @Test
@@ -167,7 +167,7 @@ class AnswersTest {
                 new TestGenesis(Size.SMALL).transfer(stage.transfer(5).key().id(), 0, 1, 5);
 
         assertThat(stage.answerTo(foreign)).isEqualTo(new Answer.Invalid(foreign.key(), Fault.WRONG_NETWORK));
-        assertThat(stage.offered).isEmpty();
+        assertThat(stage.offeredInAll()).isZero();
     }
 
     @Test

@@ -3,44 +3,34 @@ package granary.testbed.scenario.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.Answer;
-import granary.protocol.message.ClientMessage.Dispersed;
+import granary.testbed.scenario.client.Stage.Call;
 import granary.testbed.sim.Size;
 import granary.testbed.sim.TestGenesis;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Genesis may give a batch less time to live than the client has learned to wait. */
+/** Genesis may give a batch little time to live, and an id little more. */
 class ShortLifetimeTest {
     private final Stage stage = new Stage(Size.FULL, TestGenesis.SHORT_TIMING);
 
-    @ParameterizedTest(name = "they say dispersed: {0}")
+    @ParameterizedTest(name = "it is paused: {0}")
     @ValueSource(booleans = {false, true})
-    void clientThatHasGrownPatientStillLeavesDispersersThatDropItsTransfers(boolean sayDispersed) {
-        stretchPatience();
-        stage.offered.clear();
-        stage.beforeFirstOffer = disperser -> {
-            if (stage.offered.size() >= 2) {
-                return;
-            }
-            if (sayDispersed) {
-                stage.disperserOnlySays(disperser, submit -> new Dispersed(submit.request()));
-            } else {
-                stage.puppet(disperser).process().pause();
-            }
-        };
-
-        // Each of the two may cost a whole lifetime, and the short window has room for only two tries.
-        stage.answerTo(stage.transfer(1));
-        stage.answerTo(stage.transfer(1));
-
-        assertThat(stage.answerTo(stage.transfer(1))).isInstanceOf(Answer.Settled.class);
-    }
-
-    private void stretchPatience() {
-        long usualMillis = stage.dispersalMillis;
-        stage.dispersalMillis = stage.genesis.timing().batchLifetimeMillis() * 3 / 4;
+    void clientThatHasKnownASlowLedgerStillLeavesADisperserThatDropsItsTransfers(boolean paused) {
+        long usualMillis = stage.storage.dispersalMillis;
+        stage.storage.dispersalMillis = stage.genesis.timing().batchLifetimeMillis() * 3 / 4;
         stage.load(10_000);
         stage.awaitAnswers();
-        stage.dispersalMillis = usualMillis;
+        stage.storage.dispersalMillis = usualMillis;
+        stage.world.runFor(31_000);
+        if (paused) {
+            stage.puppet(stage.disperser()).process().pause();
+        } else {
+            stage.storage.censor(stage.disperser(), _ -> true);
+        }
+
+        Call call = stage.submit(stage.transfer(1), 1200);
+        stage.awaitAnswers();
+
+        assertThat(call.answer).isInstanceOf(Answer.Settled.class);
     }
 }

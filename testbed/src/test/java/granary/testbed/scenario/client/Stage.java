@@ -12,12 +12,9 @@ import granary.protocol.genesis.Timing;
 import granary.protocol.message.ClientMessage.Absent;
 import granary.protocol.message.ClientMessage.Accounts;
 import granary.protocol.message.ClientMessage.BlockResults;
-import granary.protocol.message.ClientMessage.Dispersed;
 import granary.protocol.message.ClientMessage.Displaced;
-import granary.protocol.message.ClientMessage.Invalid;
 import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.ClientMessage.Read;
-import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.ClientMessage.Watch;
 import granary.protocol.message.Message;
 import granary.protocol.state.Absence;
@@ -26,10 +23,6 @@ import granary.protocol.state.Displacement;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
-import granary.protocol.verify.Fault;
-import granary.protocol.verify.Rejected;
-import granary.protocol.verify.Verdict;
-import granary.protocol.verify.Verified;
 import granary.testbed.sim.Puppet;
 import granary.testbed.sim.SimClient;
 import granary.testbed.sim.Size;
@@ -42,12 +35,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
-/** One real client among scripted dispersers and executors. They are honest until a test gives them another part. */
+/** One real client among scripted storage nodes and executors. They are honest until a test gives them another part. */
 final class Stage {
     static final long PATIENCE_MILLIS = 120_000;
 
@@ -65,20 +56,15 @@ final class Stage {
     final Genesis genesis;
     final ScriptedChain chain;
     final SimClient<ClientMachine> client;
-
-    /** How many transactions each disperser has been offered. */
-    final Map<NodeId, Integer> offered = new TreeMap<>();
+    final ScriptedStorage storage;
 
     boolean ordering = true;
-    long dispersalMillis = 40;
-    Consumer<NodeId> beforeFirstOffer = _ -> {};
 
     private final Map<NodeId, Puppet> puppets = new TreeMap<>();
-    private final Map<NodeId, BiConsumer<Peer, Submit>> dispersers = new TreeMap<>();
     private final Map<NodeId, Consumer<Message>> voices = new TreeMap<>();
     private final Map<NodeId, Set<TransactionKey>> watches = new TreeMap<>();
     private final Map<NodeId, Peer> clientAt = new TreeMap<>();
-    private final List<TransactionKey> certified = new ArrayList<>();
+    private final List<ScriptedStorage.CertifiedKeys> certified = new ArrayList<>();
     private final List<Call> calls = new ArrayList<>();
     private int unanswered;
     private long queueFreeMillis;
@@ -88,9 +74,10 @@ final class Stage {
         genesis = keys.genesis();
         world = new World(7, keys);
         chain = new ScriptedChain(keys, world.wallMillis());
-        genesis.storage().nodes().forEach(this::seatDisperser);
+        storage = new ScriptedStorage(world, certified::add);
+        puppets.putAll(storage.puppets());
         genesis.execution().nodes().forEach(this::seatExecutor);
-        client = world.startClient(0, host -> new ClientMachine(keys.verifier(), 0, host));
+        client = world.startClient(0, host -> new ClientMachine(keys.verifier(), 0, keys.memberSigner(0), host));
         order();
         world.runFor(1500);
     }
@@ -99,8 +86,8 @@ final class Stage {
         this(size, Timing.STANDARD);
     }
 
-    NodeId ranked(int rank) {
-        return genesis.disperserRanking().get(rank);
+    NodeId disperser() {
+        return genesis.disperserOf(0).orElseThrow();
     }
 
     Puppet puppet(NodeId node) {
@@ -152,17 +139,13 @@ final class Stage {
         return answers.getFirst();
     }
 
+    /** The copies of transactions that the client has sent, to its disperser and in its own lane. */
     int offeredInAll() {
-        return offered.values().stream().mapToInt(Integer::intValue).sum();
+        return storage.offered.values().stream().mapToInt(Integer::intValue).sum() + inOwnLane();
     }
 
-    /** The disperser answers every submission like this, and does nothing else. */
-    void disperserOnlySays(NodeId disperser, Function<Submit, Message> reply) {
-        dispersers.put(disperser, (peer, submit) -> puppet(disperser).send(peer, reply.apply(submit)));
-    }
-
-    void disperserDelaysCertificates(NodeId disperser, long millis) {
-        dispersers.put(disperser, (peer, submit) -> disperse(disperser, peer, submit, millis));
+    int inOwnLane() {
+        return storage.ownLane.stream().mapToInt(batch -> batch.keys().size()).sum();
     }
 
     /** The executor changes whatever it would have said. */
@@ -199,38 +182,6 @@ final class Stage {
 
     void forgetWatches() {
         watches.values().forEach(Set::clear);
-    }
-
-    void loseCertificates() {
-        certified.clear();
-    }
-
-    private void seatDisperser(NodeId disperser) {
-        disperserDelaysCertificates(disperser, 0);
-        puppets.put(disperser, world.puppet(disperser).on(Submit.class, (peer, submit) -> {
-            if (!offered.containsKey(disperser)) {
-                beforeFirstOffer.accept(disperser);
-            }
-            offered.merge(disperser, submit.transactions().size(), Integer::sum);
-            dispersers.get(disperser).accept(peer, submit);
-        }));
-    }
-
-    private void disperse(NodeId disperser, Peer peer, Submit submit, long delayMillis) {
-        Puppet puppet = puppet(disperser);
-        var batch = new ArrayList<TransactionKey>();
-        List<Verdict<Transaction>> verdicts = keys.verifier().batches().transactions(submit.transactions());
-        for (int index = 0; index < verdicts.size(); index++) {
-            switch (verdicts.get(index)) {
-                case Verified<Transaction> sound -> batch.add(sound.value().key());
-                case Rejected<Transaction>(Fault fault) ->
-                    puppet.send(peer, new Invalid(submit.request(), index, fault));
-            }
-        }
-        puppet.host().clock().after(dispersalMillis, () -> {
-            puppet.send(peer, new Dispersed(submit.request()));
-            world.after(delayMillis, () -> certified.addAll(batch));
-        });
     }
 
     private void seatExecutor(NodeId executor) {
@@ -277,9 +228,12 @@ final class Stage {
         world.after(BLOCK_MILLIS, this::order);
         boolean due = !certified.isEmpty() || world.wallMillis() - chain.seal().timeMillis() >= IDLE_BLOCK_MILLIS;
         if (ordering && due) {
-            List<TransactionKey> block = List.copyOf(certified);
             long timeMillis = world.wallMillis();
-            certified.clear();
+            List<TransactionKey> block = certified.stream()
+                    .filter(batch -> batch.cutMillis() <= timeMillis && timeMillis <= batch.expiryMillis())
+                    .flatMap(batch -> batch.keys().stream())
+                    .toList();
+            certified.removeIf(batch -> batch.cutMillis() <= timeMillis);
             world.after(BLOCK_MILLIS / 2, () -> seal(timeMillis, block));
         }
     }

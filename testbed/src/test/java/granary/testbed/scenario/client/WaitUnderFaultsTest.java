@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.Answer;
 import granary.execution.ExecutionTuning;
+import granary.protocol.batch.BatchBytes;
 import granary.protocol.genesis.Layer;
-import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
 import granary.testbed.liar.Lie;
 import granary.testbed.sim.SimNode;
@@ -17,7 +17,6 @@ import granary.testbed.sim.ledger.Simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,10 +34,11 @@ class WaitUnderFaultsTest {
     private Simulation ledger;
     private World world;
     private Conspiracy liars;
+    private long submittedBytes;
 
     @ParameterizedTest
     @ValueSource(strings = {"DISPERSER_WITHHOLD CENSOR STALE_READ", "BAD_ENCODING SILENT FALSE_ROOT", "ISOLATE"})
-    void noTransferWaitsTwoSecondsThoughHalfTheStandInsFailTogetherWithThePreferred(String failures) {
+    void noTransferWaitsTwoSecondsThoughEveryDisperserFailsWithTheLeaderAndTheFirstExecutors(String failures) {
         start(Size.FULL);
         load(1000, 10);
 
@@ -56,12 +56,13 @@ class WaitUnderFaultsTest {
         load(3000, 10);
 
         assertThat(waits.stream().map(ledger::await)).allMatch(wait -> wait.millis() <= 2000);
-        assertThat(ofClients("resent") + ofClients("spare_copies")).isBetween(1L, waits.size() / 2L);
+        assertThat(ofClients("in_own_lane")).isPositive();
+        assertThat(dispersedBytes()).isLessThan(submittedBytes * 3 / 2);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {12_000, 30_000, 36_000})
-    void savingResumesSoonAfterAnOutageOfOrderingAndNoDisperserIsBlamed(int outageMillis) {
+    @ValueSource(ints = {2000, 12_000, 30_000, 36_000, 70_000})
+    void savingResumesSoonAfterAnOutageOfOrderingWhichDispersesAtMostTwiceTheBytes(int outageMillis) {
         start(new Size(10, 12, 7));
         load(2000, 20);
         List<SimNode> stopped = ledger.ordering().subList(0, 4);
@@ -78,25 +79,25 @@ class WaitUnderFaultsTest {
                 .sorted()
                 .toList();
         assertThat(savedAfterMillis.getFirst()).isLessThan(3000);
-        assertThat(savedAfterMillis.getLast()).isLessThan(10_000);
-        assertThat(ofClients("dispersers_left")).isZero();
+        assertThat(savedAfterMillis.getLast()).isLessThan(4500);
+        assertThat(dispersedBytes()).isLessThanOrEqualTo(2 * submittedBytes);
+        assertThat(waits.stream().map(ledger::await))
+                .filteredOn(wait -> wait.sentMillis > returnedMillis + 3000)
+                .as("no hangover")
+                .isNotEmpty()
+                .allMatch(wait -> wait.millis() <= 500);
     }
 
     @Test
-    void clientsDoNotRushBackToDispersersThatHaveJustRestarted() {
+    void dispersersThatCrashAndRestartCostNobodyASecond() {
         start(new Size(10, 12, 7));
-        List<SimNode> preferred = IntStream.range(0, world.genesis().preferredDispersers())
-                .mapToObj(ledger::disperser)
-                .toList();
+        List<SimNode> failing = dispersers().subList(0, 4);
         load(1000, 5);
-        preferred.forEach(SimNode::crash);
+        failing.forEach(SimNode::crash);
         load(3000, 5);
-
-        preferred.forEach(SimNode::start);
-        long cutBefore = batchesCutBy(preferred);
+        failing.forEach(SimNode::start);
         load(5000, 5);
 
-        assertThat(batchesCutBy(preferred)).isEqualTo(cutBefore);
         assertThat(waits.stream().map(ledger::await)).allMatch(wait -> wait.millis() <= 1000);
     }
 
@@ -109,23 +110,19 @@ class WaitUnderFaultsTest {
         ledger.start().awaitReady();
     }
 
-    /** The leader, the preferred dispersers and every other stand-in, and the executors that members start with. */
+    /** The leader, every disperser and other storage nodes up to a third, and the executors that members start with. */
     private Stream<SimNode> worstOf(Layer layer) {
-        List<NodeId> fallBacks = world.genesis().fallBackDispersers();
         Stream<SimNode> worstFirst = switch (layer) {
             case ORDERING -> Stream.concat(Stream.of(ledger.leader()), ledger.ordering().stream());
             case EXECUTION -> ledger.execution().stream();
             case STORAGE ->
-                Stream.concat(
-                        IntStream.range(0, world.genesis().preferredDispersers())
-                                .mapToObj(ledger::disperser),
-                        IntStream.range(0, fallBacks.size() / 2).mapToObj(i -> world.node(fallBacks.get(2 * i))));
+                Stream.concat(dispersers().stream(), ledger.storage().stream());
         };
         return worstFirst
                 .distinct()
                 .limit(
                         layer == Layer.STORAGE
-                                ? 19
+                                ? 20
                                 : world.genesis().committee(layer).faults());
     }
 
@@ -133,6 +130,7 @@ class WaitUnderFaultsTest {
         for (long elapsed = 0; elapsed < millis; elapsed += gapMillis) {
             long sentMillis = world.elapsedMillis();
             var transfer = ledger.transfer(waits.size() % TestGenesis.MEMBERS, 49, 1);
+            submittedBytes += BatchBytes.lengthOf(transfer.bytes());
             waits.add(ledger.submit(transfer, Simulation.PATIENCE_MILLIS)
                     .thenApply(answer -> new Wait(
                             sentMillis, answer instanceof Answer.Settled ? world.elapsedMillis() : Long.MAX_VALUE)));
@@ -140,9 +138,13 @@ class WaitUnderFaultsTest {
         }
     }
 
-    private static long batchesCutBy(List<SimNode> dispersers) {
-        return dispersers.stream()
-                .mapToLong(node -> node.monitor().figure("batches_cut"))
+    private List<SimNode> dispersers() {
+        return world.genesis().dispersers().stream().map(world::node).toList();
+    }
+
+    private long dispersedBytes() {
+        return world.processes().stream()
+                .mapToLong(process -> process.monitor().figure("dispersed_bytes"))
                 .sum();
     }
 

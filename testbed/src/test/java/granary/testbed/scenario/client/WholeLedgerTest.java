@@ -17,7 +17,6 @@ import granary.testbed.sim.ledger.Simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -39,11 +38,11 @@ class WholeLedgerTest {
 
     @ParameterizedTest
     @EnumSource
-    void everyTransferIsSavedWithinTwoSecondsWhenTheTopNineteenAndFourExecutorsFailAtOnce(Failure failure) {
+    void everyTransferIsSavedWithinTheBoundWhenEveryDisperserAmongTwentyStorageNodesAndFourExecutorsFailAtOnce(Failure failure) {
         load(2000);
 
         List<SimNode> faulty = Stream.concat(
-                        IntStream.range(0, 19).mapToObj(ledger::disperser),
+                        Stream.concat(world.genesis().dispersers().stream().map(world::node), ledger.storage().stream()).distinct().limit(20),
                         ledger.execution().stream().limit(4))
                 .toList();
         switch (failure) {
@@ -57,14 +56,14 @@ class WholeLedgerTest {
         load(3500);
 
         assertThat(waitsMillis.stream().mapToLong(ledger::await).max().orElseThrow())
-                .isLessThanOrEqualTo(2000);
+                .isLessThanOrEqualTo(1300);
     }
 
-    /** Dispersers keep their certificates to themselves, and executors send seals without the results. */
+    /** Storage nodes keep their pieces and acknowledgements to themselves, and executors send seals without the results. */
     private static Message censored(Envelope envelope) {
         return switch (envelope.message()) {
             case ClientMessage.Outcomes outcomes -> new ClientMessage.Outcomes(outcomes.seal(), List.of());
-            case StorageMessage.Available _ -> null;
+            case StorageMessage _ -> null;
             default -> envelope.message();
         };
     }

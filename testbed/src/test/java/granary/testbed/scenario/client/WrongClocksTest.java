@@ -1,0 +1,56 @@
+package granary.testbed.scenario.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.client.Answer;
+import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import granary.testbed.sim.ledger.Simulation;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client dates its own batches by the ledger's time, which it must know whatever anybody's clock says. */
+class WrongClocksTest {
+    private final Simulation ledger = Simulation.small(1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {3000, 10_000})
+    void clientUsesItsOwnLaneAfterTheOrderersClocksWereSetBack(int aheadMillis) {
+        ledger.ordering().forEach(orderer -> orderer.setClockSkew(aheadMillis));
+        ledger.world().runFor(2000);
+        ledger.save(transferAt(ledger.world().wallMillis() + aheadMillis / 2));
+        ledger.ordering().forEach(orderer -> orderer.setClockSkew(0));
+        ledger.world().runFor(aheadMillis + 2000);
+        ledger.world().links().drop(envelope -> envelope.carries(Submit.class));
+
+        // The first batch may be dated before any seal has shown the change, and then waits for its time to come.
+        ledger.save(ledger.transfer(0, 1, 1));
+
+        assertThat(ledger.await(ledger.submit(ledger.transfer(0, 1, 1), 500))).isInstanceOf(Answer.Settled.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-3600000, false", "-3600000, true", "3600000, false", "3600000, true", "-2950, true", "6030, true"})
+    void clientWithAWrongClockUsesItsOwnLane(long skewMillis, boolean hasSeenASeal) {
+        if (hasSeenASeal) {
+            ledger.save(ledger.transfer(0, 1, 1));
+        }
+        ledger.clientOf(0).process().setClockSkew(skewMillis);
+
+        assertSavedInOwnLane();
+    }
+
+    private Transaction transferAt(long idMillis) {
+        return ledger.world().keys().transfer(TransactionId.at(idMillis, ledger.world().random()), 0, 1, 1);
+    }
+
+    /** A client that is behind and has seen no seal looks again at what seems early after a second. */
+    private void assertSavedInOwnLane() {
+        ledger.world().links().drop(envelope -> envelope.carries(Submit.class));
+
+        assertThat(ledger.await(ledger.submit(ledger.transfer(0, 1, 1), 2200))).isInstanceOf(Answer.Settled.class);
+        assertThat(ledger.clientOf(0).process().monitor().figure("batches_cut")).isEqualTo(1);
+    }
+}
