@@ -12,6 +12,9 @@ final class LedgerClock {
 
     private static final long AGREEMENT_MILLIS = 1000;
 
+    /** Even an idle ledger seals a block each second. */
+    private static final long CURRENT_MILLIS = 2500;
+
     private final Clock clock;
     private long height = -1;
     private long sealedMillis = NEVER;
@@ -42,6 +45,11 @@ final class LedgerClock {
 
     long height() {
         return height;
+    }
+
+    /** Whether a new seal came lately. If not, the ledger may have stood still, or had its clocks set back. */
+    boolean isCurrent() {
+        return height >= 0 && clock.steadyMillis() - heardMillis <= CURRENT_MILLIS;
     }
 
     /** The ledger time of the highest seal. */

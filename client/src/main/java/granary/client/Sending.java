@@ -132,10 +132,10 @@ final class Sending implements Disperser.Owner {
         }
     }
 
-    /** Our own clock may be wrong by any amount, so a batch is dated by the seals. Every watch brings one. */
+    /** Our own clock may be wrong by any amount, so a batch is dated by the seals. The first open watch brings one. */
     @Override
     public boolean mayCut() {
-        return ledger.height() >= 0;
+        return ledger.isCurrent();
     }
 
     @Override

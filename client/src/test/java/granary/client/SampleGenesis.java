@@ -48,8 +48,12 @@ final class SampleGenesis {
                 "sample",
                 0,
                 Timing.STANDARD,
- capacity,
-                IntStream.range(0, capacity.reservations().size()).mapToObj(index -> index == 0 ? "" : " " + index).map(suffix -> new Member("member" + suffix, signer("client" + suffix).publicKey())).toList(),
+                capacity,
+                IntStream.range(0, capacity.reservations().size())
+                        .mapToObj(index -> index == 0 ? "" : " " + index)
+                        .map(suffix -> new Member(
+                                "member" + suffix, signer("client" + suffix).publicKey()))
+                        .toList(),
                 List.of(committee(Layer.ORDERING, 31), committee(Layer.STORAGE, 60), committee(Layer.EXECUTION, 13)),
                 new OpeningAccounts.Pin(2, Hash.ZERO));
     }

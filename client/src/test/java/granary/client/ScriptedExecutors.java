@@ -37,7 +37,8 @@ final class ScriptedExecutors implements Clock, Network, Workers, Monitor {
 
     ScriptedExecutors(Verifier verifier) {
         this.verifier = verifier;
-        client = new ClientMachine(verifier, 0, SampleGenesis.signer("client"), new Host(this, this, this, this, new SplittableRandom(1)));
+        client = new ClientMachine(
+                verifier, 0, SampleGenesis.signer("client"), new Host(this, this, this, this, new SplittableRandom(1)));
     }
 
     /** Puts one question to the client. The script hears each message that the client sends to an executor. */

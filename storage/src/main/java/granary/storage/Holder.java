@@ -82,8 +82,9 @@ final class Holder {
         }
         BatchHeader header = store.signedHeader().header();
         quotas.charge(key, header);
-        boolean forwarded = identity.verifier().batches().code().isForwarded(store.piece().index())
-                && quotas.unorderedWeight(header.disperser()) <= MAX_FORWARDED_WEIGHT;
+        boolean forwarded =
+                identity.verifier().batches().code().isForwarded(store.piece().index())
+                        && quotas.unorderedWeight(header.disperser()) <= MAX_FORWARDED_WEIGHT;
         arrivals.add(new Arrival(sender, key, store, forwarded));
     }
 

@@ -49,10 +49,11 @@ final class Watches {
             host.monitor().blame(client, Fault.OVER_QUOTA);
             return;
         }
-        boolean newcomer = !watchers.containsKey(client);
         Watcher watcher = watchers.computeIfAbsent(client, Watcher::new);
+        // A client without open watches has been sent no seals, and needs one to date its own batches by.
+        boolean owesSeal = watcher.size() == 0;
         keys.forEach(key -> file(watcher, key));
-        serve(watcher, newcomer);
+        serve(watcher, owesSeal);
     }
 
     void disconnected(ClientId client) {

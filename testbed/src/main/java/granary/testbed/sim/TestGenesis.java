@@ -61,12 +61,24 @@ public final class TestGenesis {
 
     /** With one member for each reservation. */
     public TestGenesis(Size size, Timing timing, Capacity capacity) {
-        this(size, timing, Collections.nCopies(ACCOUNTS, OPENING_BALANCE), capacity, new CheapSignatures(), BatchCode::new);
+        this(
+                size,
+                timing,
+                Collections.nCopies(ACCOUNTS, OPENING_BALANCE),
+                capacity,
+                new CheapSignatures(),
+                BatchCode::new);
     }
 
     /** With any number of members, among whom the accounts are dealt out, and with all work charged to the meter. */
     public TestGenesis(Size size, Timing timing, List<Long> balances, int members, WorkMeter meter) {
-        this(size, timing, balances, Capacity.standard(members, size.storage()), meter.metering(new CheapSignatures()), meter::meteredCode);
+        this(
+                size,
+                timing,
+                balances,
+                Capacity.standard(members, size.storage()),
+                meter.metering(new CheapSignatures()),
+                meter::meteredCode);
     }
 
     private TestGenesis(

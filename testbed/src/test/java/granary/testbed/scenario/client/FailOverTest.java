@@ -72,7 +72,10 @@ class FailOverTest {
         failStorage(stage.disperser(), failure);
 
         assertSettledWithin(BOUND_MILLIS, stage.load(5000));
-        assertThat(stage.storage.ownLane).flatExtracting(ScriptedStorage.CertifiedKeys::keys).isNotEmpty().doesNotHaveDuplicates();
+        assertThat(stage.storage.ownLane)
+                .flatExtracting(ScriptedStorage.CertifiedKeys::keys)
+                .isNotEmpty()
+                .doesNotHaveDuplicates();
     }
 
     @Test
@@ -99,12 +102,21 @@ class FailOverTest {
     @Test
     void executorsThatGoOnHidingResultsAfterTheSamplesAreSpentCostHalfASecondMore() {
         stage.load(1000);
-        List<NodeId> liars = IntStream.of(0, 5, 10, 2).mapToObj(NodeId::execution).toList();
+        List<NodeId> liars =
+                IntStream.of(0, 5, 10, 2).mapToObj(NodeId::execution).toList();
         stage.genesis.execution().nodes().forEach(executor -> stage.executorLags(executor, 5));
         for (NodeId liar : liars) {
-            stage.executorSays(liar, truth -> truth instanceof Outcomes(var seal, var blocks)
-                    ? new Outcomes(seal, blocks.stream().filter(block -> block.block().record().timeMillis() < stage.world.wallMillis() - 400).toList())
-                    : truth);
+            stage.executorSays(
+                    liar,
+                    truth -> truth instanceof Outcomes(var seal, var blocks)
+                            ? new Outcomes(
+                                    seal,
+                                    blocks.stream()
+                                            .filter(block ->
+                                                    block.block().record().timeMillis()
+                                                            < stage.world.wallMillis() - 400)
+                                            .toList())
+                            : truth);
         }
 
         assertSettledWithin(Timing.STANDARD.receiptDeadlineMillis() + 500 + 150, stage.load(20_000));
@@ -176,7 +188,10 @@ class FailOverTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 4, 6, 8, 9, 11})
     void theOnlyExecutorThatAnswersIsFoundWhicheverItIs(int answering) {
-        stage.genesis.execution().nodesExcept(NodeId.execution(answering)).forEach(other -> failExecutor(other, Failure.PAUSE));
+        stage.genesis
+                .execution()
+                .nodesExcept(NodeId.execution(answering))
+                .forEach(other -> failExecutor(other, Failure.PAUSE));
 
         assertSettledWithin(5000, List.of(stage.submit(stage.transfer(1), Stage.PATIENCE_MILLIS)));
     }
@@ -336,11 +351,22 @@ class FailOverTest {
             case PAUSE -> stage.puppet(executor).process().pause();
             case DAWDLE -> stage.executorLags(executor, 900);
             case CENSOR_PART ->
-                stage.executorSays(executor, truth -> truth instanceof Outcomes(var seal, var blocks)
-                        ? new Outcomes(seal, blocks.stream().filter(block -> isOdd(block.results().getFirst().result().key().id().hashCode() >> 1)).toList())
-                        : truth);
-            case CENSOR ->
-                stage.executorSays(executor, _ -> new Outcomes(stage.chain.seal(), List.of()));
+                stage.executorSays(
+                        executor,
+                        truth -> truth instanceof Outcomes(var seal, var blocks)
+                                ? new Outcomes(
+                                        seal,
+                                        blocks.stream()
+                                                .filter(block -> isOdd(block.results()
+                                                                .getFirst()
+                                                                .result()
+                                                                .key()
+                                                                .id()
+                                                                .hashCode()
+                                                        >> 1))
+                                                .toList())
+                                : truth);
+            case CENSOR -> stage.executorSays(executor, _ -> new Outcomes(stage.chain.seal(), List.of()));
         }
     }
 

@@ -54,7 +54,8 @@ class OwnLaneTest {
     @Test
     void lostPiecesAreOfferedAgainAfterOneDeadlineAndOnlyThoseThatAreLackingAreSent() {
         List<SimNode> missed = ledger.storage().subList(6, 12);
-        Links.Rule lost = world.links().drop(envelope -> envelope.carries(Store.class) && missed.contains(envelope.to()));
+        Links.Rule lost =
+                world.links().drop(envelope -> envelope.carries(Store.class) && missed.contains(envelope.to()));
         CompletableFuture<Answer> answer = ledger.submit(ledger.transfer(0, 1, 1), DEADLINE_MILLIS + OWN_LANE_MILLIS);
         world.runFor(300);
         assertThat(answer).isNotDone();
@@ -64,6 +65,16 @@ class OwnLaneTest {
         assertThat(ledger.await(answer)).isInstanceOf(Answer.Settled.class);
         assertThat(figure("batches_cut")).isEqualTo(1);
         assertThat(figure("pieces_resent")).isEqualTo(missed.size());
+    }
+
+    @Test
+    void aMemberThatHasLongBeenIdleWaitsNoLongerThanAnyOther() {
+        for (int round = 0; round < 10; round++) {
+            world.runFor(5130);
+
+            assertThat(ledger.await(ledger.submit(ledger.transfer(0, 1, 1), OWN_LANE_MILLIS)))
+                    .isInstanceOf(Answer.Settled.class);
+        }
     }
 
     @Test
@@ -116,8 +127,8 @@ class OwnLaneTest {
             ledger.awaitReady();
         }
         SimClient<ClientMachine> unchecked = startAnotherClient();
-        Transaction forged =
-                Transaction.of(ledger.transfer(0, 1, 1).body(), ledger.transfer(0, 1, 2).authorisations());
+        Transaction forged = Transaction.of(
+                ledger.transfer(0, 1, 1).body(), ledger.transfer(0, 1, 2).authorisations());
         long timeoutMillis = shortcutIsUp ? DEADLINE_MILLIS + 150 : OWN_LANE_MILLIS;
 
         List<CompletableFuture<Answer>> answers = Stream.of(ledger.transfer(0, 1, 1), forged, ledger.transfer(0, 1, 1))
@@ -148,12 +159,15 @@ class OwnLaneTest {
     /** The ledger's own clients are checked, and must never be told that a transaction is invalid. */
     private SimClient<ClientMachine> startAnotherClient() {
         SimClient<ClientMachine> another = world.startClient(
-                0, host -> new ClientMachine(world.keys().verifier(), 0, world.keys().memberSigner(0), host));
+                0,
+                host -> new ClientMachine(
+                        world.keys().verifier(), 0, world.keys().memberSigner(0), host));
         world.runFor(1100);
         return another;
     }
 
-    private static CompletableFuture<Answer> submit(SimClient<ClientMachine> from, Transaction transaction, long timeoutMillis) {
+    private static CompletableFuture<Answer> submit(
+            SimClient<ClientMachine> from, Transaction transaction, long timeoutMillis) {
         var answer = new CompletableFuture<Answer>();
         from.run(() -> from.machine().submit(transaction, timeoutMillis, answer::complete));
         return answer;

@@ -51,10 +51,12 @@ final class ScriptedStorage {
         this.certified = certified;
         verifier = world.keys().verifier().batches();
         for (NodeId node : world.genesis().storage().nodes()) {
-            puppets.put(node, world.puppet(node)
-                    .on(Submit.class, (_, submit) -> disperse(node, submit))
-                    .on(Store.class, (_, store) -> hold(node, store))
-                    .on(PiecesOffered.class, (client, offer) -> askForLacking(node, client, offer)));
+            puppets.put(
+                    node,
+                    world.puppet(node)
+                            .on(Submit.class, (_, submit) -> disperse(node, submit))
+                            .on(Store.class, (_, store) -> hold(node, store))
+                            .on(PiecesOffered.class, (client, offer) -> askForLacking(node, client, offer)));
         }
     }
 
@@ -79,7 +81,8 @@ final class ScriptedStorage {
                 .filter(censored.getOrDefault(disperser, _ -> false).negate())
                 .toList();
         long nowMillis = world.wallMillis();
-        var batch = new CertifiedKeys(keys, nowMillis, nowMillis + world.genesis().timing().batchLifetimeMillis());
+        var batch = new CertifiedKeys(
+                keys, nowMillis, nowMillis + world.genesis().timing().batchLifetimeMillis());
         world.after(dispersalMillis + delaysMillis.getOrDefault(disperser, 0L), () -> certified.accept(batch));
     }
 
@@ -89,7 +92,8 @@ final class ScriptedStorage {
         boolean isNew = pieces.put(holder, verifier.piece(header, store.piece()).orThrow()) == null;
         if (isNew && pieces.size() == world.genesis().storage().quorum()) {
             world.keys().verifier().storage().header(store.signedHeader()).orThrow();
-            List<Verified<Piece>> enough = List.copyOf(pieces.values()).subList(0, world.genesis().piecesNeeded());
+            List<Verified<Piece>> enough =
+                    List.copyOf(pieces.values()).subList(0, world.genesis().piecesNeeded());
             List<TransactionKey> keys = verifier.batch(header, enough).orThrow().value().stream()
                     .map(Transaction::key)
                     .toList();

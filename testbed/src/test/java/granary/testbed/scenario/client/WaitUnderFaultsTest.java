@@ -115,8 +115,7 @@ class WaitUnderFaultsTest {
         Stream<SimNode> worstFirst = switch (layer) {
             case ORDERING -> Stream.concat(Stream.of(ledger.leader()), ledger.ordering().stream());
             case EXECUTION -> ledger.execution().stream();
-            case STORAGE ->
-                Stream.concat(dispersers().stream(), ledger.storage().stream());
+            case STORAGE -> Stream.concat(dispersers().stream(), ledger.storage().stream());
         };
         return worstFirst
                 .distinct()

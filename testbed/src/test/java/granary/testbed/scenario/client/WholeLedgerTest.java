@@ -38,11 +38,14 @@ class WholeLedgerTest {
 
     @ParameterizedTest
     @EnumSource
-    void everyTransferIsSavedWithinTheBoundWhenEveryDisperserAmongTwentyStorageNodesAndFourExecutorsFailAtOnce(Failure failure) {
+    void everyTransferIsSavedWithinTheBoundWhenEveryDisperserAmongTwentyStorageNodesAndFourExecutorsFailAtOnce(
+            Failure failure) {
         load(2000);
 
         List<SimNode> faulty = Stream.concat(
-                        Stream.concat(world.genesis().dispersers().stream().map(world::node), ledger.storage().stream()).distinct().limit(20),
+                        Stream.concat(world.genesis().dispersers().stream().map(world::node), ledger.storage().stream())
+                                .distinct()
+                                .limit(20),
                         ledger.execution().stream().limit(4))
                 .toList();
         switch (failure) {

@@ -23,12 +23,8 @@ class WrongClocksTest {
         ledger.save(transferAt(ledger.world().wallMillis() + aheadMillis / 2));
         ledger.ordering().forEach(orderer -> orderer.setClockSkew(0));
         ledger.world().runFor(aheadMillis + 2000);
-        ledger.world().links().drop(envelope -> envelope.carries(Submit.class));
 
-        // The first batch may be dated before any seal has shown the change, and then waits for its time to come.
-        ledger.save(ledger.transfer(0, 1, 1));
-
-        assertThat(ledger.await(ledger.submit(ledger.transfer(0, 1, 1), 500))).isInstanceOf(Answer.Settled.class);
+        assertSavedInOwnLane();
     }
 
     @ParameterizedTest
@@ -43,7 +39,9 @@ class WrongClocksTest {
     }
 
     private Transaction transferAt(long idMillis) {
-        return ledger.world().keys().transfer(TransactionId.at(idMillis, ledger.world().random()), 0, 1, 1);
+        return ledger.world()
+                .keys()
+                .transfer(TransactionId.at(idMillis, ledger.world().random()), 0, 1, 1);
     }
 
     /** A client that is behind and has seen no seal looks again at what seems early after a second. */

@@ -53,7 +53,8 @@ class DispersalTest {
         layer.world.runFor(1000);
 
         assertThat(layer.chain.certificates()).isEmpty();
-        assertThat(layer.node(0).monitor().figure("blamed." + Fault.UNEXPECTED_MESSAGE)).isEqualTo(1);
+        assertThat(layer.node(0).monitor().figure("blamed." + Fault.UNEXPECTED_MESSAGE))
+                .isEqualTo(1);
     }
 
     @Test
@@ -171,7 +172,12 @@ class DispersalTest {
         var layer = new StorageLayer(StorageLayer.MEDIUM, 8, 9, 10, 11);
         for (int rank = 8; rank < 12; rank++) {
             Puppet liar = layer.liar(rank);
-            liar.on(Store.class, (sender, store) -> liar.send(sender, new PiecesWanted(List.of(store.signedHeader().header().id()))));
+            liar.on(
+                    Store.class,
+                    (sender, store) -> liar.send(
+                            sender,
+                            new PiecesWanted(
+                                    List.of(store.signedHeader().header().id()))));
         }
 
         for (int i = 0; i < 20; i++) {
@@ -190,7 +196,9 @@ class DispersalTest {
         layer.world.runFor(200);
         lost.lift();
 
-        layer.world.runUntil(() -> layer.isCertified(transfer), 2 * layer.world.genesis().timing().receiptDeadlineMillis() + 100);
+        layer.world.runUntil(
+                () -> layer.isCertified(transfer),
+                2 * layer.world.genesis().timing().receiptDeadlineMillis() + 100);
         layer.world.runFor(10_000);
 
         assertThat(layer.chain.hasOrdered(layer.chain.certificates().getFirst().batch()))
@@ -208,7 +216,8 @@ class DispersalTest {
         Puppet orderer = layer.chain.orderers().getLast();
         orderer.process().crash();
         layer.chain.setTakingCertificates(false);
-        List<SignedHeader> waiting = List.of(layer.certify(0).signedHeader(), layer.certify(1).signedHeader());
+        List<SignedHeader> waiting =
+                List.of(layer.certify(0).signedHeader(), layer.certify(1).signedHeader());
         layer.world.runFor(20);
         orderer.forgetReceived();
 

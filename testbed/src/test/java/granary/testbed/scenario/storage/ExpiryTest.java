@@ -185,7 +185,12 @@ class ExpiryTest {
         batch.certify(layer.honest());
         layer.world.runFor(1000);
         BlockHeader tip = layer.chain.tip();
-        Block block = Block.after(tip, tip.view() + 1, batch.header().expiryMillis() + 1, AvailabilityCertificate.EMPTY, Reservations.FULL);
+        Block block = Block.after(
+                tip,
+                tip.view() + 1,
+                batch.header().expiryMillis() + 1,
+                AvailabilityCertificate.EMPTY,
+                Reservations.FULL);
         Vote vote = Vote.toFinalize(block.header().view(), block.digest());
         var oneShort = new VoteCertificate(vote, layer.world.keys().signedBy(Layer.ORDERING, 2, vote));
 

@@ -111,7 +111,8 @@ record HandCut(StorageLayer layer, SignedHeader signedHeader, BatchCode.Coded co
         List<Hash> ids = List.of(header().id());
         for (int lyingRank : lyingRanks) {
             NodeId liar = layer.ranked(lyingRank);
-            parts.add(new Part(ids, liar.index(), layer.world.keys().identity(liar).sign(Acknowledgement.held(ids))));
+            parts.add(new Part(
+                    ids, liar.index(), layer.world.keys().identity(liar).sign(Acknowledgement.held(ids))));
         }
         return new Certified(signedHeader, parts);
     }

@@ -139,7 +139,8 @@ class HoldingTest {
 
         assertThat(members.isSignedBy(holder)).isTrue();
         assertThat(batch.promises()).isEmpty();
-        assertThat(holder.monitor().blames()).containsExactly(new SimMonitor.Blame(layer.ranked(0), Fault.BAD_SIGNATURE));
+        assertThat(holder.monitor().blames())
+                .containsExactly(new SimMonitor.Blame(layer.ranked(0), Fault.BAD_SIGNATURE));
     }
 
     @Test
@@ -242,7 +243,8 @@ class HoldingTest {
         layer.world.runFor(500);
 
         assertThat(holder.monitor().hasBlamed(layer.ranked(0), fault)).isTrue();
-        assertThat(layer.chain.orderers().getFirst().received(Acknowledged.class)).isEmpty();
+        assertThat(layer.chain.orderers().getFirst().received(Acknowledged.class))
+                .isEmpty();
         assertThat(layer.chain.executors().getFirst().received()).isEmpty();
         assertThat(holder.monitor().figure("pieces_kept")).isZero();
     }

@@ -192,11 +192,11 @@ class RecoveryTest {
     void aForgedCertificateInTheChainMakesNoNodeBelieveInALossOrWaitForEver() {
         var layer = new StorageLayer(StorageLayer.SMALL, 0);
         HandCut never = HandCut.of(layer, 0);
-        List<Part> wrong = layer.world.keys().quorum(Layer.STORAGE, Acknowledgement.held(List.of(Hash.ZERO))).entries().stream()
-                .map(entry -> new Part(List.of(never.header().id()), entry.signer(), entry.signature()))
-                .toList();
-        layer.chain.append(
-                layer.world.wallMillis() + 1, List.of(new Certified(never.signedHeader(), wrong)));
+        List<Part> wrong =
+                layer.world.keys().quorum(Layer.STORAGE, Acknowledgement.held(List.of(Hash.ZERO))).entries().stream()
+                        .map(entry -> new Part(List.of(never.header().id()), entry.signer(), entry.signature()))
+                        .toList();
+        layer.chain.append(layer.world.wallMillis() + 1, List.of(new Certified(never.signedHeader(), wrong)));
         layer.world.runFor(1000);
 
         assertThat(layer.honest()).allMatch(node -> HandCut.of(layer, 0).isSignedBy(node));

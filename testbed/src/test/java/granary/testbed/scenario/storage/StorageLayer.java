@@ -226,7 +226,8 @@ final class StorageLayer {
     /** Whether a transfer that the member submits is certified before the member would stop waiting for it. */
     boolean takesTransfer(int member) {
         Bytes transfer = submitTransfer(member);
-        return world.reaches(() -> isCertified(transfer), world.genesis().timing().receiptDeadlineMillis());
+        return world.reaches(
+                () -> isCertified(transfer), world.genesis().timing().receiptDeadlineMillis());
     }
 
     /** Sends a transfer through the member's disperser, again for as long as it is dropped, and returns its batch. */
