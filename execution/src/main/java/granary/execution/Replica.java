@@ -67,7 +67,7 @@ final class Replica {
         checkpointer = new Checkpointer(
                 node.archive, host, restored, node.tuning.checkpoints(), node.index::afterQueued, this::advance);
         clients = new ClientDesk(node.identity, host, node.archive, restored, node.tuning.recentBlocks());
-        indexDesk = new IndexDesk(node.identity.genesis(), host, node.index, ledger);
+        indexDesk = new IndexDesk(host, node.index, ledger);
         teacher = new Teacher(node.identity.genesis(), host, node.archive, node.index, ledger);
         standing = new Standing(node.follower, node.tuning.tipLagBlocks());
         appetite = new Appetite(node.capacities::limits);
@@ -113,7 +113,6 @@ final class Replica {
         node.capacities.makeRoomFor(register);
         clients.tick();
         indexDesk.tick();
-        teacher.tick();
         advance();
     }
 

@@ -116,7 +116,7 @@ final class Chain {
         return recent;
     }
 
-    FinalBlocks onDisk() {
+    FinalBlocks.OnDisk onDisk() {
         return new FinalBlocks.OnDisk(disk);
     }
 

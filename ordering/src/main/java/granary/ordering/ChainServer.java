@@ -3,6 +3,8 @@ package granary.ordering;
 import granary.protocol.chain.Segment;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.limit.MeteredDisk;
+import granary.protocol.limit.SharedRate;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ChainMessage.Tip;
@@ -19,17 +21,26 @@ import java.util.Set;
 
 /**
  * Serves final blocks to followers, and to orderers that are refilling. It keeps one request for each peer, and answers
- * in turn when the blocks exist and the peer's budget allows. The disk is read only in the background, so learners cannot
- * slow the voting.
+ * in turn when the blocks exist and the peer's share of a rate allows. The disk is read only in the background, and
+ * the rates bound what the voting thread spends on sending. Members have a rate of their own, so they cannot slow the nodes.
  */
 final class ChainServer {
     private static final int MAX_READS_AT_ONCE = 2;
+    private static final long MEMBERS_BYTES_PER_SECOND = 16 << 20;
+    private static final long NODES_BYTES_PER_SECOND = 64 << 20;
+    private static final long BURST_BYTES = FinalBlocks.MAX_SEGMENT_BYTES;
+
+    /** A request costs this much beyond its answer, which bounds the rate of requests too. */
+    private static final long REQUEST_COST_BYTES = 8 << 10;
 
     private final Host host;
     private final Chain chain;
-    private final Budget budget;
+    private final SharedRate members;
+    private final SharedRate nodes;
     private final Alarm alarm;
     private final Map<Peer, Request> parked = new LinkedHashMap<>();
+
+    /** The payers for whom the disk is being read. Each has one read at a time, since it is charged only afterwards. */
     private final Set<Peer> reading = new HashSet<>();
 
     /** @param history whether the highest blocks come first, and not the lowest */
@@ -38,7 +49,8 @@ final class ChainServer {
     ChainServer(Host host, Chain chain) {
         this.host = host;
         this.chain = chain;
-        budget = new Budget(host.clock());
+        members = new SharedRate(host.clock(), MEMBERS_BYTES_PER_SECOND, BURST_BYTES);
+        nodes = new SharedRate(host.clock(), NODES_BYTES_PER_SECOND, BURST_BYTES);
         alarm = new Alarm(host.clock(), this::serveParked);
     }
 
@@ -78,14 +90,14 @@ final class ChainServer {
         Request request = parked.get(peer);
         if (request == null
                 || request.fromHeight() > chain.head().height()
-                || reading.contains(peer)
+                || reading.contains(SharedRate.payerOf(peer))
                 || !host.network().hasRoom(peer)
-                || !alarm.hasCome(budget.allowedFromMillis(peer))) {
+                || !isAffordable(peer)) {
             return;
         }
         if (!request.history() && chain.recent().reachesBackTo(request.fromHeight())) {
             parked.remove(peer);
-            answer(peer, request, chain.recent().segmentFrom(request.fromHeight()));
+            answer(peer, request, chain.recent().segmentFrom(request.fromHeight()), 0);
         } else if (reading.size() < MAX_READS_AT_ONCE && request.fromHeight() <= chain.writtenHeight()) {
             parked.remove(peer);
             readFromDisk(peer, request);
@@ -93,22 +105,23 @@ final class ChainServer {
     }
 
     private void readFromDisk(Peer peer, Request request) {
-        FinalBlocks disk = chain.onDisk();
-        reading.add(peer);
+        var metered = new MeteredDisk(chain.onDisk().disk());
+        var disk = new FinalBlocks.OnDisk(metered);
+        reading.add(SharedRate.payerOf(peer));
         host.workers()
                 .runInBackground(
                         () -> request.history()
                                 ? disk.segmentThrough(request.fromHeight(), request.throughHeight())
                                 : disk.segmentFrom(request.fromHeight()),
                         segment -> {
-                            reading.remove(peer);
-                            answer(peer, request, segment);
+                            reading.remove(SharedRate.payerOf(peer));
+                            answer(peer, request, segment, metered.costBytes());
                             serveParked();
                         });
     }
 
     /** Blocks in one of this node's own gaps get no answer, and the peer turns to another orderer. */
-    private void answer(Peer peer, Request request, Optional<Segment> found) {
+    private void answer(Peer peer, Request request, Optional<Segment> found, long bytesRead) {
         long bytes = 0;
         if (found.isPresent()) {
             Segment segment = found.get();
@@ -116,6 +129,20 @@ final class ChainServer {
                     + 128L * segment.bridge().size();
             host.network().send(peer, request.history() ? new History(segment) : new Blocks(segment));
         }
-        budget.charge(peer, bytes);
+        // A bridge sends only headers, but whole blocks are read for it.
+        rateOf(peer).charge(peer, REQUEST_COST_BYTES + Math.max(bytes, bytesRead));
+    }
+
+    /** If the peer must wait, the alarm is set for then. */
+    private boolean isAffordable(Peer peer) {
+        long waitMillis = rateOf(peer).waitMillis(peer);
+        if (waitMillis > 0) {
+            alarm.wakeBy(alarm.nowMillis() + waitMillis);
+        }
+        return waitMillis == 0;
+    }
+
+    private SharedRate rateOf(Peer peer) {
+        return peer instanceof NodeId ? nodes : members;
     }
 }

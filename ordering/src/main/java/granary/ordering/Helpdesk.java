@@ -3,6 +3,7 @@ package granary.ordering;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.limit.SharedRate;
 import granary.protocol.message.OrderingMessage.BlockBody;
 import granary.protocol.message.OrderingMessage.BlockRequest;
 import granary.protocol.message.OrderingMessage.CertificatesRequest;
@@ -12,23 +13,28 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Answers another orderer's back-fill, from memory. Requests beyond its budget are dropped, and it asks again. */
+/** Answers another orderer's back-fill, from memory. Requests beyond its share of the rate are dropped, and it asks again. */
 final class Helpdesk {
     private static final int MAX_CERTIFICATES = 32;
     private static final int CERTIFICATE_BYTES = 2048;
+    private static final long BYTES_PER_SECOND = 32 << 20;
+    private static final long BURST_BYTES = 2 << 20;
+
+    /** A request costs this much beyond its answer, which bounds the rate of requests too. */
+    private static final long REQUEST_COST_BYTES = 4 << 10;
 
     private final Host host;
     private final Certificates certificates;
     private final PendingBlocks pending;
     private final Chain chain;
-    private final Budget budget;
+    private final SharedRate rate;
 
     Helpdesk(Host host, BlockTree tree) {
         this.host = host;
         certificates = tree.certificates();
         pending = tree.pending();
         chain = tree.chain();
-        budget = new Budget(host.clock());
+        rate = new SharedRate(host.clock(), BYTES_PER_SECOND, BURST_BYTES);
     }
 
     void onCertificatesRequest(NodeId peer, CertificatesRequest request) {
@@ -42,7 +48,7 @@ final class Helpdesk {
                     .distinct()
                     .toList();
             answer.forEach(certificate -> host.network().send(peer, new Certified(certificate)));
-            budget.charge(peer, (long) answer.size() * CERTIFICATE_BYTES);
+            rate.charge(peer, REQUEST_COST_BYTES + (long) answer.size() * CERTIFICATE_BYTES);
         }
     }
 
@@ -51,12 +57,12 @@ final class Helpdesk {
             Optional<Block> found = Optional.ofNullable(pending.get(request.digest()))
                     .or(() -> chain.recent().find(request.digest()));
             found.ifPresent(block -> host.network().send(peer, new BlockBody(block)));
-            budget.charge(peer, found.map(FinalBlocks::bytesOf).orElse(0));
+            rate.charge(
+                    peer, REQUEST_COST_BYTES + found.map(FinalBlocks::bytesOf).orElse(0));
         }
     }
 
     private boolean mayServe(NodeId peer) {
-        return host.network().hasRoom(peer)
-                && budget.allowedFromMillis(peer) <= host.clock().steadyMillis();
+        return host.network().hasRoom(peer) && rate.allows(peer);
     }
 }

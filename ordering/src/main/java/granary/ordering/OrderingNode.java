@@ -8,6 +8,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.locker.EvidenceLocker;
+import granary.protocol.locker.EvidenceServer;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ChainMessage.TipRequest;
 import granary.protocol.message.ExecutionMessage.Progress;
@@ -27,7 +28,7 @@ import granary.protocol.verify.Fault;
 public final class OrderingNode implements NodeMachine {
     private final Host host;
     private final ExecutionLag lag;
-    private final EvidenceLocker locker;
+    private final EvidenceServer evidence;
     private final ChainServer server;
     private final Simplex simplex;
     private final Scrubber scrubber;
@@ -37,7 +38,8 @@ public final class OrderingNode implements NodeMachine {
         var deferring = new DeferringDisk(disk, host.clock());
         var tree = BlockTree.on(deferring, identity.genesis());
         lag = new ExecutionLag(identity.genesis());
-        locker = new EvidenceLocker(disk);
+        var locker = new EvidenceLocker(disk);
+        evidence = new EvidenceServer(host, locker);
         server = new ChainServer(host, tree.chain());
         simplex = new Simplex(identity, host, deferring, tree, lag, locker, server);
         scrubber = new Scrubber(identity.verifier(), host, deferring, tree.chain());
@@ -90,7 +92,7 @@ public final class OrderingNode implements NodeMachine {
                     server.onTipRequest(sender, request);
                 }
             }
-            case EvidenceRequest request -> host.network().send(sender, locker.answer(request));
+            case EvidenceRequest request -> evidence.onRequest(sender, request);
             default -> host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
         }
     }

@@ -2,6 +2,7 @@ package granary.storage;
 
 import granary.protocol.batch.Piece;
 import granary.protocol.genesis.Peer;
+import granary.protocol.limit.TokenBucket;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
@@ -25,12 +26,12 @@ final class ServingLane {
     /** What a request costs beyond its bytes, so that asking for tiny or unknown pieces is not free. */
     private static final int REQUEST_COST_BYTES = 1024;
 
-    private record Request(Peer reader, Allowance allowance, BatchKey key) {}
+    private record Request(Peer reader, TokenBucket bucket, BatchKey key) {}
 
     private final Host host;
     private final Disk disk;
     private final long bytesPerSecondEach;
-    private final Map<Integer, Allowance> allowances = new HashMap<>();
+    private final Map<Integer, TokenBucket> buckets = new HashMap<>();
     private final FairQueue<Request> waiting = new FairQueue<>();
     /** Those whose turn has come, and that are being read or will be next. */
     private final Deque<Request> taken = new ArrayDeque<>();
@@ -45,9 +46,11 @@ final class ServingLane {
 
     /** The owner is whom the budget belongs to: all the connections of one member share one. */
     void serve(int owner, Peer reader, BatchKey key, @Nullable Holding cached) {
-        Allowance allowance = allowances.computeIfAbsent(
-                owner, _ -> new Allowance(1000, host.clock().steadyMillis()));
-        var request = new Request(reader, allowance, key);
+        TokenBucket bucket = buckets.computeIfAbsent(
+                owner,
+                _ -> new TokenBucket(
+                        bytesPerSecondEach, bytesPerSecondEach, host.clock().steadyMillis()));
+        var request = new Request(reader, bucket, key);
         boolean queueFull = cached == null && waiting.weightOf(owner) >= MAX_WAITING_EACH;
         if (queueFull || !host.network().hasRoom(reader) || !isAffordable(request)) {
             refuse(request);
@@ -107,11 +110,12 @@ final class ServingLane {
     }
 
     private boolean isAffordable(Request request) {
-        return request.allowance().waitMillis(bytesPerSecondEach, host.clock().steadyMillis()) == 0;
+        return request.bucket().waitMillis(host.clock().steadyMillis()) == 0;
     }
 
     private void answer(Request request, List<Piece> pieces) {
-        request.allowance().spend(REQUEST_COST_BYTES + bytesOf(pieces));
+        request.bucket()
+                .spend(REQUEST_COST_BYTES + bytesOf(pieces), host.clock().steadyMillis());
         host.network().send(request.reader(), new Pieces(request.key().batch(), pieces));
     }
 

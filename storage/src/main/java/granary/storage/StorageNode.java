@@ -6,6 +6,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.locker.EvidenceLocker;
+import granary.protocol.locker.EvidenceServer;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.ExecutionMessage.Progress;
@@ -37,7 +38,7 @@ public final class StorageNode implements NodeMachine {
     private final PieceServer server;
     private final Healer healer;
     private final Scrubber scrubber;
-    private final EvidenceDesk evidence;
+    private final EvidenceServer evidence;
 
     public StorageNode(Identity identity, Host host, Disk disk) {
         this.host = host;
@@ -45,7 +46,7 @@ public final class StorageNode implements NodeMachine {
         var missing = new Missing(disk);
         var cache = new PieceCache();
         var locker = new EvidenceLocker(disk);
-        evidence = new EvidenceDesk(host, locker);
+        evidence = new EvidenceServer(host, locker);
         standing = new Standing(identity, host, disk, shelf, missing);
         bookkeeper = new Bookkeeper(identity, host, disk, shelf, missing, standing, this::onFollowed);
         pressure = new BackPressure(identity.genesis(), shelf);

@@ -6,9 +6,11 @@ import granary.execution.ledger.RanBlock;
 import granary.execution.ledger.SealedHead;
 import granary.protocol.codec.Reader;
 import granary.protocol.codec.Writer;
+import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.OpeningAccounts;
 import granary.protocol.genesis.Signed;
+import granary.protocol.limit.FairScheduler;
 import granary.protocol.port.Disk;
 import granary.protocol.port.FirstRecord;
 import granary.protocol.port.Host;
@@ -19,6 +21,8 @@ import granary.protocol.register.Filed;
 import granary.protocol.state.Attestation;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
 /** The executor's disk: the one place that writes to it, and that knows which blocks it holds. */
@@ -26,11 +30,20 @@ public final class Archive {
     /** A ledger as its checkpoint left it. */
     public record Restored(Ledger ledger, Checkpoint checkpoint) {}
 
+    /** All members together may have this much read for them, on one of the two background threads. */
+    private static final long MEMBERS_BYTES_PER_SECOND = 256 << 20;
+
+    private static final long MEMBER_BURST_BYTES = 4 << 20;
+
+    /** A task costs this much beyond what it reads. */
+    private static final long TASK_COST_BYTES = 16 << 10;
+
     private final Disk disk;
     private final Genesis genesis;
     private final Host host;
     private final StoredBlocks blocks;
     private final IdIndex index;
+    private final FairScheduler members;
     private Gap gap;
     private long checkpointHeight;
 
@@ -43,7 +56,8 @@ public final class Archive {
             disk.write(FirstRecord.of(genesis, identity.self()), () -> {});
         }
         blocks = new StoredBlocks(disk);
-        index = new IdIndex(disk, blocks, genesis.timing(), indexSeed());
+        index = new IdIndex(genesis.timing(), indexSeed());
+        members = new FairScheduler(host.clock(), MEMBERS_BYTES_PER_SECOND, MEMBER_BURST_BYTES, 1);
         byte[] storedGap = disk.get(Table.GAP.key());
         gap = storedGap == null ? Gap.NONE : UnreadableDataException.decodeStored(storedGap, Gap::read);
     }
@@ -80,6 +94,27 @@ public final class Archive {
     /** Runs a task in the background, once it is sure to find everything that has been appended. */
     public <T> void consult(Supplier<T> task, Consumer<T> done) {
         disk.write(new Writes(), () -> host.workers().runInBackground(task, done));
+    }
+
+    /** As {@link #consult}, for a task that somebody is to pay for. The callback is also given its cost. */
+    public <T> void consultMetered(Function<ArchiveReader, T> task, ObjLongConsumer<T> done) {
+        disk.write(new Writes(), () -> runMetered(task, done));
+    }
+
+    /** As {@link #consult}, in the member's turn and at its expense. The caller bounds how many tasks a member has out. */
+    public <T> void consultFor(ClientId client, Function<ArchiveReader, T> task, Consumer<T> done) {
+        FairScheduler.Job job = finished -> runMetered(task, (result, costBytes) -> {
+            finished.accept(costBytes);
+            done.accept(result);
+        });
+        disk.write(new Writes(), () -> members.submit(client, job));
+    }
+
+    private <T> void runMetered(Function<ArchiveReader, T> task, ObjLongConsumer<T> done) {
+        var reader = new ArchiveReader(disk);
+        host.workers()
+                .runInBackground(
+                        () -> task.apply(reader), result -> done.accept(result, TASK_COST_BYTES + reader.costBytes()));
     }
 
     /** Writes checked records or results that came from a peer. They count as held only once the gap says so. */

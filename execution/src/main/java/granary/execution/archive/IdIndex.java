@@ -32,14 +32,10 @@ public final class IdIndex {
     private static final int SHARD_BITS = 6;
     private static final int RUNS_PER_SCAN = 64;
 
-    private final Disk disk;
-    private final StoredBlocks blocks;
     private final Timing timing;
     private final Scatter scatter;
 
-    IdIndex(Disk disk, StoredBlocks blocks, Timing timing, long seed) {
-        this.disk = disk;
-        this.blocks = blocks;
+    IdIndex(Timing timing, long seed) {
         this.timing = timing;
         scatter = new Scatter(seed);
     }
@@ -66,15 +62,15 @@ public final class IdIndex {
      * What ran under an id that closed before a checkpoint at or below {@code ranHeight}. Empty if we cannot say, because
      * a part of its window lies in the gap.
      */
-    public Optional<Trace> trace(TransactionKey key, Gap gap, long ranHeight) {
+    public Optional<Trace> trace(ArchiveReader reader, TransactionKey key, Gap gap, long ranHeight) {
         var candidates = new TreeSet<Long>();
-        collect(key, scatter.ofId(key), candidates);
-        collect(key, scatter.ofBody(key), candidates);
+        collect(reader.disk(), key, scatter.ofId(key), candidates);
+        collect(reader.disk(), key, scatter.ofBody(key), candidates);
         Trace trace = Trace.NONE;
         for (long packed : candidates) {
             Place place = Place.unpack(packed);
             if (place.height() <= ranHeight && gap.endsBefore(place.height())) {
-                Result result = resultAt(place);
+                Result result = resultAt(reader, place);
                 if (result.key().equals(key)) {
                     return Optional.of(new Trace.Ran(place));
                 }
@@ -84,12 +80,13 @@ public final class IdIndex {
             }
         }
         boolean holdsWholeWindow = gap.isClosed()
-                || blocks.record(gap.heldFrom()).timeMillis() <= key.id().opensMillis(timing);
+                || reader.blocks().record(gap.heldFrom()).timeMillis()
+                        <= key.id().opensMillis(timing);
         return holdsWholeWindow ? Optional.of(trace) : Optional.empty();
     }
 
-    private Result resultAt(Place place) {
-        PackedResults results = blocks.results(blocks.record(place.height()));
+    private static Result resultAt(ArchiveReader reader, Place place) {
+        PackedResults results = reader.resultsAt(place.height());
         try {
             MalformedException.require(place.position() >= 0 && place.position() < results.count(), "no such position");
             return results.get(place.position());
@@ -98,7 +95,7 @@ public final class IdIndex {
         }
     }
 
-    private void collect(TransactionKey key, long hash, Set<Long> places) {
+    private static void collect(Disk disk, TransactionKey key, long hash, Set<Long> places) {
         long bin = bin(key, hash);
         byte[] from = Table.INDEX.key(bin);
         List<Disk.Entry> runs;

@@ -1,6 +1,7 @@
 package granary.execution.catchup;
 
 import granary.execution.archive.Archive;
+import granary.execution.archive.ArchiveReader;
 import granary.execution.archive.StoredBlocks;
 import granary.execution.index.EntryIndex;
 import granary.execution.ledger.Ledger;
@@ -14,6 +15,7 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.codec.Writer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.limit.FairScheduler;
 import granary.protocol.message.ExecutionMessage.Chunk;
 import granary.protocol.message.ExecutionMessage.ChunkRequest;
 import granary.protocol.message.Wanted;
@@ -26,19 +28,18 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Serves learners from one ledger. They have their own queue and budget, so they cannot slow the running of blocks. */
+/** Serves learners from one ledger. They share a rate of their own evenly, so they slow neither blocks nor each other. */
 public final class Teacher {
     private static final int QUEUED_PER_LEARNER = 3;
     private static final int MAX_TASKS = 2;
-    private static final long BYTES_PER_TICK = 12 << 20;
+    private static final long BYTES_PER_SECOND = 48 << 20;
+    private static final long BURST_BYTES = 4 << 20;
     private static final int MAX_ANSWER_BYTES = Chunk.MAX_PARTS * Chunk.MAX_PART_BYTES;
-
-    /** What a request costs of the budget, however small its answer. */
-    private static final int LEAST_BYTES_CHARGED = 32 << 10;
 
     private record Queued(NodeId learner, ChunkRequest request) {}
 
@@ -49,11 +50,13 @@ public final class Teacher {
     private final UndoLog undoLog = new UndoLog();
     private final EarlierRegisters registers;
     private final Quota queued;
-    private final Deque<Queued> queue = new ArrayDeque<>();
+    private final FairScheduler scheduler;
+
+    /** Requests whose turn came while earlier answers to their learner were still unsent. */
+    private final Deque<Queued> backedUp = new ArrayDeque<>();
+
     private final PartSender sender;
     private @Nullable SealedHead sealed;
-    private long budgetBytes = BYTES_PER_TICK;
-    private int tasks;
     private boolean closed;
 
     public Teacher(Genesis genesis, Host host, Archive archive, EntryIndex index, Ledger ledger) {
@@ -62,15 +65,15 @@ public final class Teacher {
         this.index = index;
         this.ledger = ledger;
         registers = new EarlierRegisters(ledger.head().height(), ledger.register());
-        sender = new PartSender(host, this::serve);
+        sender = new PartSender(host, this::resubmitBackedUp);
+        scheduler = new FairScheduler(host.clock(), BYTES_PER_SECOND, BURST_BYTES, MAX_TASKS);
         queued = new Quota(genesis.execution().size(), QUEUED_PER_LEARNER, QUEUED_PER_LEARNER, 0);
     }
 
     public void receive(NodeId learner, ChunkRequest request) {
         if (queued.admits(learner.index(), 1)) {
             queued.charge(learner.index(), 1);
-            queue.add(new Queued(learner, request));
-            serve();
+            submit(new Queued(learner, request));
         }
     }
 
@@ -79,87 +82,82 @@ public final class Teacher {
         registers.ran(
                 block.height(), ledger.register(), replacedBytes, host.clock().steadyMillis());
         undoLog.add(block.undo());
-        serve();
     }
 
     public void sealed(SealedHead latest) {
         sealed = latest;
     }
 
-    public void tick() {
-        budgetBytes = BYTES_PER_TICK;
-        serve();
-    }
-
     public void close() {
         closed = true;
     }
 
-    private void serve() {
-        for (int left = queue.size(); left > 0 && canStartTask(); left--) {
-            Queued next = queue.remove();
-            if (sender.isBackedUp(next.learner)) {
-                queue.add(next);
+    private void resubmitBackedUp() {
+        for (int left = backedUp.size(); left > 0; left--) {
+            submit(backedUp.remove());
+        }
+    }
+
+    private void submit(Queued next) {
+        scheduler.submit(next.learner, finished -> {
+            if (closed || sender.isBackedUp(next.learner)) {
+                backedUp.add(next);
+                finished.accept(0);
             } else {
                 queued.charge(next.learner.index(), -1);
-                start(next.learner, next.request);
+                start(next.learner, next.request, finished);
             }
-        }
+        });
     }
 
-    private boolean canStartTask() {
-        return !closed && tasks < MAX_TASKS && budgetBytes > 0;
-    }
-
-    private void start(NodeId learner, ChunkRequest request) {
-        Supplier<byte[]> task = taskFor(learner, request.wanted());
+    /** An answer costs what was read for it or what is sent, whichever is more. */
+    private void start(NodeId learner, ChunkRequest request, LongConsumer finished) {
+        Function<ArchiveReader, byte[]> task = taskFor(learner, request.wanted());
         if (task == null) {
             sender.send(learner, List.of(Chunk.refusal(request.request())));
+            finished.accept(0);
             return;
         }
-        tasks++;
-        archive.consult(() -> split(request.request(), task.get()), parts -> {
-            tasks--;
+        archive.consultMetered(reader -> split(request.request(), task.apply(reader)), (parts, costBytes) -> {
             long bytes = parts.stream().mapToLong(part -> part.bytes().length()).sum();
-            budgetBytes -= Math.max(LEAST_BYTES_CHARGED, bytes);
             host.monitor().count("snapshot.served_bytes", bytes);
             sender.send(learner, parts);
-            serve();
+            finished.accept(Math.max(costBytes, bytes));
         });
     }
 
     /** Null if we do not hold what is wanted. */
-    private @Nullable Supplier<byte[]> taskFor(NodeId learner, Wanted wanted) {
-        StoredBlocks blocks = archive.blocks();
+    private @Nullable Function<ArchiveReader, byte[]> taskFor(NodeId learner, Wanted wanted) {
+        SealedHead latest = sealed;
         return switch (wanted) {
-            case Wanted.Head() -> sealed == null ? null : sealed::encode;
+            case Wanted.Head() -> latest == null ? null : _ -> latest.encode();
             case Wanted.Accounts(long height, int page) ->
                 windBack(page, ledger.head().height() - height);
             case Wanted.Filings(long height, Branch branch) -> {
                 Register register = registers.at(height, learner, host.clock().steadyMillis());
-                yield register == null ? null : () -> register.prove(branch).encode();
+                yield register == null ? null : _ -> register.prove(branch).encode();
             }
             case Wanted.Entries entries -> index.isKept() ? index.teach(entries) : null;
             case Wanted.Records(long first, long last) ->
                 holds(first, last)
-                        ? () -> new Writer()
-                                .put(blocks.frontier(first - 1))
-                                .each(blocks.records(first, last))
+                        ? reader -> new Writer()
+                                .put(reader.blocks().frontier(first - 1))
+                                .each(reader.blocks().records(first, last))
                                 .toArray()
                         : null;
             case Wanted.Results(long first, long last) ->
-                holds(first, last) ? () -> results(blocks, first, last) : null;
+                holds(first, last) ? reader -> results(reader.blocks(), first, last) : null;
         };
     }
 
-    private @Nullable Supplier<byte[]> windBack(int page, long blocks) {
+    private @Nullable Function<ArchiveReader, byte[]> windBack(int page, long blocks) {
         if (page >= ledger.accounts().pages() || !undoLog.reachesBack(blocks)) {
             return null;
         }
         PageCopy copy = ledger.accounts().copyOfPage(page);
         List<Undo> undos = undoLog.last(blocks);
-        return () -> {
-            undos.forEach(copy::undo);
+        return reader -> {
+            undos.forEach(undo -> reader.charge(copy.undo(undo)));
             return copy.prove().encode();
         };
     }

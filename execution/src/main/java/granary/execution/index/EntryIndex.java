@@ -1,10 +1,13 @@
 package granary.execution.index;
 
 import granary.execution.archive.Archive;
+import granary.execution.archive.ArchiveReader;
+import granary.execution.archive.Gap;
 import granary.execution.ledger.EntryTree;
 import granary.execution.ledger.RanBlock;
 import granary.execution.ledger.SealedHead;
 import granary.protocol.codec.Writer;
+import granary.protocol.genesis.ClientId;
 import granary.protocol.message.Wanted;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
@@ -122,9 +125,9 @@ public final class EntryIndex {
     }
 
     /** A task that makes the answer for a learner. */
-    public Supplier<byte[]> teach(Wanted.Entries wanted) {
-        return () -> unlessMalformed(() -> {
-            var pages = new Pages(disk);
+    public Function<ArchiveReader, byte[]> teach(Wanted.Entries wanted) {
+        return reader -> unlessMalformed(() -> {
+            var pages = new Pages(reader.disk());
             var answer = new Writer();
             int bytes = 0;
             for (long after = 0; after <= wanted.last() - wanted.first() && bytes < ANSWER_BYTES; after++) {
@@ -136,9 +139,18 @@ public final class EntryIndex {
         });
     }
 
-    <T> void search(SealedHead under, Function<Search, T> question, Consumer<T> done) {
-        var search = new Search(disk, archive.blocks(), archive.gap(), under);
-        archive.consult(() -> unlessMalformed(() -> question.apply(search)), done);
+    /** The member pays for what the search reads, and the given cost of its answer as well. */
+    <T> void search(
+            ClientId client, SealedHead under, long answerBytes, Function<Search, T> question, Consumer<T> done) {
+        Gap gap = archive.gap();
+        archive.consultFor(
+                client,
+                reader -> {
+                    reader.charge(answerBytes);
+                    return unlessMalformed(
+                            () -> question.apply(new Search(reader.disk(), reader.blocks(), gap, under)));
+                },
+                done);
     }
 
     /** A loop, and not a chain of calls, since many steps in a row may be done at once. */

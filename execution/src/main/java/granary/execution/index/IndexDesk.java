@@ -5,9 +5,7 @@ import granary.execution.ledger.RanBlock;
 import granary.execution.ledger.RecentRegisters;
 import granary.execution.ledger.Register;
 import granary.execution.ledger.SealedHead;
-import granary.execution.limit.Allowance;
 import granary.protocol.genesis.ClientId;
-import granary.protocol.genesis.Genesis;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ClientMessage.ChainRequest;
 import granary.protocol.message.ClientMessage.FeedRequest;
@@ -15,6 +13,7 @@ import granary.protocol.port.Host;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
+import granary.protocol.state.Entry;
 import granary.protocol.statement.BlockEntries;
 import granary.protocol.statement.ChainPage;
 import granary.protocol.statement.FeedPage;
@@ -27,21 +26,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers requests for feeds and statements on one ledger, under the latest seal whose blocks are indexed. Members take
- * turns, each has one search out at a time, and each may have only so many entries read for it in a tick.
+ * Answers requests for feeds and statements on one ledger, under the latest seal whose blocks are indexed. Each member
+ * has one search out at a time, and pays for what it reads.
  */
 public final class IndexDesk {
     private static final int REQUESTS_PER_MEMBER = 256;
-    private static final int ENTRIES_PER_MEMBER_PER_TICK = 32 * FeedPage.FULL;
-    private static final int MAX_SEARCHES = 2;
 
-    /** What a request costs of the allowance, however small its answer. */
-    private static final int LEAST_ENTRIES_CHARGED = 32;
+    /** Proving an entry and sending it costs about as much as reading this many bytes. */
+    private static final int PROVEN_ENTRY_BYTES = 1024;
 
     /** A seal that is further behind the ledger than this is passed over. */
     private static final int MAX_UNSEALED_BLOCKS = 32;
@@ -67,20 +63,18 @@ public final class IndexDesk {
 
     private final Host host;
     private final EntryIndex index;
-    private final Allowance allowance;
     private final RecentRegisters registers;
 
-    /** By member, and whoever was served last is last. */
-    private final SequencedMap<Integer, List<Pending>> waiting = new LinkedHashMap<>();
+    /** The requests of each member, in the order that they came. */
+    private final Map<Integer, List<Pending>> waiting = new LinkedHashMap<>();
 
     private final BitSet searching = new BitSet();
     private @Nullable View view;
     private boolean open;
 
-    public IndexDesk(Genesis genesis, Host host, EntryIndex index, Ledger ledger) {
+    public IndexDesk(Host host, EntryIndex index, Ledger ledger) {
         this.host = host;
         this.index = index;
-        allowance = new Allowance(genesis.members().size(), ENTRIES_PER_MEMBER_PER_TICK);
         registers = new RecentRegisters(MAX_UNSEALED_BLOCKS + 1, ledger.head().height(), ledger.register());
     }
 
@@ -118,7 +112,6 @@ public final class IndexDesk {
     }
 
     public void tick() {
-        allowance.refill();
         long staleMillis = host.clock().steadyMillis() - PATIENCE_MILLIS;
         waiting.values()
                 .forEach(own -> own.removeIf(pending ->
@@ -137,18 +130,13 @@ public final class IndexDesk {
         if (!open || under == null || own == null) {
             return;
         }
-        for (Iterator<Pending> each = own.iterator(); each.hasNext() && canSearch(member); ) {
+        for (Iterator<Pending> each = own.iterator(); each.hasNext() && !searching.get(member); ) {
             Pending pending = each.next();
-            if (isDue(pending, under) && allowance.spend(member, cost(pending.request, under))) {
+            if (isDue(pending, under)) {
                 each.remove();
-                waiting.putLast(member, own);
                 answer(pending, under);
             }
         }
-    }
-
-    private boolean canSearch(int member) {
-        return !searching.get(member) && searching.cardinality() < MAX_SEARCHES;
     }
 
     private boolean isDue(Pending pending, View under) {
@@ -164,49 +152,42 @@ public final class IndexDesk {
         return FeedPage.length(feed.cursor(), under.entriesOf(feed.member()));
     }
 
-    private static int cost(ClientMessage.IndexRequest request, View under) {
-        return request instanceof FeedRequest feed
-                ? Math.max(LEAST_ENTRIES_CHARGED, length(feed, under))
-                : ChainPage.FULL;
-    }
-
     private void answer(Pending pending, View under) {
         switch (pending.request) {
             case FeedRequest feed -> {
-                RecordProof book = under.bookOf(feed.member());
-                Function<List<BlockEntries>, ClientMessage> page = blocks -> new ClientMessage.Feed(
-                        feed.request(), new FeedPage(feed.member(), feed.cursor(), blocks, book));
                 int length = length(feed, under);
-                if (length == 0) {
-                    host.network().send(pending.client, page.apply(List.of()));
-                } else {
-                    search(
-                            pending,
-                            under,
-                            search -> search.feed(feed.member(), feed.cursor(), length)
-                                    .map(page));
-                }
+                search(pending, under, (long) length * PROVEN_ENTRY_BYTES, search -> page(feed, length, under, search));
             }
             case ChainRequest chain ->
                 search(
                         pending,
                         under,
+                        (long) ChainPage.FULL * Entry.BYTES,
                         search -> search.chain(chain.query())
                                 .map(page -> new ClientMessage.Chain(chain.request(), page)));
         }
     }
 
-    private void search(Pending pending, View under, Function<Search, Optional<ClientMessage>> question) {
+    /** Runs as a task. Even an empty page has a proof, which is too dear to make on the machine's thread at any rate. */
+    private static Optional<ClientMessage> page(FeedRequest feed, int length, View under, Search search) {
+        Optional<List<BlockEntries>> found =
+                length == 0 ? Optional.of(List.of()) : search.feed(feed.member(), feed.cursor(), length);
+        return found.map(blocks -> new ClientMessage.Feed(
+                feed.request(), new FeedPage(feed.member(), feed.cursor(), blocks, under.bookOf(feed.member()))));
+    }
+
+    private void search(
+            Pending pending, View under, long answerBytes, Function<Search, Optional<ClientMessage>> question) {
         int member = pending.client.member();
         searching.set(member);
-        index.search(under.sealed, question, found -> {
+        index.search(pending.client, under.sealed, answerBytes, question, found -> {
             searching.clear(member);
             host.monitor().count(found.isPresent() ? "index.pages_served" : "index.pages_lacking", 1);
             if (open) {
                 host.network()
                         .send(pending.client, found.orElse(new ClientMessage.NotIndexed(pending.request.request())));
             }
-            serveAll();
+            serve(member);
         });
     }
 }

@@ -56,12 +56,17 @@ public record AccountStates(Bytes packed) {
         return low;
     }
 
-    /** Puts the states that it has for them into neighbouring accounts of one page, which begin with that number. */
-    void layOver(int first, byte[] accounts) {
+    /**
+     * Puts the states that it has for them into neighbouring accounts of one page, which begin with that number. Returns how
+     * many bytes it wrote.
+     */
+    int layOver(int first, byte[] accounts) {
         int end = firstFrom(first + accounts.length / AccountRow.BYTES);
-        for (int item = firstFrom(first); item < end; item++) {
+        int start = firstFrom(first);
+        for (int item = start; item < end; item++) {
             copyTo(item, accounts, Accounts.stateOffset(number(item) - first));
         }
+        return (end - start) * STATE_BYTES;
     }
 
     void copyTo(int item, byte[] target, int targetOffset) {

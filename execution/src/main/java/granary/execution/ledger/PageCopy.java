@@ -20,13 +20,14 @@ public final class PageCopy {
         this.pageRoots = pageRoots;
     }
 
-    /** Takes back the latest block that is still in the copy. */
-    public void undo(Undo undo) {
+    /** Takes back the latest block that is still in the copy, and returns how many bytes that changed. */
+    public int undo(Undo undo) {
         AccountStates states = undo.states();
-        states.layOver(index * Accounts.PAGE_SIZE, page);
+        int bytes = states.layOver(index * Accounts.PAGE_SIZE, page);
         if (states.count() > 0) {
             pageRoots = undo.pageRoots().array();
         }
+        return bytes;
     }
 
     public ProvenAccounts prove() {

@@ -1,9 +1,8 @@
 package granary.execution.serve;
 
 import granary.execution.ledger.SealedHead;
-import granary.execution.limit.Allowance;
 import granary.protocol.genesis.ClientId;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.limit.SharedRate;
 import granary.protocol.message.OperatorMessage.Records;
 import granary.protocol.message.OperatorMessage.RecordsRequest;
 import granary.protocol.port.Host;
@@ -16,21 +15,22 @@ import java.util.stream.LongStream;
 /** Proves the records of the newest blocks, so that an onlooker can count what ran without fetching a transaction. */
 final class Chronicle {
     private static final int MAX_BLOCKS = 256;
+    private static final int BLOCKS_PER_SECOND = 32 * MAX_BLOCKS;
 
     /** A seal weighs about as much as this many proven records. */
     private static final int SEAL_WEIGHT = 4;
 
     private final Host host;
     private final Vantage vantage;
-    private final Allowance blocksPerTick;
+    private final SharedRate rate;
 
     /** One for each connection, and those are bounded. */
     private final Map<ClientId, RecordsRequest> waiting = new LinkedHashMap<>();
 
-    Chronicle(Genesis genesis, Host host, Vantage vantage) {
+    Chronicle(Host host, Vantage vantage) {
         this.host = host;
         this.vantage = vantage;
-        blocksPerTick = new Allowance(genesis.members().size(), 2L * MAX_BLOCKS);
+        rate = new SharedRate(host.clock(), BLOCKS_PER_SECOND, MAX_BLOCKS);
     }
 
     void ask(ClientId client, RecordsRequest request) {
@@ -48,7 +48,6 @@ final class Chronicle {
     }
 
     void tick() {
-        blocksPerTick.refill();
         sealed();
     }
 
@@ -59,9 +58,10 @@ final class Chronicle {
         }
         long count = Math.clamp(
                 sealed.height() - Math.max(request.aboveHeight(), vantage.firstRecentHeight() - 1), 0, MAX_BLOCKS);
-        if (!host.network().hasRoom(client) || !blocksPerTick.spend(client.member(), count + SEAL_WEIGHT)) {
+        if (!host.network().hasRoom(client) || !rate.allows(client)) {
             return false;
         }
+        rate.charge(client, count + SEAL_WEIGHT);
         List<ProvenBlock> blocks = LongStream.rangeClosed(sealed.height() - count + 1, sealed.height())
                 .mapToObj(
                         height -> vantage.proveRecent(height, List.of(), sealed).block())

@@ -22,7 +22,7 @@ public final class ClientDesk {
         clock = host.clock();
         vantage = new Vantage(restored.ledger(), restored.checkpoint().finalization() != null, recentBlocks);
         watches = new Watches(identity, host, archive, vantage);
-        chronicle = new Chronicle(identity.genesis(), host, vantage);
+        chronicle = new Chronicle(host, vantage);
         reads = new Reads(identity.genesis(), host, vantage);
     }
 
@@ -64,10 +64,10 @@ public final class ClientDesk {
         chronicle.sealed();
     }
 
-    /** Renews each member's allowance, and tries again where a link had no room. */
+    /** Tries again where a link had no room, or a member had to wait. */
     public void tick() {
         watches.tick();
-        reads.tick();
+        reads.advanceWaiting();
         chronicle.tick();
     }
 }

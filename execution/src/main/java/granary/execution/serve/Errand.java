@@ -1,8 +1,10 @@
 package granary.execution.serve;
 
+import granary.execution.archive.ArchiveReader;
 import granary.execution.archive.Gap;
 import granary.execution.archive.IdIndex;
 import granary.execution.archive.StoredBlocks;
+import granary.execution.ledger.Place;
 import granary.execution.ledger.ResultTree;
 import granary.execution.ledger.SealedHead;
 import granary.execution.ledger.Trace;
@@ -21,7 +23,8 @@ import java.util.SortedMap;
 
 /**
  * One bounded helping of the slow work for a watcher, done as a background task: searching the disk for old ids,
- * proving results that have left memory, and signing absences and displacements.
+ * proving results that have left memory, and signing absences and displacements. It stops once it has cost enough, and
+ * gives back the rest.
  */
 record Errand(
         List<TransactionKey> unsearched,
@@ -35,9 +38,19 @@ record Errand(
     private static final int MAX_BLOCKS = 8;
     private static final int MAX_SIGNATURES = 256;
 
+    /** Searching stops after this cost, and so does proving. One more block, of up to 7 MB, may take either beyond it. */
+    private static final long ENOUGH_BYTES = 4 << 20;
+
+    /** These are the costs of hashing a result into its tree, of sending its proof, and of signing, in bytes read. */
+    private static final int HASHING_BYTES = 128;
+
+    private static final int PROOF_BYTES = 1024;
+    private static final int SIGNATURE_BYTES = 4096;
+
     record Found(TransactionKey key, Trace trace) {}
 
-    record Done(List<Found> found, List<ClientMessage> answers) {}
+    record Done(
+            List<Found> found, List<ClientMessage> answers, List<TransactionKey> unsearched, List<Place> unproven) {}
 
     static Errand takeFrom(Watcher watcher, Vantage vantage, SealedHead sealed, Gap gap) {
         long lastOnDiskOnly = Math.min(sealed.height(), vantage.firstRecentHeight() - 1);
@@ -55,26 +68,38 @@ record Errand(
         return unsearched.isEmpty() && unproven.isEmpty() && absent.isEmpty() && displaced.isEmpty();
     }
 
-    Done run(Identity identity, StoredBlocks blocks, IdIndex index) {
-        var found = new ArrayList<Found>();
-        unsearched.forEach(
-                key -> index.trace(key, gap, ranHeight).ifPresent(trace -> found.add(new Found(key, trace))));
-        var answers = new ArrayList<ClientMessage>();
-        if (!unproven.isEmpty()) {
-            answers.add(new ClientMessage.Outcomes(
-                    sealed.seal(),
-                    unproven.entrySet().stream()
-                            .map(block -> prove(blocks, block.getKey(), block.getValue()))
-                            .toList()));
+    Done run(Identity identity, ArchiveReader reader, IdIndex index) {
+        var done = new Done(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        for (TransactionKey key : unsearched) {
+            if (reader.costBytes() < ENOUGH_BYTES) {
+                index.trace(reader, key, gap, ranHeight).ifPresent(trace -> done.found.add(new Found(key, trace)));
+            } else {
+                done.unsearched.add(key);
+            }
         }
-        absent.forEach(key -> answers.add(new ClientMessage.Absent(identity.signed(new Absence(key)))));
-        displaced.forEach(key -> answers.add(new ClientMessage.Displaced(identity.signed(new Displacement(key)))));
-        return new Done(found, answers);
+        long enoughBytes = reader.costBytes() + ENOUGH_BYTES;
+        var proven = new ArrayList<ClientMessage.BlockResults>();
+        unproven.forEach((height, positions) -> {
+            if (reader.costBytes() < enoughBytes) {
+                proven.add(prove(reader, height, positions));
+            } else {
+                positions.forEach(position -> done.unproven.add(new Place(height, position)));
+            }
+        });
+        if (!proven.isEmpty()) {
+            done.answers.add(new ClientMessage.Outcomes(sealed.seal(), proven));
+        }
+        reader.charge((long) (absent.size() + displaced.size()) * SIGNATURE_BYTES);
+        absent.forEach(key -> done.answers.add(new ClientMessage.Absent(identity.signed(new Absence(key)))));
+        displaced.forEach(key -> done.answers.add(new ClientMessage.Displaced(identity.signed(new Displacement(key)))));
+        return done;
     }
 
-    private ClientMessage.BlockResults prove(StoredBlocks blocks, long height, List<Integer> positions) {
+    private ClientMessage.BlockResults prove(ArchiveReader reader, long height, List<Integer> positions) {
+        StoredBlocks blocks = reader.blocks();
         BlockRecord record = blocks.record(height);
-        var tree = new ResultTree(blocks.results(record));
+        var tree = new ResultTree(reader.resultsAt(height));
+        reader.charge((long) record.results() * HASHING_BYTES + (long) positions.size() * PROOF_BYTES);
         if (!tree.root().equals(record.resultsRoot())) {
             throw new UnreadableDataException("the results of height " + height + " do not match their root");
         }

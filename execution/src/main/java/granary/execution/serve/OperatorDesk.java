@@ -5,6 +5,7 @@ import granary.execution.limit.Quota;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.locker.EvidenceLocker;
+import granary.protocol.locker.EvidenceServer;
 import granary.protocol.message.OperatorMessage;
 import granary.protocol.port.Host;
 
@@ -15,29 +16,28 @@ public final class OperatorDesk {
 
     private final Host host;
     private final Archive archive;
-    private final EvidenceLocker locker;
+    private final EvidenceServer evidence;
     private final Quota pagesOut;
 
     public OperatorDesk(Genesis genesis, Host host, Archive archive, EvidenceLocker locker) {
         this.host = host;
         this.archive = archive;
-        this.locker = locker;
+        evidence = new EvidenceServer(host, locker);
         pagesOut = new Quota(genesis.members().size(), PAGES_OUT_PER_MEMBER, PAGES_OUT_PER_MEMBER, 0);
     }
 
     public void roots(ClientId client, OperatorMessage.RootsRequest request) {
         if (host.network().hasRoom(client) && pagesOut.admits(client.member(), 1)) {
             pagesOut.charge(client.member(), 1);
-            archive.consult(() -> archive.blocks().attestations(request.fromHeight(), ROOTS_PER_PAGE), page -> {
-                pagesOut.charge(client.member(), -1);
-                host.network().send(client, new OperatorMessage.Roots(request.request(), page));
-            });
+            archive.consultFor(
+                    client, reader -> reader.blocks().attestations(request.fromHeight(), ROOTS_PER_PAGE), page -> {
+                        pagesOut.charge(client.member(), -1);
+                        host.network().send(client, new OperatorMessage.Roots(request.request(), page));
+                    });
         }
     }
 
     public void evidence(ClientId client, OperatorMessage.EvidenceRequest request) {
-        if (host.network().hasRoom(client)) {
-            host.network().send(client, locker.answer(request));
-        }
+        evidence.onRequest(client, request);
     }
 }

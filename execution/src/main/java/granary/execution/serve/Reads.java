@@ -3,10 +3,10 @@ package granary.execution.serve;
 import granary.execution.ledger.Accounts;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.SealedHead;
-import granary.execution.limit.Allowance;
 import granary.execution.limit.Quota;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.limit.FairScheduler;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Host;
 import granary.protocol.state.Seal;
@@ -23,7 +23,11 @@ import java.util.function.Function;
 final class Reads {
     private static final int READS_PER_MEMBER = 2048;
     private static final int HELD_ACCOUNTS_PER_MEMBER = 4 * Accounts.PAGE_SIZE;
-    private static final int ACCOUNTS_PER_MEMBER_PER_TICK = 64 * Accounts.PAGE_SIZE;
+
+    /** This is for all members together, and takes about a fifth of the machine's thread. */
+    private static final int ROWS_PER_SECOND = 256 * Accounts.PAGE_SIZE;
+
+    private static final int BURST_ROWS = 4 * Accounts.PAGE_SIZE;
 
     /** By then the reader has asked somebody else. */
     private static final long PATIENCE_MILLIS = 10_000;
@@ -36,7 +40,9 @@ final class Reads {
     private final Vantage vantage;
     private final Quota reads;
     private final Quota heldAccounts;
-    private final Allowance accountsPerTick;
+    private final FairScheduler scheduler;
+
+    /** These wait for the ledger, a seal or room on a link. The scheduler has those that wait only for their turn. */
     private final Deque<Pending> waiting = new ArrayDeque<>();
 
     /** In rising order of height. */
@@ -49,7 +55,7 @@ final class Reads {
         reads = new Quota(members, READS_PER_MEMBER, READS_PER_MEMBER, 0);
         heldAccounts = new Quota(
                 members, HELD_ACCOUNTS_PER_MEMBER, 8L * HELD_ACCOUNTS_PER_MEMBER, 16L * HELD_ACCOUNTS_PER_MEMBER);
-        accountsPerTick = new Allowance(members, ACCOUNTS_PER_MEMBER_PER_TICK);
+        scheduler = new FairScheduler(host.clock(), ROWS_PER_SECOND, BURST_ROWS, 1);
     }
 
     void read(ClientId client, Query query) {
@@ -75,11 +81,6 @@ final class Reads {
         advanceWaiting();
     }
 
-    void tick() {
-        accountsPerTick.refill();
-        advanceWaiting();
-    }
-
     void advanceWaiting() {
         for (int count = waiting.size(); count > 0; count--) {
             advance(waiting.remove());
@@ -87,25 +88,34 @@ final class Reads {
     }
 
     private void advance(Pending pending) {
-        int member = pending.client.member();
         if (host.clock().steadyMillis() > pending.deadlineMillis
                 || !host.network().isConnected(pending.client)) {
-            reads.charge(member, -1);
-            return;
-        }
-        SealedHead sealed = vantage.sealed();
-        if (sealed != null
-                && reachesFloor(sealed.height(), pending)
-                && vantage.canProve(sealed, host.clock().steadyMillis())
-                && takesTurn(pending)) {
-            answer(pending, sealed, pending.query.proveAt(sealed.height(), vantage));
-        } else if (canHold(pending) && takesTurn(pending)) {
-            long height = vantage.ledger().head().height();
-            heldAccounts.charge(member, pending.weight());
-            held.add(new Held(pending, height, pending.query.proveAt(height, vantage)));
+            reads.charge(pending.client.member(), -1);
+        } else if (reachesFloor(vantage.ledger().head().height(), pending)) {
+            scheduler.submit(pending.client, finished -> finished.accept(prove(pending) ? pending.weight : 0));
         } else {
             waiting.add(pending);
         }
+    }
+
+    /** Returns false if the read cannot be proven yet, and so waits again. */
+    private boolean prove(Pending pending) {
+        SealedHead sealed = vantage.sealed();
+        boolean mayAnswer = vantage.isOpen() && host.network().hasRoom(pending.client);
+        if (mayAnswer
+                && sealed != null
+                && reachesFloor(sealed.height(), pending)
+                && vantage.canProve(sealed, host.clock().steadyMillis())) {
+            answer(pending, sealed, pending.query.proveAt(sealed.height(), vantage));
+        } else if (mayAnswer && canHold(pending)) {
+            long height = vantage.ledger().head().height();
+            heldAccounts.charge(pending.client.member(), pending.weight());
+            held.add(new Held(pending, height, pending.query.proveAt(height, vantage)));
+        } else {
+            waiting.add(pending);
+            return false;
+        }
+        return true;
     }
 
     private boolean canHold(Pending pending) {
@@ -117,12 +127,6 @@ final class Reads {
 
     private static boolean reachesFloor(long height, Pending pending) {
         return height >= pending.query.floorHeight();
-    }
-
-    private boolean takesTurn(Pending pending) {
-        return vantage.isOpen()
-                && host.network().hasRoom(pending.client)
-                && accountsPerTick.spend(pending.client.member(), pending.weight());
     }
 
     private void answer(Pending pending, SealedHead sealed, Function<Seal, ClientMessage> proven) {

@@ -5,9 +5,9 @@ import granary.execution.ledger.IdWindow;
 import granary.execution.ledger.RanBlock;
 import granary.execution.ledger.SealedHead;
 import granary.execution.ledger.Trace;
-import granary.execution.limit.Allowance;
 import granary.execution.limit.Quota;
 import granary.protocol.genesis.ClientId;
+import granary.protocol.limit.SharedRate;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
@@ -22,12 +22,15 @@ import java.util.List;
 final class Watches {
     private static final int WATCHES_PER_MEMBER = 32_768;
 
+    /** This is for all members together, and over twice what the ledger can run. A key may have to be proven at once. */
+    private static final int KEYS_PER_SECOND = 8 * WATCHES_PER_MEMBER;
+
     private final Identity identity;
     private final Host host;
     private final Archive archive;
     private final Vantage vantage;
     private final Quota quota;
-    private final Allowance keysPerTick;
+    private final SharedRate rate;
     private final LinkedHashMap<ClientId, Watcher> watchers = new LinkedHashMap<>();
     private final OpenWatches open = new OpenWatches();
 
@@ -41,14 +44,15 @@ final class Watches {
         this.vantage = vantage;
         int members = identity.genesis().members().size();
         quota = new Quota(members, WATCHES_PER_MEMBER, 8L * WATCHES_PER_MEMBER, 16L * WATCHES_PER_MEMBER);
-        keysPerTick = new Allowance(members, 2L * WATCHES_PER_MEMBER);
+        rate = new SharedRate(host.clock(), KEYS_PER_SECOND, WATCHES_PER_MEMBER);
     }
 
     void watch(ClientId client, List<TransactionKey> keys) {
-        if (!quota.admits(client.member(), keys.size()) || !keysPerTick.spend(client.member(), keys.size())) {
+        if (!quota.admits(client.member(), keys.size()) || !rate.allows(client)) {
             host.monitor().blame(client, Fault.OVER_QUOTA);
             return;
         }
+        rate.charge(client, keys.size());
         boolean newcomer = !watchers.containsKey(client);
         Watcher watcher = watchers.computeIfAbsent(client, Watcher::new);
         keys.forEach(key -> file(watcher, key));
@@ -77,7 +81,6 @@ final class Watches {
     }
 
     void tick() {
-        keysPerTick.refill();
         watchers.values().forEach(watcher -> serve(watcher, false));
     }
 
@@ -138,8 +141,10 @@ final class Watches {
         Errand errand = Errand.takeFrom(watcher, vantage, sealed, archive.gap());
         if (!errand.isEmpty()) {
             membersOnErrands.set(member);
-            archive.consult(
-                    () -> errand.run(identity, archive.blocks(), archive.index()), done -> onErrandDone(watcher, done));
+            archive.consultFor(
+                    watcher.client,
+                    reader -> errand.run(identity, reader, archive.index()),
+                    done -> onErrandDone(watcher, done));
         }
     }
 
@@ -147,6 +152,8 @@ final class Watches {
         ClientId client = watcher.client;
         membersOnErrands.clear(client.member());
         if (vantage.isOpen() && watchers.containsKey(client)) {
+            watcher.unsearched.addAll(done.unsearched());
+            done.unproven().forEach(place -> watcher.due.add(place.pack()));
             done.found().forEach(found -> watcher.conclude(found.key(), found.trace()));
             done.answers().forEach(answer -> host.network().send(client, answer));
             // To the back, so that the member's other connections get the next errand.

@@ -5,13 +5,17 @@ import granary.protocol.codec.Writer;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.limit.MeteredDisk;
 import granary.protocol.message.OperatorMessage;
 import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
+import granary.protocol.port.Workers;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.Verified;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The evidence that a node has kept. One item of each kind convicts a node as well as a thousand would, so only the first
@@ -46,12 +50,30 @@ public final class EvidenceLocker {
         }
     }
 
+    /** Reads on the caller's thread, which suits a node that is stopped. A running one has an {@link EvidenceServer}. */
     public OperatorMessage.EvidenceItem answer(OperatorMessage.EvidenceRequest request) {
-        boolean listed = request.index() >= 0 && request.index() < kept.size();
-        byte[] stored = listed ? disk.get(itemKey(kept.get(request.index()))) : null;
+        return read(disk, request.request(), keyAt(request.index()));
+    }
+
+    /** Calls back with the answer, and the bytes that were read for it. */
+    void answerInBackground(
+            OperatorMessage.EvidenceRequest request,
+            Workers workers,
+            ObjLongConsumer<OperatorMessage.EvidenceItem> done) {
+        byte[] key = keyAt(request.index());
+        var metered = new MeteredDisk(disk);
+        workers.runInBackground(
+                () -> read(metered, request.request(), key), item -> done.accept(item, metered.costBytes()));
+    }
+
+    private byte @Nullable [] keyAt(int index) {
+        return index >= 0 && index < kept.size() ? itemKey(kept.get(index)) : null;
+    }
+
+    private static OperatorMessage.EvidenceItem read(Disk from, long request, byte @Nullable [] key) {
+        byte[] stored = key == null ? null : from.get(key);
         return new OperatorMessage.EvidenceItem(
-                request.request(),
-                stored == null ? null : UnreadableDataException.decodeStored(stored, Evidence::read));
+                request, stored == null ? null : UnreadableDataException.decodeStored(stored, Evidence::read));
     }
 
     private static Bytes label(NodeId accused, Class<? extends Evidence> kind) {

@@ -7,11 +7,11 @@ import java.util.function.LongConsumer;
 final class Allowance {
     static final int MAX_CONNECTIONS = 64;
     private static final long MAX_BYTES = 4L * Network.MAX_MESSAGE_BYTES;
-    private static final long TURN_NANOS = 1_000_000;
 
     private final LongConsumer grew;
     private int connections;
     private long heldBytes;
+    private long usedNanos;
 
     Allowance(LongConsumer grew) {
         this.grew = grew;
@@ -51,8 +51,16 @@ final class Allowance {
         return heldBytes < MAX_BYTES / 2;
     }
 
-    /** How long one connection may keep the thread. More connections buy no more time. */
-    long turnNanos() {
-        return TURN_NANOS / Math.max(1, connections);
+    /** The time on the thread by which {@link Turns} ranks this owner. */
+    long usedNanos() {
+        return usedNanos;
+    }
+
+    void used(long nanos) {
+        usedNanos += nanos;
+    }
+
+    void raiseUsedTo(long nanos) {
+        usedNanos = Math.max(usedNanos, nanos);
     }
 }

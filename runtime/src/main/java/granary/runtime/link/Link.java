@@ -9,7 +9,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
 
 /**
  * One connection to a proven peer. When the peer has had its turn on the thread, the rest of what it sent waits while the
@@ -23,7 +22,6 @@ final class Link extends ChannelInboundHandlerAdapter {
     private final FrameReader reader;
     private final Outbox outbox;
     private final Queue<ByteBuf> unread = new ArrayDeque<>();
-    private boolean waitingForTurn;
     private boolean closed;
 
     Link(Links links, Peer peer, Channel channel, Allowance allowance, int maxFrameBytes) {
@@ -80,8 +78,8 @@ final class Link extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (!waitingForTurn) {
-            takeTurn();
+        if (hasUnread()) {
+            links.turnsOf(peer).offer(this);
         }
     }
 
@@ -102,27 +100,25 @@ final class Link extends ChannelInboundHandlerAdapter {
         close();
     }
 
-    private void takeTurn() {
-        long endNanos = System.nanoTime() + allowance.turnNanos();
-        while (!unread.isEmpty()) {
-            deliverNext();
-            if (System.nanoTime() - endNanos > 0) {
-                break;
-            }
-        }
-        waitingForTurn = !unread.isEmpty();
-        channel.config().setAutoRead(!waitingForTurn);
-        if (waitingForTurn) {
-            // Unlike a plain task, a scheduled one waits until the loop has looked at the other sockets.
-            var _ = channel.eventLoop().schedule(this::takeNextTurn, 0, TimeUnit.NANOSECONDS);
-        }
+    boolean hasUnread() {
+        return !unread.isEmpty();
     }
 
-    /** Outside the pipeline, an exception would vanish and leave the link open but never read. */
-    private void takeNextTurn() {
+    void setReading(boolean reading) {
+        channel.config().setAutoRead(reading);
+    }
+
+    /** Goes on until nothing is unread or the time has come. The last message may take it beyond that time. */
+    void deliverUntil(long endNanos) {
         try {
-            takeTurn();
-        } catch (RuntimeException e) {
+            while (hasUnread()) {
+                deliverNext();
+                if (System.nanoTime() - endNanos >= 0) {
+                    break;
+                }
+            }
+        } catch (RuntimeException | Error e) {
+            // Outside the pipeline, an exception would vanish and leave every link that waits for a turn unread.
             channel.pipeline().fireExceptionCaught(e);
         }
     }

@@ -47,6 +47,8 @@ public final class Links implements Network {
     private final Map<Integer, Allowance> memberAllowances = new HashMap<>();
     private final Set<Outbox> unflushed = new LinkedHashSet<>();
     private final Crowding crowding;
+    private final Turns memberTurns;
+    private final Turns nodeTurns;
     private Admission admission = Admission.ANYBODY_ELSE;
     private @Nullable Doorway doorway;
     private long clientConnections;
@@ -68,6 +70,8 @@ public final class Links implements Network {
         this.listener = listener;
         tls = new Tls(genesis, signer, handshakes);
         crowding = new Crowding(() -> loop.execute(this::makeRoom));
+        memberTurns = new Turns(loop);
+        nodeTurns = new Turns(loop);
     }
 
     /** At the node's address in genesis. */
@@ -166,6 +170,10 @@ public final class Links implements Network {
 
     ConnectionHook hook() {
         return hook;
+    }
+
+    Turns turnsOf(Peer peer) {
+        return peer instanceof NodeId ? nodeTurns : memberTurns;
     }
 
     boolean isClosed() {

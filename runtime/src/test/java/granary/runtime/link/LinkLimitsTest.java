@@ -4,6 +4,7 @@ import static granary.runtime.Loopback.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.codec.Writer;
+import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
@@ -18,6 +19,8 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -135,6 +138,56 @@ class LinkLimitsTest extends LinksFixture {
             assertThat(heardBeforeQuiet.get()).isLessThan(flood);
             await(() -> floodHeard.get() == flood);
         }
+    }
+
+    @Test
+    void manyConnectionsOfAMemberGetOneTurnBetweenTheMachinesOwnEvents() throws Exception {
+        var keys = Collections.nCopies(24, Loopback.member(0));
+
+        assertThat(mostCostlyMessagesBetweenEvents(keys)).isLessThanOrEqualTo(3);
+    }
+
+    /** Each message takes a whole turn, and the machine always has an event of its own due, as one that runs blocks has. */
+    private int mostCostlyMessagesBetweenEvents(List<Signer> keys) throws Exception {
+        int messagesEach = 10;
+        Probe store = net.start(STORE).nextLife();
+        var heard = new AtomicInteger();
+        var sinceEvent = new AtomicInteger();
+        var most = new AtomicInteger();
+        store.onReceive = _ -> {
+            LockSupport.parkNanos(5_000_000);
+            most.accumulateAndGet(sinceEvent.incrementAndGet(), Math::max);
+            heard.incrementAndGet();
+        };
+        var flooders = new ArrayList<SSLSocket>();
+        for (Signer key : keys) {
+            flooders.add(bareLink(key));
+            store.nextConnected();
+        }
+        store.ask(() -> {
+            store.host.clock().every(0, () -> sinceEvent.set(0));
+            return store;
+        });
+        var burst = new Writer();
+        IntStream.range(0, messagesEach).forEach(_ -> burst.sized(Wire.encode(new Progress(1))));
+        for (SSLSocket flooder : flooders) {
+            flooder.getOutputStream().write(burst.toArray());
+        }
+        await(() -> heard.get() == messagesEach * keys.size());
+        for (SSLSocket flooder : flooders) {
+            flooder.close();
+        }
+        return most.get();
+    }
+
+    @Test
+    void manyNodesGetOneTurnBetweenTheMachinesOwnEvents() throws Exception {
+        List<Signer> keys = net.genesis.nodes().stream()
+                .filter(node -> !node.equals(STORE))
+                .map(Loopback::key)
+                .toList();
+
+        assertThat(mostCostlyMessagesBetweenEvents(keys)).isLessThanOrEqualTo(3);
     }
 
     private static byte[] frame(byte[] content) {

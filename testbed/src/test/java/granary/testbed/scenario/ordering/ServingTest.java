@@ -24,7 +24,9 @@ import granary.testbed.sim.Size;
 import granary.testbed.sim.World;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ServingTest {
@@ -71,6 +73,57 @@ class ServingTest {
         assertThat(cluster.waitsOver(1000).getLast()).isLessThan(200);
 
         assertThat(greedy.received(Blocks.class)).hasSizeBetween(5, 22);
+    }
+
+    @Test
+    void membersWithManyConnectionsDoNotKeepAnotherMemberFromFollowingTheChain() {
+        var cluster = new Cluster(new World(1, new Size(4, 60, 4)));
+        cluster.startLoad();
+        cluster.world.runFor(12_000);
+        NodeId victim = cluster.orderer(0).id();
+        List<Puppet> greedy = IntStream.range(0, 64)
+                .mapToObj(_ -> cluster.world.puppetClient(2))
+                .toList();
+        Puppet modest = cluster.world.puppetClient(3);
+        cluster.world.runFor(100);
+        askWithoutEnd(greedy, victim);
+        cluster.world.runFor(500);
+
+        modest.send(victim, new BlocksRequest(1));
+        long askedMillis = cluster.world.elapsedMillis();
+        cluster.world.runUntil(() -> !modest.received(Blocks.class).isEmpty(), 60_000);
+
+        assertThat(cluster.world.elapsedMillis() - askedMillis).isLessThan(50);
+    }
+
+    /** Every answer is encoded on the thread that votes. */
+    @Test
+    void aThirdOfStorageAskingForTheChainWithoutEndSharesOneRate() {
+        var cluster = new Cluster(new World(1, new Size(4, 60, 4)));
+        cluster.startLoad();
+        cluster.world.runFor(12_000);
+        List<Puppet> liars = IntStream.range(40, 60)
+                .mapToObj(index -> cluster.world.puppet(NodeId.storage(index)))
+                .toList();
+        cluster.world.runFor(100);
+        askWithoutEnd(liars, cluster.orderer(0).id());
+        cluster.world.runFor(1000);
+        liars.forEach(Puppet::forgetReceived);
+
+        cluster.world.runFor(1000);
+
+        assertThat(liars.stream()
+                        .mapToInt(liar -> liar.received(Blocks.class).size())
+                        .sum())
+                .as("segments of a megabyte")
+                .isBetween(20, 80);
+    }
+
+    private static void askWithoutEnd(List<Puppet> peers, NodeId orderer) {
+        for (Puppet peer : peers) {
+            peer.on(Blocks.class, (_, _) -> peer.send(orderer, new BlocksRequest(1)));
+            peer.send(orderer, new BlocksRequest(1));
+        }
     }
 
     @Test
