@@ -4,7 +4,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 
 | | |
 |---|---|
-| The whole | [three layers](three-layers.md), [machines and ports](ports.md), [the runtime](runtime.md), [receipts](receipts.md) |
+| The whole | [three layers](three-layers.md), [machines and ports](ports.md), [the runtime](runtime.md), [receipts](receipts.md), [metering](metering.md) |
 | Arithmetic | [the signature rule](signature-rule.md), [batch verification](batch-verification.md), [lists or BLS](certificate-signatures.md), [the erasure code](erasure-code.md) |
 | Storage | [the batch budget](batch-budget.md), [batch size](batch-size.md), [healing](healing.md) |
 | Ordering | [Simplex](simplex.md), [collecting votes](vote-collection.md), [leader timers](leader-timers.md), [the fence](fence.md) |
@@ -22,4 +22,4 @@ Each with its symptom, its cause, its fix, and what found it.
 |---|---|
 | By place | [storage](bugs/storage.md), [ordering](bugs/ordering.md), [execution](bugs/execution.md), [the runtime](bugs/runtime.md), [the client](bugs/client.md), [the gateway](bugs/gateway.md), [the console](bugs/console.md), [the verifiers](bugs/verifiers.md) |
 | Found by running | [fuzzing](bugs/decoders.md), [the liars](bugs/liars.md), [the fault campaign](bugs/campaign.md), [separate machines](bugs/separate-machines.md) |
-| Found by reading | [an attacker's review](bugs/attack-review.md), [a second](bugs/second-review.md), [a third](bugs/third-review.md) |
+| Found by reading | [an attacker's review](bugs/attack-review.md), [a second](bugs/second-review.md), [a third](bugs/third-review.md), [unmetered work](metering.md#what-was-found) |

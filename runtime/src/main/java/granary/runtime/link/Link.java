@@ -19,16 +19,18 @@ final class Link extends ChannelInboundHandlerAdapter {
     private final Peer peer;
     private final Channel channel;
     private final Allowance allowance;
+    private final Turns turns;
     private final FrameReader reader;
     private final Outbox outbox;
     private final Queue<ByteBuf> unread = new ArrayDeque<>();
     private boolean closed;
 
-    Link(Links links, Peer peer, Channel channel, Allowance allowance, int maxFrameBytes) {
+    Link(Links links, Peer peer, Channel channel, Allowance allowance, Turns turns, int maxFrameBytes) {
         this.links = links;
         this.peer = peer;
         this.channel = channel;
         this.allowance = allowance;
+        this.turns = turns;
         reader = new FrameReader(maxFrameBytes, allowance);
         outbox = new Outbox(channel, allowance);
         allowance.connected();
@@ -79,7 +81,7 @@ final class Link extends ChannelInboundHandlerAdapter {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         if (hasUnread()) {
-            links.turnsOf(peer).offer(this);
+            turns.offer(this);
         }
     }
 

@@ -48,7 +48,6 @@ public final class Links implements Network {
     private final Set<Outbox> unflushed = new LinkedHashSet<>();
     private final Crowding crowding;
     private final Turns memberTurns;
-    private final Turns nodeTurns;
     private Admission admission = Admission.ANYBODY_ELSE;
     private @Nullable Doorway doorway;
     private long clientConnections;
@@ -71,7 +70,6 @@ public final class Links implements Network {
         tls = new Tls(genesis, signer, handshakes);
         crowding = new Crowding(() -> loop.execute(this::makeRoom));
         memberTurns = new Turns(loop);
-        nodeTurns = new Turns(loop);
     }
 
     /** At the node's address in genesis. */
@@ -172,10 +170,6 @@ public final class Links implements Network {
         return hook;
     }
 
-    Turns turnsOf(Peer peer) {
-        return peer instanceof NodeId ? nodeTurns : memberTurns;
-    }
-
     boolean isClosed() {
         return closed;
     }
@@ -239,7 +233,9 @@ public final class Links implements Network {
     }
 
     private void add(Peer peer, Channel channel, Allowance allowance) {
-        var link = new Link(this, peer, channel, allowance, admission.maxFrameBytes(peer));
+        // All members share one turn. Each node has its own, since the ledger's work comes over the nodes' links.
+        Turns turns = peer instanceof NodeId ? new Turns(loop) : memberTurns;
+        var link = new Link(this, peer, channel, allowance, turns, admission.maxFrameBytes(peer));
         channel.pipeline().replace(Handshake.class, "link", link);
         links.put(peer, link);
         monitor.gauge("links", links.size());

@@ -8,9 +8,9 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Shares the thread among one kind of peer. All of them together keep it for one turn, and then the machine's own events
- * and the other kind have theirs, so more peers and more connections buy no more time. Of the links that wait, the one
- * whose owner has used the least time goes first. While nothing else is due, one turn follows another.
+ * Shares the thread among a group of links. All of them together keep it for about one turn, and then the machine's own
+ * events and the other groups have theirs, so more connections buy no more time. Of the links that wait, the one whose
+ * owner has used the least time goes first. While nothing else is due, one turn follows another.
  */
 final class Turns {
     private static final long TURN_NANOS = 1_000_000;
@@ -41,7 +41,7 @@ final class Turns {
     private void serve(Link link) {
         floorNanos = Math.max(floorNanos, link.allowance().usedNanos());
         long startNanos = System.nanoTime();
-        link.deliverUntil(startNanos + leftNanos);
+        link.deliverUntil(startNanos + TURN_NANOS);
         long tookNanos = System.nanoTime() - startNanos;
         link.allowance().used(tookNanos);
         leftNanos -= tookNanos;

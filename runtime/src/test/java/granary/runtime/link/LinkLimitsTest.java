@@ -4,7 +4,6 @@ import static granary.runtime.Loopback.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.codec.Writer;
-import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
@@ -19,8 +18,6 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -140,15 +137,10 @@ class LinkLimitsTest extends LinksFixture {
         }
     }
 
-    @Test
-    void manyConnectionsOfAMemberGetOneTurnBetweenTheMachinesOwnEvents() throws Exception {
-        var keys = Collections.nCopies(24, Loopback.member(0));
-
-        assertThat(mostCostlyMessagesBetweenEvents(keys)).isLessThanOrEqualTo(3);
-    }
-
     /** Each message takes a whole turn, and the machine always has an event of its own due, as one that runs blocks has. */
-    private int mostCostlyMessagesBetweenEvents(List<Signer> keys) throws Exception {
+    @Test
+    void allMembersWithAllTheirConnectionsGetOneTurnBetweenTheMachinesOwnEvents() throws Exception {
+        int connections = 24;
         int messagesEach = 10;
         Probe store = net.start(STORE).nextLife();
         var heard = new AtomicInteger();
@@ -160,8 +152,8 @@ class LinkLimitsTest extends LinksFixture {
             heard.incrementAndGet();
         };
         var flooders = new ArrayList<SSLSocket>();
-        for (Signer key : keys) {
-            flooders.add(bareLink(key));
+        for (int i = 0; i < connections; i++) {
+            flooders.add(bareLink(Loopback.member(i % 2)));
             store.nextConnected();
         }
         store.ask(() -> {
@@ -173,21 +165,12 @@ class LinkLimitsTest extends LinksFixture {
         for (SSLSocket flooder : flooders) {
             flooder.getOutputStream().write(burst.toArray());
         }
-        await(() -> heard.get() == messagesEach * keys.size());
+        await(() -> heard.get() == messagesEach * connections);
         for (SSLSocket flooder : flooders) {
             flooder.close();
         }
-        return most.get();
-    }
 
-    @Test
-    void manyNodesGetOneTurnBetweenTheMachinesOwnEvents() throws Exception {
-        List<Signer> keys = net.genesis.nodes().stream()
-                .filter(node -> !node.equals(STORE))
-                .map(Loopback::key)
-                .toList();
-
-        assertThat(mostCostlyMessagesBetweenEvents(keys)).isLessThanOrEqualTo(3);
+        assertThat(most.get()).isLessThanOrEqualTo(3);
     }
 
     private static byte[] frame(byte[] content) {
