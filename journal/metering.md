@@ -52,6 +52,10 @@ from 102 to 441 ms in one run, and from 71 to 111 ms in another. The nodes' link
 their weight against everything else. So each node keeps a turn of its own, and [a flood from faulty nodes](../SECURITY.md#what-a-message-can-cost)
 still slows its receiver.
 
+With that undone, the same comparison was run twice more at 8,000 transfers a second, with a load average over 200 on 32 cores.
+Dispersal took 31 and 42 ms, against 28 and 45 before the change. The median wait for a transfer was 608 and 893 ms, against 541
+and 876. The median read was slower: 45 and 147 ms, against 33 and 83. On so busy a machine these show only that nothing collapsed.
+
 ## Not measured
 
 The rates were chosen from the costs in earlier journals and from what honest load needs. None has been run at full size, or with
