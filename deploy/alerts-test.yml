@@ -390,3 +390,117 @@ tests:
               summary: "The index of a has a hole that no other keeper is filling."
               runbook: docs/operations.md#index-hole-unfilled
       - {alertname: GranaryIndexHoleUnfilled, eval_time: 39m}
+
+  - name: a gateway stops and comes back
+    interval: 1m
+    input_series:
+      - {series: 'up{job="gateway", instance="a"}', values: 1x9 0x9 1x9}
+    alert_rule_test:
+      - {alertname: GranaryGatewayDown, eval_time: 10m}
+      - alertname: GranaryGatewayDown
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: page, job: gateway, instance: a}
+            exp_annotations:
+              summary: "The gateway a does not answer, or refuses the token of Prometheus."
+              runbook: docs/operations.md#gateway-down
+      - {alertname: GranaryGatewayDown, eval_time: 20m}
+
+  - name: a gateway loses the ledger and finds it again
+    interval: 1m
+    input_series:
+      - {series: 'granary_gateway_ready{job="gateway", instance="a"}', values: 0 1x8 0x9 1x9}
+    alert_rule_test:
+      - {alertname: GranaryGatewayNotReady, eval_time: 11m}
+      - alertname: GranaryGatewayNotReady
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: page, job: gateway, instance: a}
+            exp_annotations:
+              summary: "The gateway a cannot prove a fresh answer."
+              runbook: docs/operations.md#gateway-not-ready
+      - {alertname: GranaryGatewayNotReady, eval_time: 20m}
+
+  - name: one gateway leaves 6% of its payments unknown for a while, and another 4%
+    interval: 1m
+    input_series:
+      - {series: 'granary_gateway_requests_total{job="gateway", instance="a", caller="erp", lane="signing", status="200", result="ok"}', values: 0+94x40}
+      - {series: 'granary_gateway_requests_total{job="gateway", instance="a", caller="erp", lane="signing", status="202", result="unknown"}', values: 0+6x20 120x19}
+      - {series: 'granary_gateway_requests_total{job="gateway", instance="b", caller="erp", lane="signing", status="200", result="ok"}', values: 0+96x40}
+      - {series: 'granary_gateway_requests_total{job="gateway", instance="b", caller="erp", lane="signing", status="202", result="unknown"}', values: 0+4x40}
+    alert_rule_test:
+      - {alertname: GranaryGatewayFailing, eval_time: 5m}
+      - alertname: GranaryGatewayFailing
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations:
+              summary: "Over 5% of the payments through a get no final answer."
+              runbook: docs/operations.md#gateway-failing
+      - {alertname: GranaryGatewayFailing, eval_time: 30m}
+
+  - name: one gateway takes long over 2% of its payments for a while, and another over 0.5%
+    interval: 1m
+    input_series:
+      - {series: 'granary_gateway_request_seconds_bucket{job="gateway", instance="a", lane="signing", le="2.5"}', values: 0+196x20 4120+200x19}
+      - {series: 'granary_gateway_request_seconds_bucket{job="gateway", instance="a", lane="signing", le="5"}', values: 0+200x40}
+      - {series: 'granary_gateway_request_seconds_bucket{job="gateway", instance="a", lane="signing", le="+Inf"}', values: 0+200x40}
+      - {series: 'granary_gateway_request_seconds_bucket{job="gateway", instance="b", lane="signing", le="2.5"}', values: 0+199x40}
+      - {series: 'granary_gateway_request_seconds_bucket{job="gateway", instance="b", lane="signing", le="5"}', values: 0+200x40}
+      - {series: 'granary_gateway_request_seconds_bucket{job="gateway", instance="b", lane="signing", le="+Inf"}', values: 0+200x40}
+    alert_rule_test:
+      - {alertname: GranaryGatewaySlow, eval_time: 10m}
+      - alertname: GranaryGatewaySlow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations:
+              summary: "The slowest 1% of the payments through a take over 2.5 s."
+              runbook: docs/operations.md#gateway-slow
+      - {alertname: GranaryGatewaySlow, eval_time: 30m}
+
+  - name: a caller is turned away seven times a minute at one gateway, and five at another
+    interval: 1m
+    input_series:
+      - {series: 'granary_gateway_requests_total{job="gateway", instance="a", caller="erp", lane="signing", status="403", result="not-granted"}', values: 0+7x20 140x19}
+      - {series: 'granary_gateway_requests_total{job="gateway", instance="b", caller="erp", lane="signing", status="403", result="not-granted"}', values: 0+5x40}
+    alert_rule_test:
+      - {alertname: GranaryGatewayTurnsCallerAway, eval_time: 10m}
+      - alertname: GranaryGatewayTurnsCallerAway
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a, caller: erp, result: not-granted}
+            exp_annotations:
+              summary: "a keeps answering erp with not-granted."
+              runbook: docs/operations.md#gateway-turns-a-caller-away
+      - {alertname: GranaryGatewayTurnsCallerAway, eval_time: 30m}
+
+  - name: a gateway's disk refuses one line of its log
+    interval: 1m
+    input_series:
+      - {series: 'granary_gateway_access_log_failures_total{job="gateway", instance="a"}', values: 0x9 1x19}
+    alert_rule_test:
+      - {alertname: GranaryGatewayLogFailing, eval_time: 9m}
+      - alertname: GranaryGatewayLogFailing
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: page, job: gateway, instance: a}
+            exp_annotations:
+              summary: "The gateway a cannot write its access log."
+              runbook: docs/operations.md#gateway-log-failing
+      - {alertname: GranaryGatewayLogFailing, eval_time: 20m}
+
+  - name: a certificate comes within 14 days of its end, and is renewed
+    interval: 1m
+    input_series:
+      - {series: 'granary_gateway_certificate_expiry_seconds{job="gateway", instance="a"}', values: 1210200x19 9000000x9}
+    alert_rule_test:
+      - {alertname: GranaryGatewayCertificateExpiring, eval_time: 10m}
+      - alertname: GranaryGatewayCertificateExpiring
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: gateway, instance: a}
+            exp_annotations:
+              summary: "The TLS certificate of a ends within 14 days."
+              runbook: docs/operations.md#gateway-certificate-expiring
+      - {alertname: GranaryGatewayCertificateExpiring, eval_time: 20m}

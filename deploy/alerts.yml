@@ -162,3 +162,61 @@ groups:
         annotations:
           summary: "The index of {{ $labels.instance }} has a hole that no other keeper is filling."
           runbook: docs/operations.md#index-hole-unfilled
+
+  - name: gateway
+    rules:
+      - alert: GranaryGatewayDown
+        expr: up{job="gateway"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} does not answer, or refuses the token of Prometheus."
+          runbook: docs/operations.md#gateway-down
+
+      - alert: GranaryGatewayNotReady
+        expr: granary_gateway_ready == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} cannot prove a fresh answer."
+          runbook: docs/operations.md#gateway-not-ready
+
+      - alert: GranaryGatewayFailing
+        expr: >-
+          sum by (instance) (rate(granary_gateway_requests_total{status=~"5..|202", lane=~"signing.*|bulk|carrying"}[5m]))
+          > 0.05 * sum by (instance) (rate(granary_gateway_requests_total{status!~"40.|429", lane=~"signing.*|bulk|carrying"}[5m]))
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Over 5% of the payments through {{ $labels.instance }} get no final answer."
+          runbook: docs/operations.md#gateway-failing
+
+      - alert: GranaryGatewaySlow
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(granary_gateway_request_seconds_bucket{lane="signing"}[5m]))) > 2.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The slowest 1% of the payments through {{ $labels.instance }} take over 2.5 s."
+          runbook: docs/operations.md#gateway-slow
+
+      - alert: GranaryGatewayTurnsCallerAway
+        expr: sum by (instance, caller, result) (rate(granary_gateway_requests_total{result=~"busy|no-token|not-granted"}[5m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps answering {{ $labels.caller }} with {{ $labels.result }}."
+          runbook: docs/operations.md#gateway-turns-a-caller-away
+
+      - alert: GranaryGatewayLogFailing
+        expr: increase(granary_gateway_access_log_failures_total[5m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} cannot write its access log."
+          runbook: docs/operations.md#gateway-log-failing
+
+      - alert: GranaryGatewayCertificateExpiring
+        expr: granary_gateway_certificate_expiry_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The TLS certificate of {{ $labels.instance }} ends within 14 days."
+          runbook: docs/operations.md#gateway-certificate-expiring

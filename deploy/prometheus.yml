@@ -13,3 +13,11 @@ scrape_configs:
     file_sd_configs:
       # Made by: granary status --targets >targets.json
       - files: [targets.json]
+
+  # Your gateways, if you run any. See "Watching it" in docs/gateway.md.
+  - job_name: gateway
+    # scheme: https
+    # authorization: {credentials_file: gateway.token}
+    file_sd_configs:
+      # Such as: [{"targets": ["ledger.example.org:7400"]}]
+      - files: [gateways.json]

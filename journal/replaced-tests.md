@@ -199,3 +199,11 @@ that page then loaded with no failure to retry. This cause was found by reading,
 
 The test now also waits for the blocks page's own "This could not be shown" while the gateway is cut off. Every earlier step and
 limit stays. Nobody but its author has read this change yet.
+
+## A flood of connections
+
+`GatewayAccessTest.aFloodOfConnectionsCostsOnlyTheFloodersOwn` failed in its first version, which was never committed. With room for 8 connections, it
+demanded that a new connection from the flooder's own address be served while 100 others were still being accepted. No gateway can tell that one from the
+flood before it has read its request. The test now sends it once the flood has been accepted. It also demands, as it did not before, that a silent connection from another
+address outlives the flood, and that exactly six of the flooder's remain. A newcomer during a live flood is checked at the real limit of 4,096, by `scripts/gateway-crowd`.
+**Nobody else has checked this yet.**

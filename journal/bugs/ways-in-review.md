@@ -33,7 +33,7 @@ Each test failed before its fix.
 - **4,096 idle connections kept every caller out of the gateway,** token or not (tried: three payments got no answer in 4 s).
   Since this review, those idle for a second are closed at the limit (`GatewayTest.idleConnectionsMakeWay…`). Tried once with 4,110 silent
   connections, on a busy machine: a caller was answered in 1.7 s. What is left: a program
-  on the machine that keeps reconnecting, or keeps its connections busy, can still crowd others out.
+  on the machine that keeps reconnecting, or keeps its connections busy, could still crowd others out. [That was closed later](../gateway-access.md#sharing).
 - An offline signer cannot know whether a "renewed" draft's predecessor ran.
 - A drafter can still name an account that is under the victim's key alone, but that the drafter's member can freeze. The
   sentences say whose it is.

@@ -26,8 +26,10 @@ const MAX_SEAL_AGE_MILLIS = 30_000;
 
 export interface ClientOptions {
   readonly genesis: Genesis;
-  /** Such as `http://127.0.0.1:8080`. It is not trusted, and needs no token: the client signs for itself. */
+  /** Such as `http://127.0.0.1:8080`. It is not trusted: the client signs for itself, and checks every answer. */
   readonly gateway: string | URL;
+  /** From the gateway's operator, unless it has opened reading. To submit, it must have been made with `--may send`. */
+  readonly token?: string;
   /** Keeps the floor across restarts. Without one it lasts as long as the client. */
   readonly floor?: FloorStore;
   readonly fetch?: typeof fetch;
@@ -58,7 +60,7 @@ export class GranaryClient {
     const send = options.fetch ?? fetch;
     this.genesis = options.genesis;
     // A browser's fetch refuses to be called as a method of anything else.
-    this.#link = new Link(options.gateway, (url, init) => send(url, init));
+    this.#link = new Link(options.gateway, (url, init) => send(url, init), options.token);
     this.#floor = new Floor(options.floor);
     this.#now = options.now ?? Date.now;
   }

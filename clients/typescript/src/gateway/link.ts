@@ -28,11 +28,14 @@ export interface Question<T> {
 /** HTTP to one gateway. Nothing but a proof can end a question with an answer. */
 export class Link {
   readonly #base: string;
+  readonly #authorization: Record<string, string>;
 
   constructor(
     gateway: string | URL,
     private readonly send: typeof fetch,
+    token?: string,
   ) {
+    this.#authorization = token === undefined ? {} : { Authorization: `Bearer ${token.trim()}` };
     this.#base = new URL(gateway).href.replace(/\/$/, '');
   }
 
@@ -65,9 +68,13 @@ export class Link {
   }
 
   async #exchange({ path, body, maxBytes = MAX_REPLY_BYTES }: Question<unknown>, signal: AbortSignal) {
-    const post = body === undefined ? {} : { method: 'POST', body, headers: { 'Content-Type': 'application/json' } };
+    const headers = this.#authorization;
+    const request =
+      body === undefined
+        ? { headers }
+        : { method: 'POST', body, headers: { ...headers, 'Content-Type': 'application/json' } };
     try {
-      const response = await this.send(this.#base + path, { ...post, signal, cache: 'no-store', redirect: 'error' });
+      const response = await this.send(this.#base + path, { ...request, signal, cache: 'no-store', redirect: 'error' });
       return { status: response.status, reply: fieldsOf(await boundedText(response, maxBytes)) };
     } catch (error) {
       const { message, cause } = error as Error;

@@ -52,8 +52,12 @@ final class GatewayCaller implements AutoCloseable {
     }
 
     GatewayCaller(String url, Path tokenFile) {
+        this(url, HexFormat.of().formatHex(KeyFile.read(tokenFile)));
+    }
+
+    GatewayCaller(String url, String token) {
         this.url = url;
-        token = HexFormat.of().formatHex(KeyFile.read(tokenFile));
+        this.token = token;
         description =
                 JSON.readTree(http.sendAsync(request("/openapi.json").build(), HttpResponse.BodyHandlers.ofString())
                         .join()
@@ -62,6 +66,11 @@ final class GatewayCaller implements AutoCloseable {
 
     Reply get(String path) {
         return send(request(path), "").join();
+    }
+
+    Reply getWithToken(String path) {
+        return send(request(path).header("Authorization", "Bearer " + token), "")
+                .join();
     }
 
     /** With no token. In a body, single quotes stand for double ones. */

@@ -148,7 +148,7 @@ abstract class GatewayFixture {
                 Path.of(status.get("gateway_token_file").stringValue()));
     }
 
-    private static JsonNode granary(Path dir, String... words) {
+    static JsonNode granary(Path dir, String... words) {
         var out = new StringWriter();
         String[] all = Stream.concat(Stream.of(words), Stream.of("--json", "--dir", dir.toString()))
                 .toArray(String[]::new);

@@ -48,6 +48,7 @@ class GatewayIT extends GatewayFixture {
                         .toString())
                 .isEqualTo(network.genesis().network().toString())
                 .isEqualTo(gateway.get("/health").ok().get("network").stringValue());
+        gateway.get("/ready").ok();
         assertThat(gateway.get("/v1/errors").ok().get("errors")).isNotEmpty();
     }
 
@@ -344,7 +345,7 @@ class GatewayIT extends GatewayFixture {
                 network.genesis(), network.genesisFile(), 1, network.keys().memberClient(1), network.wallet());
         try (Gateway ahead = Gateway.start(config, credentials);
                 var caller = new GatewayCaller("http://127.0.0.1:" + ahead.port(), config.tokenFile())) {
-            caller.get("/v1/accounts/1?wait=6").problem("unanswered");
+            caller.getWithToken("/v1/accounts/1?wait=6").problem("unanswered");
         }
     }
 

@@ -32,10 +32,11 @@ final class Prometheus implements AutoCloseable {
     private final Path log;
     private final Process process;
 
-    Prometheus(Path dir, String targets) throws IOException {
+    Prometheus(Path dir, String targets, URI gateway) throws IOException {
         requireInstalled();
         Files.copy(DEPLOY.resolve("alerts.yml"), dir.resolve("alerts.yml"));
         Files.writeString(dir.resolve("targets.json"), targets);
+        Files.writeString(dir.resolve("gateways.json"), "[{\"targets\": [\"%s\"]}]".formatted(gateway.getAuthority()));
         Files.writeString(
                 dir.resolve("prometheus.yml"),
                 Files.readString(DEPLOY.resolve("prometheus.yml")).replace("15s", "3s") + LONE_JOB);

@@ -93,8 +93,10 @@ class WatchingIT {
     @Order(3)
     void theDashboardHasDataAndAlertsFireAndClearForTheWholeNetworkAndForOneNodeAlone(@TempDir Path dir)
             throws IOException {
-        try (var prometheus =
-                new Prometheus(dir, granary.offline("status --targets").out())) {
+        try (var prometheus = new Prometheus(
+                dir,
+                granary.offline("status --targets").out(),
+                new LocalGateway(granary.dir()).url().orElseThrow())) {
             eventually(() -> {
                 granary.run("transfer --from 1 --to 2 --amount 5").done();
                 for (String query : dashboardQueries()) {

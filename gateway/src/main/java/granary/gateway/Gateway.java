@@ -2,21 +2,26 @@ package granary.gateway;
 
 import granary.client.GranaryClient;
 import granary.client.journal.Journal;
+import granary.gateway.access.AccessLog;
 import granary.gateway.api.AboutRoutes;
 import granary.gateway.api.DraftRoutes;
 import granary.gateway.api.HistoryRoutes;
 import granary.gateway.api.PayingRoutes;
+import granary.gateway.api.Readiness;
 import granary.gateway.api.Reads;
 import granary.gateway.api.Scales;
 import granary.gateway.api.Services;
 import granary.gateway.api.StateRoutes;
 import granary.gateway.api.TransactionRoutes;
 import granary.gateway.console.ConsoleRoutes;
+import granary.gateway.http.BrowserRules;
+import granary.gateway.http.ConnectionTable;
 import granary.gateway.http.Door;
 import granary.gateway.http.Failures;
 import granary.gateway.http.Routes;
 import granary.member.node.Address;
 import granary.protocol.crypto.Ed25519;
+import granary.protocol.genesis.Genesis;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.SetupException;
@@ -26,24 +31,28 @@ import io.javalin.config.JavalinConfig;
 import io.javalin.http.staticfiles.Location;
 import io.javalin.util.JavalinException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
-import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.Server;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.eclipse.jetty.server.ServerConnector;
 
 /** A running gateway. It needs no orderly end: a kill at any moment loses nothing that it has told anybody. */
 public final class Gateway implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
     private static final int MAX_CONNECTIONS = 4096;
-    private static final long IDLE_WHEN_FULL_MILLIS = 1000;
     private static final String CONSOLE = "/granary/gateway/console";
 
     private final Journal journal;
     private final ClientRuntime runtime = new ClientRuntime(2);
     private final Javalin server;
 
-    private Gateway(GatewayConfig config, Credentials credentials, GatewayData data, int maxConnections) {
+    private Gateway(
+            GatewayConfig config,
+            Credentials credentials,
+            Optional<TlsIdentity> tls,
+            GatewayData data,
+            int maxConnections) {
         journal = data.journal();
         var verifier = new Verifier(credentials.genesis(), Ed25519.SCHEME);
         var client = GranaryClient.connect(runtime, verifier, credentials.member(), credentials.clientKey());
@@ -55,13 +64,25 @@ public final class Gateway implements AutoCloseable {
                 client,
                 journal,
                 new Reads(client, journal));
-        var door = new Door(data.token(), config.names(), config.origins());
+        var connections = new ConnectionTable(maxConnections);
+        var door = new Door(
+                data.authenticator(),
+                new BrowserRules(config.names(), config.origins()),
+                connections,
+                new AccessLog(config.accessLog(), AccessLog.MAX_FILE_BYTES));
         server = Javalin.create(javalin -> {
             configure(javalin);
-            javalin.jetty.modifyServer(jetty -> limitConnections(jetty, maxConnections));
-            javalin.routes.before(door::inspect);
-            routes(services, credentials).forEach(routes -> routes.addTo(javalin.routes, door));
+            javalin.jetty.addConnector((jetty, http) -> connector(jetty, http, config.listen(), tls, connections));
+            door.addTo(javalin);
+            routes(services, credentials, tls).forEach(routes -> routes.addTo(javalin.routes, door));
         });
+    }
+
+    /** Makes the journal and the operator's token unless they are there, so that tokens can be made before a first start. */
+    public static void prepare(GatewayConfig config, Genesis genesis) {
+        if (!Journal.exists(config.journal())) {
+            GatewayData.open(config, genesis).journal().close();
+        }
     }
 
     /** Returns once it listens. Throws a {@link SetupException} if it cannot. */
@@ -70,17 +91,16 @@ public final class Gateway implements AutoCloseable {
     }
 
     static Gateway start(GatewayConfig config, Credentials credentials, int maxConnections) {
-        var gateway = new Gateway(config, credentials, GatewayData.open(config, credentials.genesis()), maxConnections);
+        config.requirePrivateTransport();
+        Optional<TlsIdentity> tls = config.tls().map(TlsIdentity::read);
+        var gateway =
+                new Gateway(config, credentials, tls, GatewayData.open(config, credentials.genesis()), maxConnections);
         Address listen = config.listen();
         try {
-            gateway.server.start(listen.host(), listen.port());
+            gateway.server.start();
         } catch (JavalinException e) {
             gateway.close();
             throw new SetupException("cannot listen at " + listen + ": " + e.getMessage(), e);
-        }
-        if (!listen.resolve().getAddress().isLoopbackAddress()) {
-            LOG.warn(
-                    "listening at {} without TLS. Whoever reaches it can read the ledger: see docs/gateway.md", listen);
         }
         return gateway;
     }
@@ -115,10 +135,14 @@ public final class Gateway implements AutoCloseable {
                 .toList();
     }
 
-    private static List<Routes> routes(Services services, Credentials credentials) {
+    private static List<Routes> routes(Services services, Credentials credentials, Optional<TlsIdentity> tls) {
         var scales = new Scales(services);
         return List.of(
-                new AboutRoutes(services, credentials.genesisFile()),
+                new AboutRoutes(
+                        services,
+                        credentials.genesisFile(),
+                        tls.map(TlsIdentity::expires),
+                        new Readiness(services.client())),
                 new PayingRoutes(services, credentials.wallet(), scales),
                 new DraftRoutes(services, credentials.wallet()),
                 new TransactionRoutes(services),
@@ -127,11 +151,21 @@ public final class Gateway implements AutoCloseable {
                 new HistoryRoutes(services, scales));
     }
 
-    /** At the limit, idle connections make way. One whose request is being handled does not count as idle. */
-    private static void limitConnections(Server jetty, int maxConnections) {
-        var limit = new NetworkConnectionLimit(maxConnections, jetty);
-        limit.setEndPointIdleTimeout(IDLE_WHEN_FULL_MILLIS);
-        jetty.addBean(limit);
+    private static ServerConnector connector(
+            Server jetty,
+            HttpConfiguration http,
+            Address listen,
+            Optional<TlsIdentity> tls,
+            ConnectionTable connections) {
+        var plain = new HttpConnectionFactory(http);
+        ServerConnector connector = tls.map(identity -> new ServerConnector(jetty, identity.wrapping(plain), plain))
+                .orElseGet(() -> new ServerConnector(jetty, plain));
+        connector.setHost(listen.host());
+        connector.setPort(listen.port());
+        // With the usual queue of 50, a burst of connections costs some callers a second or more.
+        connector.setAcceptQueueSize(MAX_CONNECTIONS);
+        connector.addEventListener(connections);
+        return connector;
     }
 
     private static void configure(JavalinConfig javalin) {

@@ -1,5 +1,7 @@
 package granary.gateway;
 
+import granary.gateway.access.Right;
+import granary.gateway.access.TokenStore;
 import granary.member.node.Address;
 import granary.member.node.Settings;
 import granary.runtime.SetupException;
@@ -15,23 +17,42 @@ import java.util.stream.Collectors;
 /**
  * What a gateway's TOML file says. Every setting is optional, and so is the file.
  *
- * @param data the folder of its journal and its token
+ * @param data the folder of its journal, its tokens and its access log
+ * @param withoutToken what a caller may do who shows no token
+ * @param behindProxy whether something else speaks TLS for it
  */
-public record GatewayConfig(Address listen, Path data, Set<String> names, Set<String> origins) {
+public record GatewayConfig(
+        Address listen,
+        Path data,
+        Set<String> names,
+        Set<String> origins,
+        Right withoutToken,
+        Optional<TlsFiles> tls,
+        boolean behindProxy) {
     private static final Address LOOPBACK = new Address("127.0.0.1", 7400);
     private static final Settings.Key LISTEN = new Settings.Key("listen", "\"" + LOOPBACK + "\"");
     private static final Settings.Key DATA = new Settings.Key("data", "\"gateway\"");
     private static final Settings.Key NAMES = new Settings.Key("names", "\"ledger.example.org\"");
     private static final Settings.Key ORIGINS = new Settings.Key("origins", "\"https://app.example.org\"");
+    private static final Settings.Key READING = new Settings.Key("reading", "\"token\"");
+    private static final Settings.Key CERTIFICATE = new Settings.Key("tls_certificate", "\"gateway.crt\"");
+    private static final Settings.Key PRIVATE_KEY = new Settings.Key("tls_key", "\"gateway.key\"");
+    private static final Settings.Key PLAIN_HTTP = new Settings.Key("plain_http", "\"loopback\"");
+
+    /** Both are in PEM. The certificate's file may go on with those of its issuers. */
+    public record TlsFiles(Path certificate, Path key) {}
 
     /** Reads {@code gateway.toml} in a member's folder. Throws a {@link SetupException} that names every mistake. */
     public static GatewayConfig of(Path dir) {
         Path file = dir.resolve("gateway.toml");
         Path usualData = dir.resolve("gateway");
         if (Files.notExists(file)) {
-            return new GatewayConfig(LOOPBACK, usualData, Set.of(), Set.of());
+            return new GatewayConfig(LOOPBACK, usualData, Set.of(), Set.of(), Right.NONE, Optional.empty(), false);
         }
-        var settings = Settings.read(file, List.of(LISTEN, DATA, NAMES, ORIGINS));
+        var settings = Settings.read(
+                file, List.of(LISTEN, DATA, NAMES, ORIGINS, READING, CERTIFICATE, PRIVATE_KEY, PLAIN_HTTP));
+        Optional<Path> certificate = settings.text(CERTIFICATE).flatMap(settings.checking(CERTIFICATE, dir::resolve));
+        Optional<Path> key = settings.text(PRIVATE_KEY).flatMap(settings.checking(PRIVATE_KEY, dir::resolve));
         var config = new GatewayConfig(
                 settings.text(LISTEN)
                         .flatMap(settings.checking(LISTEN, Address::parse))
@@ -40,21 +61,62 @@ public record GatewayConfig(Address listen, Path data, Set<String> names, Set<St
                         .flatMap(settings.checking(DATA, path -> existing(dir.resolve(path))))
                         .orElse(usualData),
                 words(settings.text(NAMES)),
-                words(settings.text(ORIGINS)));
+                words(settings.text(ORIGINS)),
+                isSecond(settings, READING, "token", "open") ? Right.SEND : Right.NONE,
+                certificate.flatMap(chain -> key.map(secret -> new TlsFiles(chain, secret))),
+                isSecond(settings, PLAIN_HTTP, "loopback", "behind-proxy"));
         settings.requireNoMistakes();
+        if (certificate.isPresent() != key.isPresent()) {
+            throw new SetupException(file + ": give both tls_certificate and tls_key, or neither");
+        }
         return config;
     }
 
     public GatewayConfig listeningAt(Address address) {
-        return new GatewayConfig(address, data, names, origins);
+        return new GatewayConfig(address, data, names, origins, withoutToken, tls, behindProxy);
     }
 
+    public String scheme() {
+        return tls.isPresent() ? "https" : "http";
+    }
+
+    /** The operator's own token, which has no limits. */
     public Path tokenFile() {
         return data.resolve("token");
     }
 
+    public TokenStore tokens() {
+        return new TokenStore(data.resolve("tokens"));
+    }
+
+    public Path accessLog() {
+        return data.resolve("access");
+    }
+
+    /** Tokens must not cross a network in the clear unless the operator has said that they may. */
+    void requirePrivateTransport() {
+        if (tls.isEmpty() && !behindProxy && !listen.resolve().getAddress().isLoopbackAddress()) {
+            throw new SetupException(
+                    ("the gateway would take tokens at %s without TLS. Set tls_certificate and tls_key in"
+                                    + " gateway.toml, or plain_http = \"behind-proxy\" if only a proxy with TLS can reach it")
+                            .formatted(listen));
+        }
+    }
+
     Path journal() {
         return data.resolve("journal");
+    }
+
+    /** Whether a setting that is one of two words is the second. Without the setting it is the first. */
+    private static boolean isSecond(Settings settings, Settings.Key key, String first, String second) {
+        return settings.text(key)
+                .flatMap(settings.checking(key, word -> {
+                    if (!word.equals(first) && !word.equals(second)) {
+                        throw new SetupException("write \"%s\" or \"%s\"".formatted(first, second));
+                    }
+                    return word.equals(second);
+                }))
+                .orElse(false);
     }
 
     private static Path existing(Path folder) {

@@ -1,7 +1,7 @@
 package granary.gateway;
 
 import granary.client.journal.Journal;
-import granary.gateway.http.Token;
+import granary.gateway.access.Authenticator;
 import granary.protocol.genesis.Genesis;
 import granary.runtime.KeyFile;
 import granary.runtime.SetupException;
@@ -13,16 +13,21 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /**
- * The journal and the token, which live and die together. A journal that began again empty would sign a retry as a new
+ * The journal and the tokens, which live and die together. A journal that began again empty would sign a retry as a new
  * payment, so a token is never used with any journal but the one that it was made for.
  */
-record GatewayData(Journal journal, Token token) {
+record GatewayData(Journal journal, Authenticator authenticator) {
     static GatewayData open(GatewayConfig config, Genesis genesis) {
-        if (Files.exists(config.tokenFile()) && !Journal.exists(config.journal())) {
+        boolean hasTokens =
+                Files.exists(config.tokenFile()) || Files.exists(config.tokens().folder());
+        if (hasTokens && !Journal.exists(config.journal())) {
             throw new SetupException(
                     ("the journal %s is missing, so a retry could pay twice. Follow 'A lost journal' in"
-                                    + " docs/gateway.md, which ends with deleting %s")
-                            .formatted(config.journal(), config.tokenFile()));
+                                    + " docs/gateway.md, which ends with deleting %s and %s")
+                            .formatted(
+                                    config.journal(),
+                                    config.tokenFile(),
+                                    config.tokens().folder()));
         }
         makePrivateFolder(config.data());
         Journal journal = Journal.open(config.journal(), genesis);
@@ -30,7 +35,9 @@ record GatewayData(Journal journal, Token token) {
             if (Files.notExists(config.tokenFile())) {
                 createToken(config.tokenFile());
             }
-            return new GatewayData(journal, new Token(KeyFile.read(config.tokenFile())));
+            return new GatewayData(
+                    journal,
+                    new Authenticator(KeyFile.read(config.tokenFile()), config.tokens(), config.withoutToken()));
         } catch (RuntimeException e) {
             journal.close();
             throw e;

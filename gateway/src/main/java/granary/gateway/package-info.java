@@ -4,10 +4,11 @@
  *
  * <ul>
  *   <li>It passes on only what its client has verified, together with the proof.
- *   <li>It signs only for a caller with the token, and once for each Idempotency-Key.
+ *   <li>It signs only within a token's limits, only after logging for whom, and once for each Idempotency-Key.
+ *   <li>It shows the ledger only to a caller with a token, unless its operator has opened it.
  *   <li>No read is older than anything that it has shown before, in this life or an earlier one.
  *   <li>An outcome that is not known is never reported as a failure.
- *   <li>No caller can make it hold anything in memory without bound.
+ *   <li>No caller can make it hold anything in memory without bound, or take all of its places or connections.
  * </ul>
  */
 @NullMarked

@@ -27,7 +27,12 @@ import picocli.CommandLine.Option;
         name = "gateway",
         description = "Serve the ledger over HTTP, with the keys of the folder in --dir.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {GatewayCommand.Run.class, GatewayCommand.Start.class, GatewayCommand.Stop.class})
+        subcommands = {
+            GatewayCommand.Run.class,
+            GatewayCommand.Start.class,
+            GatewayCommand.Stop.class,
+            TokenCommand.class
+        })
 public final class GatewayCommand {
     @Mixin
     CommonOptions common;
@@ -36,8 +41,8 @@ public final class GatewayCommand {
     static Map<String, @Nullable Object> asJson(Path dir) {
         var gateway = new LocalGateway(dir);
         var json = new LinkedHashMap<String, @Nullable Object>();
-        gateway.url().ifPresent(url -> {
-            json.put("gateway", url.toString());
+        url(dir).ifPresent(url -> {
+            json.put("gateway", url);
             json.put("gateway_pid", gateway.process().map(ProcessHandle::pid).orElse(null));
             json.put("gateway_token_file", GatewayConfig.of(dir).tokenFile().toString());
         });
@@ -46,11 +51,14 @@ public final class GatewayCommand {
 
     static Optional<String> forPeople(Path dir) {
         var gateway = new LocalGateway(dir);
-        return gateway.url()
-                .map(url -> gateway.process().isPresent()
-                        ? "The gateway and its console are at %s. Its token is in %s."
-                                .formatted(url, GatewayConfig.of(dir).tokenFile())
-                        : "The gateway is not running. ./granary gateway start starts it.");
+        return url(dir).map(url -> gateway.process().isPresent()
+                ? "The gateway and its console are at %s. Its token is in %s."
+                        .formatted(url, GatewayConfig.of(dir).tokenFile())
+                : "The gateway is not running. ./granary gateway start starts it.");
+    }
+
+    private static Optional<String> url(Path dir) {
+        return new LocalGateway(dir).url().map(plain -> GatewayConfig.of(dir).scheme() + "://" + plain.getAuthority());
     }
 
     @Command(
@@ -74,8 +82,8 @@ public final class GatewayCommand {
             GatewayConfig config = listen == null ? settings : settings.listeningAt(Address.parse(listen));
             try (Gateway gateway = Gateway.start(config, credentials())) {
                 Runtime.getRuntime().addShutdownHook(new Thread(gateway::close));
-                common.progress("The gateway is at http://%s. Its token is in %s."
-                        .formatted(config.listen(), config.tokenFile()));
+                common.progress("The gateway is at %s://%s. Its token is in %s."
+                        .formatted(config.scheme(), config.listen(), config.tokenFile()));
                 gateway.awaitEnd();
             } catch (SetupException e) {
                 if (!(e.getCause() instanceof UnreadableDataException)) {

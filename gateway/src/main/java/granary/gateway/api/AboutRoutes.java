@@ -6,6 +6,7 @@ import granary.gateway.http.Door;
 import granary.gateway.http.ErrorCatalogue;
 import granary.gateway.http.Json;
 import granary.gateway.http.Lane;
+import granary.gateway.http.Problem;
 import granary.gateway.http.Routes;
 import granary.protocol.state.Seal;
 import granary.runtime.metrics.Exposition;
@@ -14,23 +15,24 @@ import io.javalin.config.RoutesConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Locale;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.SortedMap;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What the gateway says of itself. */
-public record AboutRoutes(Services services, Path genesisFile) implements Routes {
-    private static final Duration HEALTH_PATIENCE = Duration.ofSeconds(5);
-
+public record AboutRoutes(
+        Services services, Path genesisFile, Optional<Instant> certificateExpires, Readiness readiness)
+        implements Routes {
     @Override
     public void addTo(RoutesConfig routes, Door door) {
-        routes.get("/openapi.json", door.admit(Lane.READING, AboutRoutes::description));
+        routes.get("/openapi.json", door.admit(Lane.PUBLIC, AboutRoutes::description));
+        routes.get("/ready", door.admit(Lane.PUBLIC, this::ready));
         routes.get("/health", door.admit(Lane.READING, this::health));
         routes.get("/metrics", door.admit(Lane.READING, call -> metrics(call, door)));
         routes.get("/v1/genesis", door.admit(Lane.READING, this::genesis));
-        routes.get("/v1/errors", door.admit(Lane.READING, AboutRoutes::errors));
+        routes.get("/v1/errors", door.admit(Lane.PUBLIC, AboutRoutes::errors));
     }
 
     private static void description(Call call) throws IOException {
@@ -39,9 +41,16 @@ public record AboutRoutes(Services services, Path genesisFile) implements Routes
         }
     }
 
+    private void ready(Call call) {
+        if (!readiness.check().join()) {
+            throw Problem.UNANSWERED.because("the gateway cannot prove a fresh answer now");
+        }
+        call.answer(Json.object().put("ready", true));
+    }
+
     private void health(Call call) throws InterruptedException {
         Seal seal = services.reads()
-                .fresh(call, _ -> services.client().read(0, HEALTH_PATIENCE), Reading::height)
+                .fresh(call, _ -> services.client().read(0, Readiness.PATIENCE), Reading::height)
                 .seal();
         call.answer(Json.object()
                 .put("network", services.genesis().network().toString())
@@ -50,10 +59,14 @@ public record AboutRoutes(Services services, Path genesisFile) implements Routes
     }
 
     private void metrics(Call call, Door door) {
-        var page = new Exposition()
-                .gauge("granary_gateway_free_places", "How many more requests of a kind it would serve at once.");
-        door.freePlaces()
-                .forEach((lane, free) -> page.sample(free, "lane", lane.name().toLowerCase(Locale.ROOT)));
+        call.grant().requireEveryAccount();
+        var page = new Exposition();
+        door.addTo(page);
+        page.gauge("granary_gateway_ready", "1 if its last check proved a fresh answer. Each scrape begins a check.")
+                .sample(readiness.wasReady() ? 1 : 0);
+        var _ = readiness.check();
+        page.gauge("granary_gateway_certificate_expiry_seconds", "When its TLS certificate expires, if it has one.");
+        certificateExpires.ifPresent(time -> page.seconds(time.toEpochMilli()));
         page.counter(
                 "granary_gateway_client_events_total", "Resends, fail-overs and checks by its client of the ledger.");
         SortedMap<String, Long> figures = services.client().figures();

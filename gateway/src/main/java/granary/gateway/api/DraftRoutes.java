@@ -5,6 +5,8 @@ import granary.client.trade.Dossier;
 import granary.client.trade.Draft;
 import granary.client.trade.OperationJson;
 import granary.client.trade.PlainWords;
+import granary.gateway.access.Grant;
+import granary.gateway.access.Spending;
 import granary.gateway.http.Call;
 import granary.gateway.http.Door;
 import granary.gateway.http.Fields;
@@ -14,6 +16,9 @@ import granary.gateway.http.Problem;
 import granary.gateway.http.Routes;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
+import granary.protocol.register.AccountProof;
+import granary.protocol.register.RecordKey;
+import granary.protocol.register.RecordProof;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.TransactionId;
 import io.javalin.config.RoutesConfig;
@@ -29,8 +34,8 @@ public record DraftRoutes(Services services, Wallet wallet) implements Routes {
 
     @Override
     public void addTo(RoutesConfig routes, Door door) {
-        routes.post("/v1/drafts", door.admit(Lane.CARRYING, this::draft, "wait"));
-        routes.post("/v1/drafts/explain", door.admit(Lane.CARRYING, call -> explain(call, draftIn(call))));
+        routes.post("/v1/drafts", door.admit(Lane.DRAFTING, this::draft, "wait"));
+        routes.post("/v1/drafts/explain", door.admit(Lane.DRAFTING, call -> explain(call, draftIn(call))));
         routes.post("/v1/drafts/sign", door.admit(Lane.SIGNING_DRAFTS, this::sign));
     }
 
@@ -42,7 +47,7 @@ public record DraftRoutes(Services services, Wallet wallet) implements Routes {
         if (id.closesMillis(services.genesis().timing()) < System.currentTimeMillis()) {
             throw Problem.BAD_REQUEST.because("a window that opens then has closed already");
         }
-        Dossier dossier = services.dossier(call);
+        Dossier dossier = visibleTo(call.grant(), services.dossier(call));
         List<Operation> operations = OperationJson.read(fields.list("operations"), dossier);
         Draft draft = Draft.of(id, operations, Labels.memoIn(fields), dossier, wallet, signersIn(fields));
         services.reads().shown(services.client().floor());
@@ -51,11 +56,29 @@ public record DraftRoutes(Services services, Wallet wallet) implements Routes {
 
     private void sign(Call call) {
         Draft draft = draftIn(call);
+        new Spending(call.grant()).add(draft.body(), draft.dossier());
         List<Signer> signers = draft.signersIn(wallet);
         if (signers.isEmpty()) {
             throw Problem.NOT_A_SIGNER.because("the gateway holds none of the keys that this draft names");
         }
+        call.logSignatures(List.of(draft.key()));
         explain(call, draft.signedBy(signers));
+    }
+
+    /** A draft carries a proof of every account that it names, and so shows their balances. */
+    private static Dossier visibleTo(Grant grant, Dossier whole) {
+        return new Dossier(whole.genesis(), new Dossier.Source() {
+            @Override
+            public AccountProof account(long number) {
+                grant.requireAccount(number);
+                return whole.proofOf(number);
+            }
+
+            @Override
+            public RecordProof record(RecordKey key) {
+                return whole.proofOf(key);
+            }
+        });
     }
 
     private Draft draftIn(Call call) {

@@ -41,6 +41,7 @@ public record HistoryRoutes(Services services, Scales scales) implements Routes 
     }
 
     private void entries(Call call) throws InterruptedException {
+        call.grant().requireEveryAccount();
         int member = services.memberNumbered(call.pathNumber("member"));
         long cursor = call.queryNumber("cursor").orElse(0L);
         FeedPage page = services.reads()
@@ -53,9 +54,10 @@ public record HistoryRoutes(Services services, Scales scales) implements Routes 
 
     /**
      * The next page is not asked for until the last has been written. So a slow reader holds one page and loses nothing,
-     * and one that has stopped is dropped by the server's idle timeout.
+     * and one that has stopped is dropped by the server's idle timeout. The stream ends when its token does.
      */
     private void stream(Call call) throws InterruptedException {
+        call.grant().requireEveryAccount();
         int member = services.memberNumbered(call.pathNumber("member"));
         long cursor = Optional.ofNullable(call.context().header("Last-Event-ID"))
                 .map(id -> Call.number("Last-Event-ID", id))
@@ -65,11 +67,11 @@ public record HistoryRoutes(Services services, Scales scales) implements Routes 
         try {
             OutputStream out = call.context().res().getOutputStream();
             write(out, "retry: " + PAUSE.toMillis());
-            while (true) {
+            while (call.isStillAdmitted()) {
                 cursor = relay(out, member, cursor);
             }
         } catch (IOException _) {
-            // The reader has gone, which is how every stream ends.
+            // The reader has gone, which is how most streams end.
         }
     }
 
@@ -95,6 +97,7 @@ public record HistoryRoutes(Services services, Scales scales) implements Routes 
 
     private void statement(Call call) throws InterruptedException {
         long number = call.pathNumber("number");
+        call.grant().requireAccount(number);
         long fromMillis =
                 call.query("from").map(time -> Call.millis("from", time)).orElse(0L);
         long toMillis = call.query("to").map(time -> Call.millis("to", time)).orElse(Long.MAX_VALUE);

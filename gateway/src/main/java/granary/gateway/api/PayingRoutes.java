@@ -6,6 +6,8 @@ import granary.client.trade.Dossier;
 import granary.client.trade.Draft;
 import granary.client.trade.OperationJson;
 import granary.client.trade.TradeException;
+import granary.gateway.access.NotGrantedException;
+import granary.gateway.access.Spending;
 import granary.gateway.http.Call;
 import granary.gateway.http.Door;
 import granary.gateway.http.Failures;
@@ -59,11 +61,11 @@ public final class PayingRoutes implements Routes {
 
     private void transfer(Call call) {
         report(call, signOnce(call, TransferOrder.FIELDS, fields -> {
-            TransferOrder order = TransferOrder.read(fields, services.genesis());
+            TransferOrder order = TransferOrder.read(fields, services.genesis(), call.grant());
             Payers.Payer payer = Objects.requireNonNull(
                     payers.of(List.of(order.from()), call).get(order.from()));
-            return SharedSigning.sign(
-                    services.genesis(), List.of(order.body(payer, services.genesis())), _ -> payer.signers());
+            Body body = order.body(payer, services.genesis(), new Spending(call.grant()));
+            return SharedSigning.sign(services.genesis(), List.of(body), _ -> payer.signers());
         }));
     }
 
@@ -72,9 +74,9 @@ public final class PayingRoutes implements Routes {
             Labels labels = Labels.of(fields, services.genesis());
             Dossier dossier = services.dossier(call);
             List<Operation> operations = OperationJson.read(fields.list("operations"), dossier);
-            return List.of(Draft.of(labels.id(), operations, labels.memo(), dossier, wallet, List.of())
-                    .signedBy(wallet)
-                    .transaction());
+            Draft draft = Draft.of(labels.id(), operations, labels.memo(), dossier, wallet, List.of());
+            new Spending(call.grant()).add(draft.body(), draft.dossier());
+            return List.of(draft.signedBy(wallet).transaction());
         }));
     }
 
@@ -104,7 +106,7 @@ public final class PayingRoutes implements Routes {
         Genesis genesis = services.genesis();
         var ids = new HashSet<TransactionId>();
         List<TransferOrder> orders = each(transfers.valueStream().toList(), json -> {
-            TransferOrder order = TransferOrder.read(new Fields(json, TransferOrder.FIELDS), genesis);
+            TransferOrder order = TransferOrder.read(new Fields(json, TransferOrder.FIELDS), genesis, call.grant());
             if (!ids.add(order.labels().id())) {
                 throw Problem.BAD_REQUEST.because("an earlier transfer has the same id");
             }
@@ -113,7 +115,8 @@ public final class PayingRoutes implements Routes {
         Map<Long, Payers.Payer> known =
                 payers.of(orders.stream().map(TransferOrder::from).toList(), call);
         Function<Long, Payers.Payer> payerOf = account -> Objects.requireNonNull(known.get(account));
-        List<Body> bodies = each(orders, order -> order.body(payerOf.apply(order.from()), genesis));
+        var spending = new Spending(call.grant());
+        List<Body> bodies = each(orders, order -> order.body(payerOf.apply(order.from()), genesis, spending));
         return SharedSigning.sign(
                 genesis, bodies, body -> payerOf.apply(body.origin()).signers());
     }
@@ -122,12 +125,21 @@ public final class PayingRoutes implements Routes {
         String key = call.idempotencyKey();
         Fields fields = call.body(known);
         // No body is right for two routes, so the body alone tells one request from another.
-        return services.journal().signOnce(key, Json.canonical(fields.json()), () -> sign.apply(fields));
+        List<Transaction> filed = services.journal().signOnce(key, Json.canonical(fields.json()), () -> {
+            List<Transaction> signed = sign.apply(fields);
+            call.logSignatures(signed.stream().map(Transaction::key).toList());
+            return signed;
+        });
+        // All tokens share the keys, so that a retry with a new token pays nothing. These may be another caller's.
+        filed.forEach(
+                transaction -> call.grant().requireAccount(transaction.key().origin()));
+        return filed;
     }
 
     private List<Answer> send(Call call, List<Transaction> signed) {
         List<Answer> answers = services.journal().send(services.client(), signed, call.timeLeft());
         answers.forEach(payers::heed);
+        answers.forEach(call::count);
         return answers;
     }
 
@@ -148,7 +160,7 @@ public final class PayingRoutes implements Routes {
         for (A transfer : transfers) {
             try {
                 results.add(step.apply(transfer));
-            } catch (ProblemException | TradeException | MalformedException mistake) {
+            } catch (ProblemException | TradeException | MalformedException | NotGrantedException mistake) {
                 throw Failures.foreseen(mistake).orElseThrow().at("transfers[" + results.size() + "]");
             }
         }

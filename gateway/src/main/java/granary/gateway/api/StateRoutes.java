@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -50,6 +51,7 @@ public record StateRoutes(Services services, Scales scales) implements Routes {
 
     private void account(Call call) throws InterruptedException {
         long number = call.pathNumber("number");
+        call.grant().requireAccount(number);
         AccountReading reading =
                 services.reads().fresh(call, left -> services.client().account(number, left), AccountReading::height);
         Account account = reading.account()
@@ -125,6 +127,10 @@ public record StateRoutes(Services services, Scales scales) implements Routes {
                 services.reads().fresh(call, left -> services.client().hold(id, left), RecordReading::height);
         Hold hold = found(reading, "hold " + id);
         Operation.PlaceHold terms = hold.terms();
+        if (LongStream.of(terms.from(), terms.to(), terms.poster(), terms.releaser())
+                .noneMatch(call.grant()::covers)) {
+            throw Problem.NOT_GRANTED.because("this token is for none of that hold's accounts");
+        }
         AssetId asset = scales.assetOf(terms.from(), call.timeLeft());
         int scale = scales.scaleOf(asset, call.timeLeft());
         ObjectNode json = Json.object()

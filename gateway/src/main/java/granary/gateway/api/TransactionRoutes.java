@@ -30,6 +30,7 @@ public record TransactionRoutes(Services services) implements Routes {
     private void submit(Call call) {
         Transaction transaction = verified(call.body(List.of("transaction")).text("transaction"));
         Answer answer = ask(transaction.key(), () -> services.client().submit(transaction, call.timeLeft()));
+        call.count(answer);
         OutcomeJson.report(call, answer, transaction, services.genesis());
     }
 

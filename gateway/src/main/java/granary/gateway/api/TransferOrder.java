@@ -1,6 +1,8 @@
 package granary.gateway.api;
 
 import granary.client.trade.Amounts;
+import granary.gateway.access.Grant;
+import granary.gateway.access.Spending;
 import granary.gateway.http.Fields;
 import granary.gateway.http.Problem;
 import granary.protocol.crypto.Signer;
@@ -9,6 +11,7 @@ import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Body;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Origins;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,9 +19,11 @@ import java.util.Optional;
 record TransferOrder(long from, long to, String amount, Optional<AssetId> asset, Labels labels) {
     static final List<String> FIELDS = List.of("from", "to", "amount", "asset", "memo", "id");
 
-    static TransferOrder read(Fields fields, Genesis genesis) {
+    static TransferOrder read(Fields fields, Genesis genesis, Grant grant) {
+        long from = fields.number("from", Origins.ACCOUNT_LIMIT);
+        grant.requireAccount(from);
         return new TransferOrder(
-                fields.number("from", Origins.ACCOUNT_LIMIT),
+                from,
                 fields.number("to", Origins.ACCOUNT_LIMIT),
                 fields.text("amount"),
                 fields.optionalText("asset").map(AssetId::parse),
@@ -26,17 +31,19 @@ record TransferOrder(long from, long to, String amount, Optional<AssetId> asset,
     }
 
     /** Whether the payee can take it is for the ledger to say, with a receipt. */
-    Body body(Payers.Payer payer, Genesis genesis) {
+    Body body(Payers.Payer payer, Genesis genesis, Spending spending) {
         if (!asset.orElse(payer.asset()).equals(payer.asset())) {
             throw Problem.WRONG_ASSET.because(
                     "account %d holds %s, not %s".formatted(from, payer.asset(), asset.orElseThrow()));
         }
+        long minorUnits = Amounts.parse(amount, payer.scale());
+        spending.add(from, payer.asset(), BigDecimal.valueOf(minorUnits, payer.scale()));
         return new Body(
                 Body.networkTag(genesis),
                 labels.id(),
                 from,
                 payer.signers().stream().map(Signer::publicKey).toList(),
-                List.of(new Operation.Transfer(from, to, Amounts.parse(amount, payer.scale()))),
+                List.of(new Operation.Transfer(from, to, minorUnits)),
                 labels.memo());
     }
 }

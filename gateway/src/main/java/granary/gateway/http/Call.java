@@ -1,5 +1,8 @@
 package granary.gateway.http;
 
+import granary.client.Answer;
+import granary.gateway.access.Grant;
+import granary.protocol.transaction.TransactionKey;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
@@ -11,6 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** One request that was let in, and its answer. Whatever is wrong with the request is a {@link ProblemException}. */
 public final class Call {
@@ -21,9 +26,13 @@ public final class Call {
 
     private final Context context;
     private final int maxBodyBytes;
+    private final Door door;
+    private final RequestNotes notes;
     private final long beganNanos = System.nanoTime();
 
-    Call(Context context, int maxBodyBytes, List<String> parameters) {
+    Call(Context context, int maxBodyBytes, List<String> parameters, Door door, RequestNotes notes) {
+        this.door = door;
+        this.notes = notes;
         this.context = context;
         this.maxBodyBytes = maxBodyBytes;
         // A mistyped 'floor' that was ignored would quietly give a stale answer.
@@ -39,6 +48,34 @@ public final class Call {
 
     public Context context() {
         return context;
+    }
+
+    public Grant grant() {
+        return notes.caller().grant();
+    }
+
+    /** Whether the caller's token has been neither revoked nor outlived since the request began. */
+    public boolean isStillAdmitted() {
+        return door.stillKnows(context, notes.caller());
+    }
+
+    /**
+     * Puts on record who had these signed. It must come before the signatures are filed or shown, and if it throws they
+     * must be neither. The token is checked again, since a caller can take as long as it likes to send its body.
+     */
+    public void logSignatures(List<TransactionKey> signed) {
+        if (!isStillAdmitted()) {
+            throw Problem.NO_TOKEN.because("that token has just been revoked, or has expired");
+        }
+        ObjectNode line = notes.line();
+        ArrayNode transactions = line.putArray("transactions");
+        signed.forEach(key -> transactions.add(key.origin() + "/" + key.id() + "/" + key.bodyHash()));
+        door.logSignature(line);
+    }
+
+    /** Counts the outcome of a transaction that this request sent. */
+    public void count(Answer answer) {
+        door.count(answer);
     }
 
     public Optional<String> query(String name) {

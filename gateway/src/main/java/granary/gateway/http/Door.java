@@ -1,84 +1,147 @@
 package granary.gateway.http;
 
+import granary.client.Answer;
+import granary.gateway.access.AccessLog;
+import granary.gateway.access.Authenticator;
+import granary.gateway.access.NotGrantedException;
+import granary.gateway.access.Principal;
+import granary.gateway.access.Right;
+import granary.gateway.access.SharedPlaces;
+import granary.runtime.metrics.Exposition;
+import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
-import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.EnumMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.regex.Pattern;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.io.EndPoint;
+import tools.jackson.databind.JsonNode;
 
-/** Who is let in, and how many at once. Listening on loopback is not enough: a browser will call it for any page. */
+/** Who is let in, and how many at once. Every request passes here, and is logged and counted here. */
 public final class Door {
-    private static final Pattern ADDRESS = Pattern.compile("localhost|[0-9.]+|\\[[0-9a-f:.]+]");
-
-    private final Token token;
-    private final Set<String> names;
-    private final Set<String> origins;
-    private final Map<Lane, Semaphore> places = new EnumMap<>(Lane.class);
+    private final Authenticator authenticator;
+    private final BrowserRules browsers;
+    private final ConnectionTable connections;
+    private final AccessLog log;
+    private final RequestMetrics metrics = new RequestMetrics();
+    private final Map<Lane, SharedPlaces> places = new EnumMap<>(Lane.class);
 
     /** Serves one request. */
     public interface Action {
         void serve(Call call) throws IOException, InterruptedException, TimeoutException;
     }
 
-    /**
-     * Lets in the gateway's own pages, and programs.
-     *
-     * @param names by which the gateway may be called, apart from addresses and {@code localhost}
-     * @param origins of other sites whose pages may use the routes that sign nothing
-     */
-    public Door(Token token, Set<String> names, Set<String> origins) {
-        this.token = token;
-        this.names = names;
-        this.origins = origins;
+    public Door(Authenticator authenticator, BrowserRules browsers, ConnectionTable connections, AccessLog log) {
+        this.authenticator = authenticator;
+        this.browsers = browsers;
+        this.connections = connections;
+        this.log = log;
+    }
+
+    public void addTo(JavalinConfig javalin) {
+        javalin.routes.before(context -> {
+            var _ = RequestNotes.of(context, authenticator);
+            browsers.inspect(context);
+        });
+        javalin.requestLogger.http((context, millis) -> ended(context, Math.round(millis)));
     }
 
     /** The query may hold these parameters, and no others. */
     public Handler admit(Lane lane, Action action, String... parameters) {
-        Semaphore free = places.computeIfAbsent(lane, _ -> new Semaphore(lane.atOnce));
+        SharedPlaces shared = places.computeIfAbsent(lane, _ -> new SharedPlaces(lane.atOnce));
         return context -> {
-            if (lane.signs) {
-                requireSigningRights(context);
+            RequestNotes notes = RequestNotes.of(context, authenticator);
+            notes.enter(lane);
+            requireRight(context, notes, lane);
+            Principal caller = notes.caller();
+            EndPoint connection = connectionOf(context);
+            if (!shared.tryTake(caller.name())) {
+                throw Problem.BUSY.because("this caller has its share of the " + lane.atOnce + " served at once");
             }
-            if (!free.tryAcquire()) {
-                throw Problem.BUSY.because("at most " + lane.atOnce + " are served at once");
-            }
+            long beganNanos = System.nanoTime();
             try {
-                action.serve(new Call(context, lane.maxBodyBytes, List.of(parameters)));
+                connections.beginServing(connection);
+                var call = new Call(context, lane.maxBodyBytes, List.of(parameters), this, notes);
+                notes.acceptQuery();
+                if (lane == Lane.STREAMING) {
+                    // A stream can last for weeks, or until the gateway is killed.
+                    log.request(caller, notes.line().put("result", "begun"));
+                }
+                action.serve(call);
                 deliver(context);
             } finally {
-                free.release();
+                shared.giveBack(caller.name());
+                connections.endServing(connection, caller);
+                metrics.served(lane, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos));
             }
         };
     }
 
-    public Map<Lane, Integer> freePlaces() {
-        var free = new EnumMap<Lane, Integer>(Lane.class);
-        places.forEach((lane, semaphore) -> free.put(lane, semaphore.availablePermits()));
-        return free;
+    public void addTo(Exposition page) {
+        metrics.addTo(page);
+        page.gauge("granary_gateway_free_places", "How many more requests of a kind it would serve at once.");
+        places.forEach((lane, shared) -> page.sample(shared.free(), "lane", lane.toString()));
+        connections.addTo(page);
+        page.counter("granary_gateway_access_log_failures_total", "Lines that could not be written to the access log.")
+                .sample(log.failures());
     }
 
-    /** Comes before every request, also one for a file. */
-    public void inspect(Context context) {
-        context.header("X-Content-Type-Options", "nosniff").header("Cache-Control", "no-store");
-        String name = host(context).replaceFirst(":[0-9]+$", "");
-        // A page can point its own name at this address, and then counts as the same origin. Its name gives it away.
-        if (!ADDRESS.matcher(name).matches() && !names.contains(name)) {
-            throw Problem.WRONG_HOST.because("call it by its address, or add this name to 'names' in its settings");
+    boolean stillKnows(Context context, Principal caller) {
+        return authenticator
+                .identify(context.header("Authorization"))
+                .principal()
+                .equals(caller);
+    }
+
+    void logSignature(JsonNode line) {
+        if (!log.signature(line)) {
+            throw Problem.JOURNAL_FAILED.because("it cannot write its access log, and signs nothing until it can");
         }
-        if (isForeign(context)) {
-            admitOrigin(context, String.valueOf(context.header("Origin")));
-        } else if (isFetchedByAnotherSite(context)) {
-            throw Problem.FOREIGN_ORIGIN.because("another site's page may link to the gateway, but not load from it");
+    }
+
+    void count(Answer answer) {
+        metrics.outcome(answer);
+    }
+
+    private void ended(Context context, long millis) {
+        RequestNotes notes = RequestNotes.of(context, authenticator);
+        int status = context.statusCode();
+        metrics.request(notes, status);
+        log.request(
+                notes.caller(),
+                notes.line().put("status", status).put("result", notes.result()).put("ms", millis));
+    }
+
+    private static void requireRight(Context context, RequestNotes notes, Lane lane) {
+        if (lane.needs == Right.SIGN && BrowserRules.isForeign(context)) {
+            throw Problem.FOREIGN_ORIGIN.because("nothing is signed for another site's page");
         }
+        Principal caller = notes.caller();
+        if (!caller.grant().right().includes(lane.needs)) {
+            if (!caller.isAnonymous()) {
+                throw new NotGrantedException(
+                        "this token may %s, but not %s".formatted(caller.grant().right(), lane.needs));
+            }
+            throw Problem.NO_TOKEN.because(
+                    notes.showedBadToken()
+                            ? "that token is unknown, revoked or expired"
+                            : "send 'Authorization: Bearer ' and a token from the gateway's operator");
+        }
+        if (lane == Lane.WATCHING) {
+            caller.grant().requireEveryAccount();
+        }
+    }
+
+    private static EndPoint connectionOf(Context context) {
+        return ServletContextRequest.getServletContextRequest(context.req())
+                .getConnectionMetaData()
+                .getConnection()
+                .getEndPoint();
     }
 
     /** While the request still has its place, or callers that read slowly could pile up any number of answers. */
@@ -91,45 +154,5 @@ public final class Door {
         } catch (IOException _) {
             context.result(new byte[0]);
         }
-    }
-
-    /** Authorization is never among the headers allowed, so no browser sends the token for another site's page. */
-    private void admitOrigin(Context context, String origin) {
-        if (!origins.contains(origin)) {
-            throw Problem.FOREIGN_ORIGIN.because("add the page's origin to 'origins' in the gateway's settings");
-        }
-        context.header("Access-Control-Allow-Origin", origin)
-                .header("Access-Control-Allow-Headers", "Content-Type, Last-Event-ID")
-                .header("Access-Control-Expose-Headers", "Retry-After, Location");
-        if (context.method().equals(HandlerType.OPTIONS)) {
-            context.status(204).skipRemainingHandlers();
-        }
-    }
-
-    private void requireSigningRights(Context context) {
-        if (isForeign(context)) {
-            throw Problem.FOREIGN_ORIGIN.because("nothing is signed for another site's page");
-        }
-        if (!token.isIn(context.header("Authorization"))) {
-            throw Problem.NO_TOKEN.because(
-                    "send 'Authorization: Bearer ' and the contents of the gateway's token file");
-        }
-    }
-
-    private static boolean isForeign(Context context) {
-        String origin = context.header("Origin");
-        return origin != null && !origin.replaceFirst("^https?://", "").equals(host(context));
-    }
-
-    /** For an image or a frame, a browser sends no origin. The page cannot read the answer, but could fill a lane. */
-    private static boolean isFetchedByAnotherSite(Context context) {
-        String site = context.header("Sec-Fetch-Site");
-        return context.header("Origin") == null
-                && ("cross-site".equals(site) || "same-site".equals(site))
-                && !"document".equals(context.header("Sec-Fetch-Dest"));
-    }
-
-    private static String host(Context context) {
-        return Objects.requireNonNullElse(context.header("Host"), "").toLowerCase(Locale.ROOT);
     }
 }

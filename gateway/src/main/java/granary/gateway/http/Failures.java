@@ -2,6 +2,7 @@ package granary.gateway.http;
 
 import granary.client.journal.KeyReusedException;
 import granary.client.trade.TradeException;
+import granary.gateway.access.NotGrantedException;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.UnreadableDataException;
@@ -49,6 +50,7 @@ public final class Failures {
             case CompletionException wrapped ->
                 Optional.ofNullable(wrapped.getCause()).flatMap(Failures::foreseen);
             case TradeException trade -> Optional.of(of(trade.reason()).because(detail));
+            case NotGrantedException _ -> Optional.of(Problem.NOT_GRANTED.because(detail));
             case KeyReusedException _ -> Optional.of(Problem.KEY_REUSED.because(detail));
             case MalformedException _ -> Optional.of(Problem.BAD_REQUEST.because(detail));
             case TimeoutException _ -> Optional.of(Problem.UNANSWERED.because(detail));

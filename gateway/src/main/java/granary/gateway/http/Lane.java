@@ -1,27 +1,38 @@
 package granary.gateway.http;
 
-/** A kind of request. Each has bounds of its own, so that those without a token cannot crowd out those with one. */
-public enum Lane {
-    READING(false, 512, 0),
-    /** The console's view of the network, its blocks and its batches. */
-    WATCHING(false, 64, 0),
-    /** Their answers can be a megabyte or two. */
-    LISTING(false, 32, 0),
-    STATEMENTS(false, 4, 0),
-    STREAMING(false, 64, 0),
-    /** Drafts, and transactions that others have signed. */
-    CARRYING(false, 128, 1 << 20),
-    SIGNING(true, 512, 64 << 10),
-    SIGNING_DRAFTS(true, 16, 1 << 20),
-    BULK(true, 8, 4 << 20);
+import granary.gateway.access.Right;
+import java.util.Locale;
 
-    final boolean signs;
+/** A kind of request, with the right that it needs. Each has bounds of its own, so that no kind crowds out another. */
+public enum Lane {
+    /** What says nothing of the ledger. */
+    PUBLIC(Right.NONE, 384, 0),
+    READING(Right.READ, 768, 0),
+    /** The console's view of the network, its blocks and its batches, which show every account. */
+    WATCHING(Right.READ, 96, 0),
+    /** Their answers can be a megabyte or two. */
+    LISTING(Right.READ, 48, 0),
+    STATEMENTS(Right.READ, 6, 0),
+    STREAMING(Right.READ, 96, 0),
+    DRAFTING(Right.READ, 48, 1 << 20),
+    /** Transactions that others have signed. */
+    CARRYING(Right.SEND, 192, 1 << 20),
+    SIGNING(Right.SIGN, 768, 64 << 10),
+    SIGNING_DRAFTS(Right.SIGN, 24, 1 << 20),
+    BULK(Right.SIGN, 12, 4 << 20);
+
+    final Right needs;
     final int atOnce;
     final int maxBodyBytes;
 
-    Lane(boolean signs, int atOnce, int maxBodyBytes) {
-        this.signs = signs;
+    Lane(Right needs, int atOnce, int maxBodyBytes) {
+        this.needs = needs;
         this.atOnce = atOnce;
         this.maxBodyBytes = maxBodyBytes;
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
     }
 }

@@ -40,6 +40,7 @@ public final class ProblemException extends RuntimeException {
     }
 
     void answer(Context context) {
+        RequestNotes.find(context).ifPresent(notes -> notes.fail(type.code()));
         if (type.retry() == Retry.SAME) {
             context.header("Retry-After", "1");
         }

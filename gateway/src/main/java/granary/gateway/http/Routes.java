@@ -4,6 +4,6 @@ import io.javalin.config.RoutesConfig;
 
 /** Some routes that belong together. Each must be described in {@code openapi.json}. */
 public interface Routes {
-    /** Handlers go through the door, which bounds them and asks for the token. */
+    /** Handlers go through the door, which bounds them and asks for a token. */
     void addTo(RoutesConfig routes, Door door);
 }

@@ -4150,12 +4150,14 @@ var MAX_REPLY_BYTES = 16 * 2 ** 20;
 var FIRST_PAUSE_MILLIS = 50;
 var LONGEST_PAUSE_MILLIS = 2e3;
 var Link = class {
-  constructor(gateway, send) {
+  constructor(gateway, send, token) {
     this.send = send;
+    this.#authorization = token === void 0 ? {} : { Authorization: `Bearer ${token.trim()}` };
     this.#base = new URL(gateway).href.replace(/\/$/, "");
   }
   send;
   #base;
+  #authorization;
   /** Sends the very same request until it has a proven answer. Throws GatewayLiedError or NoAnswerError. */
   async ask(question, deadline) {
     let last = new NoAnswerError("it did not reply");
@@ -4183,9 +4185,10 @@ var Link = class {
     );
   }
   async #exchange({ path, body, maxBytes = MAX_REPLY_BYTES }, signal) {
-    const post = body === void 0 ? {} : { method: "POST", body, headers: { "Content-Type": "application/json" } };
+    const headers = this.#authorization;
+    const request = body === void 0 ? { headers } : { method: "POST", body, headers: { ...headers, "Content-Type": "application/json" } };
     try {
-      const response = await this.send(this.#base + path, { ...post, signal, cache: "no-store", redirect: "error" });
+      const response = await this.send(this.#base + path, { ...request, signal, cache: "no-store", redirect: "error" });
       return { status: response.status, reply: fieldsOf(await boundedText(response, maxBytes)) };
     } catch (error) {
       const { message, cause } = error;
@@ -4314,7 +4317,7 @@ var GranaryClient = class {
   constructor(options) {
     const send = options.fetch ?? fetch;
     this.genesis = options.genesis;
-    this.#link = new Link(options.gateway, (url, init) => send(url, init));
+    this.#link = new Link(options.gateway, (url, init) => send(url, init), options.token);
     this.#floor = new Floor(options.floor);
     this.#now = options.now ?? Date.now;
   }

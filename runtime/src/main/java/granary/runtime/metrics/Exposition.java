@@ -1,5 +1,6 @@
 package granary.runtime.metrics;
 
+import granary.runtime.monitor.Figures;
 import java.math.BigDecimal;
 
 /** Writes Prometheus's text format. The samples of a family must follow its heading. */
@@ -34,6 +35,16 @@ public final class Exposition {
 
     public Exposition seconds(long millis, String... labels) {
         return line("", asSeconds(millis), labels);
+    }
+
+    /** One series of a histogram, whose times were counted up to these bounds. */
+    public Exposition histogram(long[] boundsMillis, Figures.Times times, String label, String value) {
+        for (int i = 0; i < boundsMillis.length; i++) {
+            line("_bucket", times.countsUpTo().get(i).toString(), label, value, "le", asSeconds(boundsMillis[i]));
+        }
+        return line("_bucket", Long.toString(times.count()), label, value, "le", "+Inf")
+                .line("_sum", asSeconds(times.sumMillis()), label, value)
+                .line("_count", Long.toString(times.count()), label, value);
     }
 
     Exposition line(String suffix, String value, String... labels) {

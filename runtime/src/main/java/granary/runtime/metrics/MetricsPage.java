@@ -7,7 +7,6 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.NodeStatus.State;
 import granary.runtime.metrics.Subject.Connections;
-import granary.runtime.monitor.Figures;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -137,17 +136,9 @@ final class MetricsPage {
                 "granary_stage_duration_seconds",
                 "histogram",
                 "The time that each item spent in a stage, to the millisecond.");
-        node.figures().times(BUCKET_MILLIS).forEach(this::stage);
-    }
-
-    private void stage(String stage, Figures.Times times) {
-        for (int i = 0; i < BUCKET_MILLIS.length; i++) {
-            String bound = Exposition.asSeconds(BUCKET_MILLIS[i]);
-            page.line("_bucket", times.countsUpTo().get(i).toString(), "stage", stage, "le", bound);
-        }
-        page.line("_bucket", Long.toString(times.count()), "stage", stage, "le", "+Inf");
-        page.line("_sum", Exposition.asSeconds(times.sumMillis()), "stage", stage);
-        page.line("_count", Long.toString(times.count()), "stage", stage);
+        node.figures()
+                .times(BUCKET_MILLIS)
+                .forEach((stage, times) -> page.histogram(BUCKET_MILLIS, times, "stage", stage));
     }
 
     private void byLayer(String name, String help, ToLongFunction<Committee> measure) {

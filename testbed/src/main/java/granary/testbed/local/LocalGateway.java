@@ -29,6 +29,10 @@ public final class LocalGateway {
             "-Xms64m",
             "-Xmx1g",
             "-XX:+ExitOnOutOfMemoryError");
+    private static final String SETTINGS = """
+            # This is a demonstration on loopback, so anybody may read. Write "token" to see how a member's gateway behaves.
+            reading = "open"
+            """;
 
     private final Layout layout;
     private final Path home;
@@ -63,6 +67,10 @@ public final class LocalGateway {
                 return false;
             }
             Files.createDirectories(home);
+            Path settings = layout.dir().resolve("gateway.toml");
+            if (Files.notExists(settings)) {
+                Files.writeString(settings, SETTINGS);
+            }
             reserved = port().flatMap(PortRange::again).orElseGet(() -> PortRange.findFree(1));
             int port = reserved.port(0);
             Files.writeString(home.resolve("port"), port + "\n");

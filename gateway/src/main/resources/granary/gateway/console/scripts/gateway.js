@@ -4,9 +4,24 @@ import { Genesis, GranaryClient } from '../granary.js';
 
 const PATIENCE_MILLIS = 40_000;
 
+/** The token lasts as long as the tab, and goes only to the gateway that served this page. */
+export const token = () => sessionStorage.getItem('token');
+
+export function useToken(text) {
+  if (text) sessionStorage.setItem('token', text);
+  else sessionStorage.removeItem('token');
+  location.reload();
+}
+
+async function send(url, init) {
+  const response = await fetch(url, { ...init, headers: token() ? { Authorization: `Bearer ${token()}` } : {} });
+  if (response.status === 401) dispatchEvent(new Event('tokenneeded'));
+  return response;
+}
+
 export async function get(path, signal) {
   const patience = AbortSignal.timeout(PATIENCE_MILLIS);
-  const response = await fetch(path, { signal: AbortSignal.any([patience, signal ?? patience]) }).catch(() => {
+  const response = await send(path, { signal: AbortSignal.any([patience, signal ?? patience]) }).catch(() => {
     throw new Error('The gateway does not answer.');
   });
   if (response.ok) return response;
@@ -41,5 +56,5 @@ export function ledger() {
 
 async function open() {
   const genesis = Genesis.parse(await (await get('v1/genesis')).text());
-  return { genesis, client: new GranaryClient({ genesis, gateway: location.origin }) };
+  return { genesis, client: new GranaryClient({ genesis, gateway: location.origin, fetch: send }) };
 }

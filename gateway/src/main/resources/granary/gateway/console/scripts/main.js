@@ -1,13 +1,15 @@
 /** Which page an address shows, and what every page shares. */
 
-import { h } from './dom.js';
-import { heading, load, notice } from './parts.js';
+import { fill, h } from './dom.js';
+import { token, useToken } from './gateway.js';
+import { button, heading, load, notice } from './parts.js';
 import { accountPage, holdPage } from './views/accounts.js';
 import { assetPage, assetsPage } from './views/assets.js';
 import { blockPage, blocksPage } from './views/blocks.js';
 import { journeyPage } from './views/journey.js';
 import { memberPage, membersPage } from './views/members.js';
 import { networkPage } from './views/network.js';
+import { signInPage } from './views/sign-in.js';
 import { offer, verifyPage } from './views/verify.js';
 
 const PAGES = [
@@ -89,6 +91,16 @@ addEventListener('drop', (event) => {
     go('#/verify');
   }
 });
+
+addEventListener('tokenneeded', () => {
+  if (visit.signal.aborted) return;
+  visit.abort();
+  fill(main, signInPage());
+});
+
+if (token()) {
+  document.querySelector('footer').append(button('Sign out', () => useToken()));
+}
 
 addEventListener('hashchange', () => {
   show();

@@ -1,0 +1,170 @@
+package granary.cli.operate;
+
+import granary.cli.folder.Ledger;
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.Moment;
+import granary.cli.terminal.Table;
+import granary.client.trade.SafeText;
+import granary.gateway.Gateway;
+import granary.gateway.GatewayConfig;
+import granary.gateway.access.Grant;
+import granary.gateway.access.IssuedToken;
+import granary.gateway.access.Right;
+import granary.protocol.transaction.AssetId;
+import granary.runtime.SetupException;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "token",
+        description = "Make, list and revoke the gateway's tokens. A running gateway heeds a change at once.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {TokenCommand.CreateToken.class, TokenCommand.ListTokens.class, TokenCommand.RevokeToken.class})
+final class TokenCommand {
+    @Mixin
+    CommonOptions common;
+
+    @Command(name = "create", description = "Make a token, and print it. It cannot be shown again.")
+    static final class CreateToken implements Callable<Integer> {
+        private static final Pattern CEILING = Pattern.compile("([^=]+)=([0-9]{1,19}(\\.[0-9]{1,9})?)");
+
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "NAME", description = "Its caller's name in the access log, such as payroll.")
+        String name = "";
+
+        @Option(
+                names = "--may",
+                paramLabel = "RIGHT",
+                description = "read (the default); send, which adds sending what others have signed; or sign.")
+        Right right = Right.READ;
+
+        @Option(
+                names = "--accounts",
+                paramLabel = "N",
+                split = ",",
+                description = "The only accounts that it may read and sign for (default: all).")
+        List<Long> accounts = new ArrayList<>();
+
+        @Option(
+                names = "--ceiling",
+                paramLabel = "ASSET=AMOUNT",
+                description = "The most that one request may move, such as USD@41=5000.00. Repeat it for each asset:"
+                        + " a token with ceilings moves no other.")
+        List<String> ceilings = new ArrayList<>();
+
+        @Option(names = "--expires", paramLabel = "TIME", description = "When it ends, " + Moment.FORMS + ".")
+        @Nullable
+        String expires;
+
+        @Override
+        public Integer call() {
+            if (right == Right.NONE || (right != Right.SIGN && !ceilings.isEmpty())) {
+                throw new SetupException("--may is read, send or sign, and --ceiling goes only with sign");
+            }
+            if (accounts.stream().anyMatch(account -> account < 0)) {
+                throw new SetupException("--accounts takes numbers that start at 0");
+            }
+            var grant = new Grant(right, Set.copyOf(accounts), ceilings());
+            Optional<Instant> end = Optional.ofNullable(expires).map(Moment::ahead);
+            GatewayConfig config = GatewayConfig.of(common.dir());
+            try (Ledger ledger = Ledger.open(common.dir())) {
+                Gateway.prepare(config, ledger.genesis());
+            }
+            String token = config.tokens().create(name, grant, end);
+            common.print(Map.of("name", name, "token", token), token);
+            return ExitCode.DONE;
+        }
+
+        private Map<AssetId, BigDecimal> ceilings() {
+            var byAsset = new HashMap<AssetId, BigDecimal>();
+            for (String ceiling : ceilings) {
+                Matcher parts = CEILING.matcher(ceiling);
+                if (!parts.matches()) {
+                    throw new SetupException(
+                            "--ceiling is written like USD@41=5000.00, and not " + SafeText.quoted(ceiling));
+                }
+                if (byAsset.put(AssetId.parse(parts.group(1)), new BigDecimal(parts.group(2))) != null) {
+                    throw new SetupException("--ceiling is given twice for " + parts.group(1));
+                }
+            }
+            return byAsset;
+        }
+    }
+
+    @Command(name = "list", description = "Show every token that was made, with its limits.")
+    static final class ListTokens implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Override
+        public Integer call() {
+            GatewayConfig config = GatewayConfig.of(common.dir());
+            List<IssuedToken> tokens = config.tokens().all();
+            var table = new Table().row("NAME", "MAY", "ACCOUNTS", "CEILINGS", "STATE");
+            for (IssuedToken token : tokens) {
+                Grant grant = token.grant();
+                table.row(
+                        token.name(),
+                        grant.right(),
+                        listed(new TreeSet<>(grant.accounts()), "all"),
+                        listed(new TreeMap<>(grant.ceilings()).entrySet(), "none"),
+                        stateOf(token));
+            }
+            common.print(
+                    Map.of("tokens", tokens.stream().map(IssuedToken::toJson).toList()),
+                    table + "\n\nThe operator's own token, which has no limits, is in " + config.tokenFile() + ".");
+            return ExitCode.DONE;
+        }
+
+        private static String listed(Collection<?> items, String ifEmpty) {
+            return items.isEmpty()
+                    ? ifEmpty
+                    : items.stream().map(String::valueOf).collect(Collectors.joining(","));
+        }
+
+        private static String stateOf(IssuedToken token) {
+            String ends = token.isValidAt(Instant.now()) ? "valid until " : "expired ";
+            return token.revoked()
+                    .map(time -> "revoked " + time)
+                    .or(() -> token.expires().map(time -> ends + time))
+                    .orElse("valid");
+        }
+    }
+
+    @Command(name = "revoke", description = "End a token. What it has had signed already may still run.")
+    static final class RevokeToken implements Callable<Integer> {
+        @Mixin
+        CommonOptions common;
+
+        @Parameters(paramLabel = "NAME", description = "The token's name.")
+        String name = "";
+
+        @Override
+        public Integer call() {
+            IssuedToken revoked = GatewayConfig.of(common.dir()).tokens().revoke(name);
+            common.print(revoked.toJson(), "The token '" + name + "' is revoked.");
+            return ExitCode.DONE;
+        }
+    }
+}

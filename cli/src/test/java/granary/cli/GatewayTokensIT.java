@@ -1,0 +1,239 @@
+package granary.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.cli.GatewayCaller.Reply;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What a token with limits can and cannot have signed, on one small network. Each test has accounts of its own. */
+class GatewayTokensIT extends GatewayFixture {
+    private static final String SIGN = "/v1/drafts/sign";
+
+    private final List<GatewayCaller> callers = new ArrayList<>();
+
+    @AfterEach
+    void closeCallers() {
+        callers.forEach(GatewayCaller::close);
+        callers.clear();
+    }
+
+    @Test
+    void aTokenPaysOnlyFromItsAccountsAndUpToItsCeilingHoweverTheRequestIsSplit() {
+        long dollars = issue("USD@41", 2, 41, "100.00");
+        long euros = issue("EUR@42", 2, 42, "100.00");
+        long payee = open("USD@41", 1);
+        GatewayCaller payroll = callerWith("payroll --may sign --accounts 10,%d,%d --ceiling USD@41=20 --ceiling UNIT=5"
+                .formatted(dollars, euros));
+        String half = move(dollars, payee, "10.01", "USD@41");
+
+        payroll.signed(TRANSFERS, transfer(dollars, payee, "20.00")).ok();
+        payroll.operate(move(dollars, payee, "20.00", "USD@41"), move(10, 11, "5", "UNIT"))
+                .ok();
+        Stream.of(
+                        payroll.signed(TRANSFERS, transfer(dollars, payee, "20.01")),
+                        payroll.signed(TRANSFERS, transfer(11, 10, "1")),
+                        payroll.signed(TRANSFERS, transfer(euros, payee, "0.01")),
+                        payroll.signed(BULK, bulk(2, _ -> transfer(dollars, payee, "10.01"))),
+                        payroll.signed(BULK, bulk(2, index -> transfer(10 + index, 12, "1"))),
+                        payroll.operate(half, half),
+                        payroll.operate(move(10, 12, "1", "UNIT"), move(11, 12, "1", "UNIT")),
+                        payroll.operate(hold(10, "6", 12)),
+                        payroll.operate("{'type': 'rekey', 'account': 10, 'keys': ['%s']}".formatted(keyOf(11))),
+                        payroll.operate("{'type': 'set-status', 'account': 10, 'status': 'frozen'}"))
+                .forEach(reply -> reply.problem("not-granted"));
+
+        assertThat(Stream.of(dollars, euros, 10L, 11L, 12L).map(gateway::balance))
+                .containsExactly("60.00", "100.00", "999995", "1000005", "1000000");
+        assertThat(granary(network.dir(), "gateway", "token", "list").toString())
+                .contains("\"USD@41\":\"20\"");
+    }
+
+    @Test
+    void aHoldIsPostedOrReleasedOnlyByATokenForThatRoleAndWithinItsCeiling() {
+        GatewayCaller lender = callerWith("lender --may sign --accounts 21 --ceiling UNIT=50");
+        GatewayCaller debtor = callerWith("debtor --may sign --accounts 20");
+        JsonNode placed = debtor.operate(hold(20, "80", 21)).ok();
+        String hold = "20." + placed.get("id").stringValue() + ".0";
+        String post = "{'type': 'post-hold', 'hold': '%s', 'amount': '%s', 'asset': 'UNIT'}";
+        String release = "{'type': 'release-hold', 'hold': '%s'}".formatted(hold);
+
+        debtor.operate(release).problem("not-granted");
+        debtor.operate(post.formatted(hold, "1")).problem("not-granted");
+        lender.operate(release).problem("not-granted");
+        lender.operate(post.formatted(hold, "51")).problem("not-granted");
+        lender.operate(post.formatted(hold, "50")).ok();
+
+        assertThat(lender.getWithToken("/v1/holds/" + hold)
+                        .ok()
+                        .get("remaining")
+                        .stringValue())
+                .isEqualTo("30");
+        callerWith("stranger --accounts 22").getWithToken("/v1/holds/" + hold).problem("not-granted");
+    }
+
+    @Test
+    void aDraftCannotCarryASignatureToAnotherAccountWithTheSameKey() {
+        gateway.operate("{'type': 'rekey', 'account': 31, 'keys': ['%s']}".formatted(keyOf(30)))
+                .ok();
+        GatewayCaller teller = callerWith("teller --may sign --accounts 30 --ceiling UNIT=100");
+        String own = move(30, 32, "100", "UNIT");
+
+        teller.signed(SIGN, draftOf(move(30, 32, "1", "UNIT"), move(31, 32, "1", "UNIT")))
+                .problem("not-granted");
+        teller.signed(SIGN, draftOf(own, own)).problem("not-granted");
+        teller.signed("/v1/drafts", "{'operations': [" + own + "]}").problem("not-granted");
+        JsonNode signed = teller.signed(SIGN, draftOf(own)).ok();
+
+        assertThat(signed.get("missing")).isEmpty();
+        assertThat(signaturesFor("teller")).containsExactly(pathOf(signed));
+    }
+
+    @Test
+    void aRetryWithAnotherTokenPaysNothingAndShowsNothingOfAnotherAccount() {
+        String order = transfer(40, 41, "5");
+        JsonNode paid = callerWith("old --may sign --accounts 40")
+                .signed(TRANSFERS, "rent", order)
+                .join()
+                .ok();
+
+        assertThat(callerWith("new --may sign --accounts 40")
+                        .signed(TRANSFERS, "rent", order)
+                        .join()
+                        .ok())
+                .isEqualTo(paid);
+        callerWith("other --may sign --accounts 42")
+                .signed(TRANSFERS, "rent", order)
+                .join()
+                .problem("not-granted");
+        assertThat(gateway.balance(40)).isEqualTo("999995");
+    }
+
+    @Test
+    void nothingIsSignedThatCannotBeLogged() throws IOException {
+        Path log = Files.createDirectories(network.dir().resolve("gateway/access/signatures"));
+        Path away = Files.move(log, log.resolveSibling("away"));
+        Files.createFile(log);
+        try {
+            gateway.signed(TRANSFERS, "unlogged", transfer(50, 51, "5")).join().problem("journal-failed");
+            gateway.signed(SIGN, draftOf(move(50, 51, "5", "UNIT"))).problem("journal-failed");
+        } finally {
+            Files.delete(log);
+            Files.move(away, log);
+        }
+
+        gateway.signed(TRANSFERS, "unlogged", transfer(50, 51, "7")).join().ok();
+        assertThat(gateway.balance(50)).isEqualTo("999993");
+    }
+
+    @Test
+    void underLoadAndThroughAKillEveryPaymentIsInTheLogAndNoneBeginsAfterItsTokenIsRevoked() {
+        GatewayCaller busy = callerWith("busy --may sign --accounts 60");
+        long cursor = gateway.get("/v1/members/16").ok().get("entries").longValue();
+        var revoked = new AtomicBoolean();
+        Queue<Reply> before = new ConcurrentLinkedQueue<>();
+        Queue<Reply> after = new ConcurrentLinkedQueue<>();
+        try (var payers = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int payer = 0; payer < 32; payer++) {
+                payers.execute(() -> {
+                    while (after.size() < 200) {
+                        Queue<Reply> replies = revoked.get() ? after : before;
+                        try {
+                            replies.add(busy.signed(TRANSFERS, UUID.randomUUID().toString(), transfer(60, 61, "1"))
+                                    .join());
+                        } catch (CompletionException _) {
+                            LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+                        }
+                    }
+                });
+            }
+            awaitMore(before);
+            killAndStartAgain();
+            awaitMore(before);
+            granary(network.dir(), "gateway", "token", "revoke", "busy");
+            revoked.set(true);
+        }
+
+        assertThat(after).allSatisfy(reply -> reply.problem("no-token"));
+        var paid = new ArrayList<String>();
+        JsonNode page;
+        do {
+            page = gateway.get("/v1/members/16/entries?cursor=" + cursor).ok();
+            page.get("entries").forEach(entry -> paid.add(pathOf(entry)));
+            cursor = page.get("next_cursor").longValue();
+        } while (page.get("more").booleanValue());
+        assertThat(paid)
+                .containsAll(before.stream()
+                        .filter(reply -> reply.status() == 200)
+                        .map(reply -> pathOf(reply.json()))
+                        .toList())
+                .hasSizeGreaterThan(200);
+        assertThat(signaturesFor("busy")).containsAll(paid);
+    }
+
+    private static void awaitMore(Queue<Reply> replies) {
+        for (int wanted = replies.size() + 150; replies.size() < wanted; ) {
+            LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+        }
+    }
+
+    private GatewayCaller callerWith(String options) {
+        JsonNode made = granary(network.dir(), ("gateway token create " + options).split(" "));
+        callers.add(new GatewayCaller(
+                process.url().orElseThrow().toString(), made.get("token").stringValue()));
+        return callers.getLast();
+    }
+
+    private Map<String, JsonNode> draftOf(String... operations) {
+        return Map.of(
+                "draft",
+                gateway.post("/v1/drafts", "{'operations': [" + String.join(", ", operations) + "]}")
+                        .ok()
+                        .get("draft"));
+    }
+
+    /** The paths of the transactions that the access log says were signed for that caller. */
+    private List<String> signaturesFor(String caller) {
+        var lines = new ArrayList<String>();
+        try (Stream<Path> days = Files.list(network.dir().resolve("gateway/access/signatures"))) {
+            for (Path day : days.toList()) {
+                lines.addAll(Files.readAllLines(day));
+            }
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+        return lines.stream()
+                .map(JsonMapper.shared()::readTree)
+                .filter(line -> line.get("caller").stringValue().equals(caller))
+                .flatMap(line -> line.get("transactions").valueStream())
+                .map(key -> "/v1/transactions/" + key.stringValue())
+                .toList();
+    }
+
+    private static String move(long from, long to, String amount, String asset) {
+        return "{'type': 'transfer', 'from': %d, 'to': %d, 'amount': '%s', 'asset': '%s'}"
+                .formatted(from, to, amount, asset);
+    }
+
+    private static String hold(long from, String amount, long lender) {
+        return "{'type': 'place-hold', 'from': %d, 'to': %d, 'amount': '%s', 'asset': 'UNIT', 'poster': %d, 'releaser': %d}"
+                .formatted(from, lender, amount, lender, lender);
+    }
+}

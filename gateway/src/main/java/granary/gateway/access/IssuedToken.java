@@ -1,0 +1,72 @@
+package granary.gateway.access;
+
+import granary.protocol.transaction.AssetId;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * What is on file about a token. The token itself is not.
+ *
+ * @param sha256 of the token's text, in hexadecimal
+ */
+public record IssuedToken(
+        String name, String sha256, Grant grant, Instant made, Optional<Instant> expires, Optional<Instant> revoked) {
+    public boolean isValidAt(Instant now) {
+        return revoked.isEmpty() && expires.map(now::isBefore).orElse(true);
+    }
+
+    public ObjectNode toJson() {
+        ObjectNode json = JsonNodeFactory.instance
+                .objectNode()
+                .put("name", name)
+                .put("sha256", sha256)
+                .put("may", grant.right().toString());
+        ArrayNode accounts = json.putArray("accounts");
+        grant.accounts().stream().sorted().forEach(accounts::add);
+        ObjectNode ceilings = json.putObject("ceilings");
+        new TreeMap<>(grant.ceilings()).forEach((asset, most) -> ceilings.put(asset.toString(), most.toPlainString()));
+        return json.put("made", made.toString())
+                .put("expires", expires.map(Instant::toString).orElse(null))
+                .put("revoked", revoked.map(Instant::toString).orElse(null));
+    }
+
+    /** Every field must be there and of its type, so that damage to the file cannot lift a limit. */
+    static IssuedToken read(String name, JsonNode json) {
+        var grant = new Grant(
+                Right.valueOf(json.required("may").stringValue().toUpperCase(Locale.ROOT)),
+                json.required("accounts")
+                        .asArray()
+                        .valueStream()
+                        .map(JsonNode::longValue)
+                        .collect(Collectors.toSet()),
+                json.required("ceilings")
+                        .asObject()
+                        .propertyStream()
+                        .collect(Collectors.toMap(
+                                ceiling -> AssetId.parse(ceiling.getKey()),
+                                ceiling -> new BigDecimal(ceiling.getValue().stringValue()))));
+        return new IssuedToken(
+                name,
+                json.required("sha256").stringValue(),
+                grant,
+                Instant.parse(json.required("made").stringValue()),
+                time(json.required("expires")),
+                time(json.required("revoked")));
+    }
+
+    IssuedToken revokedAt(Instant now) {
+        return new IssuedToken(name, sha256, grant, made, expires, revoked.or(() -> Optional.of(now)));
+    }
+
+    private static Optional<Instant> time(JsonNode value) {
+        return value.isNull() ? Optional.empty() : Optional.of(Instant.parse(value.stringValue()));
+    }
+}

@@ -1,0 +1,10 @@
+package granary.gateway.access;
+
+/** A caller has asked for more than its token grants. */
+public final class NotGrantedException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    public NotGrantedException(String why) {
+        super(why, null, false, false);
+    }
+}

@@ -1,0 +1,23 @@
+package granary.gateway.access;
+
+import java.util.Locale;
+
+/** What a caller may ask for. Each right includes those before it. */
+public enum Right {
+    /** The caller may see only what says nothing of the ledger, such as the description of the routes. */
+    NONE,
+    READ,
+    /** The caller may have transactions sent that others have signed. */
+    SEND,
+    /** The caller may have the gateway sign with the member's keys. */
+    SIGN;
+
+    public boolean includes(Right other) {
+        return compareTo(other) >= 0;
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

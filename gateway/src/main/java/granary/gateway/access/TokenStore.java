@@ -1,0 +1,141 @@
+package granary.gateway.access;
+
+import granary.protocol.codec.MalformedException;
+import granary.runtime.KeyFile;
+import granary.runtime.SetupException;
+import granary.runtime.disk.Folders;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The tokens that an operator has made, one file for each. A token holds its own name, and its file is read for every
+ * request. So a command in another process makes or revokes one at once, and nothing is cached that could be stale.
+ */
+public record TokenStore(Path folder) {
+    private static final String NAME = "[a-z0-9][a-z0-9-]{0,39}";
+    private static final Pattern TOKEN = Pattern.compile("granary_(" + NAME + ")_[0-9a-f]{64}");
+    private static final String SUFFIX = ".json";
+
+    /** Returns the token, which nothing can show again. A name is never used twice, so that the log is unambiguous. */
+    public String create(String name, Grant grant, Optional<Instant> expires) {
+        if (List.of(Principal.ANONYMOUS, Principal.OPERATOR.name()).contains(name)) {
+            throw new SetupException("the gateway itself uses the name '" + name + "'. Choose another");
+        }
+        String token = "granary_" + name + "_" + HexFormat.of().formatHex(KeyFile.newSecret());
+        write(new IssuedToken(name, sha256(token), grant, now(), expires, Optional.empty()), false);
+        return token;
+    }
+
+    /** The revocation is on disk when this returns. */
+    public IssuedToken revoke(String name) {
+        IssuedToken revoked = find(name)
+                .orElseThrow(() -> new SetupException("there is no token '" + name + "' in " + folder))
+                .revokedAt(now());
+        write(revoked, true);
+        return revoked;
+    }
+
+    public List<IssuedToken> all() {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(file -> file.endsWith(SUFFIX))
+                    .sorted()
+                    .flatMap(file -> find(file.substring(0, file.length() - SUFFIX.length())).stream())
+                    .toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (IOException e) {
+            throw new SetupException("cannot read " + folder + ": " + e, e);
+        }
+    }
+
+    /** The record of exactly this token, valid or not. Throws a {@link SetupException} if its file is damaged. */
+    Optional<IssuedToken> recordOf(String token) {
+        Matcher parts = TOKEN.matcher(token);
+        return parts.matches()
+                ? find(parts.group(1)).filter(issued -> issued.sha256().equals(sha256(token)))
+                : Optional.empty();
+    }
+
+    /** A token is 256 random bits, so a slow hash would add nothing, and comparing digests gives nothing away. */
+    static String sha256(String token) {
+        try {
+            return HexFormat.of()
+                    .formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8)));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private Optional<IssuedToken> find(String name) {
+        Path file = fileOf(name);
+        try {
+            return Optional.of(IssuedToken.read(name, JsonMapper.shared().readTree(Files.readAllBytes(file))));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new SetupException("cannot read " + file + ". It must belong to the gateway's user", e);
+        } catch (JacksonException | MalformedException | IllegalArgumentException | DateTimeException e) {
+            throw new SetupException(file + " is damaged, so its token is refused. Delete it, and make another", e);
+        }
+    }
+
+    private void write(IssuedToken token, boolean replacing) {
+        Path file = fileOf(token.name());
+        try {
+            Files.createDirectories(folder);
+            Path partial = Files.createTempFile(folder, ".writing", null);
+            try {
+                Files.writeString(
+                        partial,
+                        token.toJson().toPrettyString() + "\n",
+                        StandardOpenOption.WRITE,
+                        StandardOpenOption.SYNC);
+                if (replacing) {
+                    Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+                } else {
+                    // Unlike a move, a link fails atomically if the name is taken.
+                    Files.createLink(file, partial);
+                }
+            } finally {
+                Files.deleteIfExists(partial);
+            }
+            Folders.sync(folder);
+            Folders.sync(folder.resolve(".."));
+        } catch (FileAlreadyExistsException e) {
+            throw new SetupException("a token has had the name '" + token.name() + "' already. Choose another", e);
+        } catch (IOException e) {
+            throw new SetupException("cannot write " + file + ": " + e, e);
+        }
+    }
+
+    private Path fileOf(String name) {
+        if (!name.matches(NAME)) {
+            throw new SetupException("a token's name has 1 to 40 small letters, digits and dashes");
+        }
+        return folder.resolve(name + SUFFIX);
+    }
+
+    private static Instant now() {
+        return Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    }
+}

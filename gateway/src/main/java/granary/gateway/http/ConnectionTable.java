@@ -1,0 +1,101 @@
+package granary.gateway.http;
+
+import granary.gateway.access.Principal;
+import granary.runtime.metrics.Exposition;
+import java.net.InetSocketAddress;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import org.eclipse.jetty.io.Connection;
+import org.eclipse.jetty.io.EndPoint;
+
+/**
+ * Bounds the connections without ever refusing a new one. Each belongs to its address until it has been served, and then
+ * to its token, or to the anonymous callers at that address. When there is one too many, the owner with the most that are
+ * not being served loses the oldest of those. The lanes have fewer places than there may be connections.
+ */
+public final class ConnectionTable implements Connection.Listener {
+    private final int limit;
+    private final Map<EndPoint, String> owners = new HashMap<>();
+    private final Map<String, SequencedSet<EndPoint>> idle = new HashMap<>();
+    private long evictions;
+
+    public ConnectionTable(int limit) {
+        this.limit = limit;
+    }
+
+    @Override
+    public void onOpened(Connection connection) {
+        // Under TLS the server reports two connections, one inside the other.
+        if (!(connection.getEndPoint() instanceof EndPoint.Wrapper)) {
+            add(connection.getEndPoint()).ifPresent(EndPoint::close);
+        }
+    }
+
+    @Override
+    public void onClosed(Connection connection) {
+        forget(connection.getEndPoint());
+    }
+
+    synchronized void beginServing(EndPoint endPoint) {
+        removeFromIdle(socketOf(endPoint));
+    }
+
+    synchronized void endServing(EndPoint endPoint, Principal caller) {
+        EndPoint socket = socketOf(endPoint);
+        if (owners.containsKey(socket)) {
+            makeIdle(socket, caller.isAnonymous() ? caller.name() + addressOf(socket) : caller.name());
+        }
+    }
+
+    synchronized void addTo(Exposition page) {
+        page.gauge("granary_gateway_connections", "Callers' connections that are open.")
+                .sample(owners.size());
+        page.counter("granary_gateway_evicted_connections_total", "Connections closed to make room for new ones.")
+                .sample(evictions);
+    }
+
+    /** Returns the one that must make way, to be closed outside the lock. */
+    private synchronized Optional<EndPoint> add(EndPoint socket) {
+        makeIdle(socket, addressOf(socket));
+        if (owners.size() <= limit) {
+            return Optional.empty();
+        }
+        EndPoint evicted = idle.values().stream()
+                .max(Comparator.comparingInt(SequencedSet::size))
+                .orElseThrow()
+                .getFirst();
+        forget(evicted);
+        evictions++;
+        return Optional.of(evicted);
+    }
+
+    private synchronized void forget(EndPoint socket) {
+        removeFromIdle(socket);
+        owners.remove(socket);
+    }
+
+    private void makeIdle(EndPoint socket, String owner) {
+        owners.put(socket, owner);
+        idle.computeIfAbsent(owner, _ -> new LinkedHashSet<>()).add(socket);
+    }
+
+    private void removeFromIdle(EndPoint socket) {
+        idle.computeIfPresent(owners.getOrDefault(socket, ""), (_, sockets) -> {
+            sockets.remove(socket);
+            return sockets.isEmpty() ? null : sockets;
+        });
+    }
+
+    private static EndPoint socketOf(EndPoint endPoint) {
+        return endPoint instanceof EndPoint.Wrapper wrapper ? socketOf(wrapper.unwrap()) : endPoint;
+    }
+
+    /** It begins with a slash, which no token's name does. */
+    private static String addressOf(EndPoint socket) {
+        return "/" + (socket.getRemoteSocketAddress() instanceof InetSocketAddress from ? from.getHostString() : "");
+    }
+}

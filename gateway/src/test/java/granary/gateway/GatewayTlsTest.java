@@ -1,0 +1,114 @@
+package granary.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.member.node.Address;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyStore;
+import java.util.Base64;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GatewayTlsTest extends SilentLedgerFixture {
+    private static final String SETTINGS = "tls_certificate = \"own.crt\"\ntls_key = \"own.key\"\n";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"EC", "RSA"})
+    void itSpeaksOnlyTlsAndOnlyWithGoodCiphers(String algorithm) throws Exception {
+        SSLContext trusting = certify("own", algorithm);
+        restartWith(SETTINGS);
+
+        try (HttpClient secure = HttpClient.newBuilder().sslContext(trusting).build()) {
+            var answer = secure.send(
+                    HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + gateway.port() + "/metrics"))
+                            .header("Authorization", "Bearer " + token())
+                            .build(),
+                    HttpResponse.BodyHandlers.ofString());
+
+            assertThat(answer.sslSession().orElseThrow().getProtocol()).isEqualTo("TLSv1.3");
+            assertThat(answer.headers().firstValue("Strict-Transport-Security")).isPresent();
+            assertThat(answer.body())
+                    .contains("\ngranary_gateway_certificate_expiry_seconds ", "\ngranary_gateway_connections 1\n");
+        }
+        assertThatThrownBy(() -> send(request("/v1/errors"))).hasCauseInstanceOf(IOException.class);
+        String suite = "TLS_ECDHE_" + (algorithm.equals("EC") ? "ECDSA" : "RSA") + "_WITH_AES_128_";
+        shakeHands(trusting, suite + "GCM_SHA256");
+        assertThatThrownBy(() -> shakeHands(trusting, suite + "CBC_SHA256")).isInstanceOf(SSLException.class);
+    }
+
+    @Test
+    void aWrongOrCarelessSettingStopsItWithAReason() throws Exception {
+        certify("own", "EC");
+        certify("other", "EC");
+
+        assertThatThrownBy(() -> restartWith(SETTINGS.replace("own.key", "other.key")))
+                .hasMessageContaining("is not the key of");
+        assertThatThrownBy(() -> restartWith(SETTINGS.replace("own.crt", "own.key")))
+                .hasMessageContaining("holds no certificate");
+        assertThatThrownBy(() -> restartWith("tls_key = \"own.key\"")).hasMessageContaining("give both");
+        assertThatThrownBy(() -> restartWith("reading = \"yes\"")).hasMessageContaining("line 1");
+        Files.setPosixFilePermissions(dir.resolve("own.key"), PosixFilePermissions.fromString("rw-r--r--"));
+        assertThatThrownBy(() -> restartWith(SETTINGS)).hasMessageContaining("chmod");
+    }
+
+    @Test
+    void beyondLoopbackItNeedsTlsOrTheOperatorsWordThatAProxyHasIt() throws IOException {
+        var everywhere = new Address("0.0.0.0", 0);
+        assertThatThrownBy(() -> Gateway.start(config.listeningAt(everywhere), credentials()))
+                .hasMessageContaining("without TLS");
+
+        restartWith("plain_http = \"behind-proxy\"");
+        config.listeningAt(everywhere).requirePrivateTransport();
+    }
+
+    private void shakeHands(SSLContext trusting, String suite) throws IOException {
+        try (var socket = (SSLSocket) trusting.getSocketFactory().createSocket("127.0.0.1", gateway.port())) {
+            socket.setEnabledCipherSuites(new String[] {suite});
+            socket.startHandshake();
+        }
+    }
+
+    /** Writes a certificate and its key in PEM, and returns a context that trusts only that certificate. */
+    private SSLContext certify(String name, String algorithm) throws Exception {
+        String options =
+                "-genkeypair -alias it -keyalg %s -dname CN=gateway -ext san=ip:127.0.0.1 -keystore %s.p12 -storepass secret";
+        String keytool =
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+        var command = new ProcessBuilder(keytool).directory(dir.toFile());
+        command.command().addAll(List.of(options.formatted(algorithm, name).split(" ")));
+        assertThat(command.start().waitFor()).isZero();
+        KeyStore store = KeyStore.getInstance(dir.resolve(name + ".p12").toFile(), "secret".toCharArray());
+        writePem(name + ".crt", "CERTIFICATE", store.getCertificate("it").getEncoded());
+        writePem(
+                name + ".key",
+                "PRIVATE KEY",
+                store.getKey("it", "secret".toCharArray()).getEncoded());
+        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+        trust.init(store);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, trust.getTrustManagers(), null);
+        return context;
+    }
+
+    private void writePem(String file, String label, byte[] bytes) throws IOException {
+        Files.writeString(
+                dir.resolve(file),
+                "-----BEGIN %s-----\n%s\n-----END %s-----\n"
+                        .formatted(label, Base64.getMimeEncoder().encodeToString(bytes), label));
+        Files.setPosixFilePermissions(dir.resolve(file), PosixFilePermissions.fromString("rw-------"));
+    }
+}

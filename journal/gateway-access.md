@@ -1,0 +1,61 @@
+# Access to the gateway
+
+One token could spend everything, reading needed none, there was no TLS and no record of callers, and one caller could fill any
+kind of request or all the connections. We knew from trying it as a bank's integrator would. The options that were not chosen
+were judged by argument, and not built.
+
+## Tokens
+
+| Option | Why not, or why |
+|---|---|
+| Signed tokens that carry their limits, such as JWTs | Revoking needs a list anyway, and one gateway has nobody else to convince |
+| Rows in the journal, managed through routes | Only one process can open the journal, so nothing could be revoked while the gateway was stopped or swamped. It would also put the power to make tokens on the network |
+| A file for each token, read at every request | Chosen. The token names its file, so there is no cache, watcher or timer, and a revocation needs no running gateway |
+
+Tokens die with the journal, as the first one always did: a new journal would take an old caller's retry for a new payment.
+
+**Idempotency keys are shared by all tokens.** Keys for each token would stop one caller from using up another's. But a caller whose token
+is replaced in the middle of a retry would then pay twice, and that is the worse failure.
+
+## Limits
+
+The obvious rule for a draft is to check only the operations for which the gateway's keys seem to sign. It is unsafe. A signature covers the
+whole body, one key can govern many accounts, and the caller supplies the proofs of who has which keys. Fresh proofs would not cure it, since
+a draft can run later, after a rekeying. So every operation must be within the limits, and the check uses only what never changes. The price is that a
+token which trades must name the other party's account.
+
+A ceiling is for a whole request. One for each transfer would mean nothing, since a bulk has 10,000. One for a day would bound a thief, but
+needs durable totals, and a rule for refusals and for drafts that are signed and never sent. That is not built, and the manual says so.
+
+## The log
+
+One file for everything would let a caller with no token fill the journal's disk, or, if it were bounded, push the evidence out. Measured: a flood
+with a false token wrote 47 MB in 12 s. So requests go to a bounded file for each caller. Signatures go to files that are never cut, which grow more slowly
+than the journal does. A signature's line is synced before the journal's record, so a kill can leave a line for something that was never sent, but
+never the reverse.
+
+## Sharing
+
+A fixed quota for each token needs a number from the operator, and wastes places. We use the dynamic threshold of shared-buffer switches (Choudhury
+and Hahne, 1998): a caller may hold up to a multiple of what is still free. With a multiple of two, and half as many places again as before, a caller
+alone has what it always had.
+
+At the limit of connections the server used to stop accepting, and close those idle for a second, so a program that kept reconnecting kept others out.
+A limit for each address does nothing on loopback or behind a proxy. Now the largest holder of idle connections loses its oldest, which needs no timer.
+
+A wrong guess: that this protects any newcomer. One from the flooder's own address cannot be told from the flood until its request is read. The first
+version of the test, with room for 8 connections, showed it: see [replaced tests](replaced-tests.md#a-flood-of-connections).
+
+## Measured
+
+`./granary up && scripts/gateway-crowd`: one caller pays ten times a second, on a new connection each time and with no retry, while another floods from the same
+address. It is one run of 10 s for each line. The 4/4/4 network, the gateway and the flooder shared six cores, on a machine with a load average of 45 to 70, so the times are rough.
+
+| The flood | Settled | Median | Longest | The flooder got, in 12 s |
+|---|---|---|---|---|
+| None, from a cold start | 100 of 100 | 90 ms | 435 ms | |
+| Reads, on 1,000 connections | 100 of 100 | 304 ms | 731 ms | 33,313 answers, and 92,323 times 429 |
+| Payments, on 1,000 | 100 of 100 | 324 ms | 563 ms | 17,229 settled, and 116,701 times 429 |
+| Bulks of 2,000, on 16 | 100 of 100 | 343 ms | 615 ms | 185 settled, and 5,961 times 429 |
+| A false token, on 1,000 | 100 of 100 | 115 ms | 152 ms | 217,431 times 401 |
+| Requests that never end, on 6,000 | 100 of 100 | 42 ms | 92 ms | 47,608 connections closed |
