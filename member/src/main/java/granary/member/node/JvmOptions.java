@@ -36,6 +36,8 @@ public final class JvmOptions {
             // The JVM's counters live in a mapped file, and a busy disk can stall a collection that updates them.
             "-XX:-UsePerfData",
             "-XX:+UseTransparentHugePages",
+            // Netty passes the link's key through a key store that has no password and never leaves memory.
+            "-Dkeystore.pkcs12.keyPbeIterationCount=1",
             "-Dio.netty.jfr.enabled=false",
             "-Dio.netty.leakDetection.level=disabled");
 
