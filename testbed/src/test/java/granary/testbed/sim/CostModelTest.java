@@ -96,8 +96,10 @@ class CostModelTest {
     void aMessageLeavesOnlyAfterTheWorkBeforeIt() {
         var rig = new Rig(Hardware.links(2, 1000));
 
-        rig.node(0).run(rig::signTenThousandTimes);
-        rig.send(0, 1, 1, 100);
+        rig.node(0).run(() -> {
+            var _ = rig.signTenThousandTimes();
+            rig.host(0).network().send(NodeId.storage(1), new Submit(1, List.of()));
+        });
         rig.world.runFor(1000);
 
         assertThat(rig.arrivedMillis.get(1L)).isEqualTo(171);
