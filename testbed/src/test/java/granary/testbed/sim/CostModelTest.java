@@ -52,6 +52,20 @@ class CostModelTest {
     }
 
     @Test
+    void aThrottleMakesASmallMessageWaitBehindOtherConnections() {
+        var rig = new Rig(Hardware.links(2, 1000));
+        rig.node(0).host().link().setThrottle(8);
+
+        rig.send(0, 1, 1, MEGABYTE);
+        rig.world.runFor(500);
+        rig.send(0, 2, 2, 100);
+        rig.world.runFor(5000);
+
+        assertThat(rig.arrivedMillis.get(1L)).isBetween(1000L, 1100L);
+        assertThat(rig.arrivedMillis.get(2L)).isGreaterThan(900);
+    }
+
+    @Test
     void aDelayHoldsOnlyWhatItsTargetSends() {
         var rig = new Rig(Hardware.links(40, 1000));
         rig.node(0).host().link().setDelay(300);

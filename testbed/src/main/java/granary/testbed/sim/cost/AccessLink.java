@@ -8,6 +8,11 @@ import java.util.Queue;
  * order of its arrival.
  */
 public final class AccessLink {
+    /** A queue holds this many packets, as Linux's do by default, or this much time if that is more. */
+    private static final int QUEUE_BYTES = 1000 * 1514;
+
+    private static final long LEAST_QUEUE_MICROS = 100_000;
+
     private final Timeline timeline;
     private final int number;
     private final long fullMegabits;
@@ -15,6 +20,7 @@ public final class AccessLink {
     private long megabits;
     private long delayMicros;
     private long sendingUntilNanos;
+    private long throttledUntilNanos;
     private long receivingUntilNanos;
     private boolean awaitingWire;
 
@@ -30,7 +36,10 @@ public final class AccessLink {
         delayMicros = millis * 1000;
     }
 
-    /** Limits both directions. A limit above the link's own rate lifts the throttle. */
+    /**
+     * Limits both directions. The throttle lies beyond the sender, so all connections wait in one queue there. A limit above
+     * the link's own rate lifts it.
+     */
     public void setThrottle(long mostMegabits) {
         megabits = Math.min(fullMegabits, mostMegabits);
     }
@@ -43,6 +52,16 @@ public final class AccessLink {
         return delayMicros;
     }
 
+    /** How long whatever is sent now, an acknowledgement for instance, waits at the throttle. */
+    long throttledMicros() {
+        return Math.max(0, microsUntil(throttledUntilNanos));
+    }
+
+    /** Whether a segment that would wait this long in one of the link's queues finds it full. */
+    boolean overflows(long waitMicros) {
+        return waitMicros > Math.max(LEAST_QUEUE_MICROS, nanosFor(QUEUE_BYTES) / 1000);
+    }
+
     /** The stream is asked for one segment when its turn comes. */
     void awaitTurn(TcpStream stream) {
         turns.add(stream);
@@ -51,7 +70,10 @@ public final class AccessLink {
 
     /** Puts a segment on the wire, and says how long it takes until all of it has left. */
     long send(int wireBytes) {
-        sendingUntilNanos = Math.max(sendingUntilNanos, timeline.nowMicros() * 1000) + nanosFor(wireBytes);
+        sendingUntilNanos = Math.max(sendingUntilNanos, timeline.nowMicros() * 1000) + wireBytes * 8000L / fullMegabits;
+        if (megabits < fullMegabits) {
+            throttledUntilNanos = Math.max(throttledUntilNanos, timeline.nowMicros() * 1000) + nanosFor(wireBytes);
+        }
         return microsUntil(sendingUntilNanos);
     }
 

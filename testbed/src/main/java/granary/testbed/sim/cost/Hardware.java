@@ -10,7 +10,7 @@ package granary.testbed.sim.cost;
  */
 public record Hardware(int roundTripMillis, int megabits, int sites, int lostPerMillion, Sharing sharing) {
     /** The 33 machines against which the model was checked. */
-    public static final Hardware THREE_SITES = new Hardware(40, 300, 3, 1000, new Sharing.Machines());
+    public static final Hardware THREE_SITES = new Hardware(40, 500, 3, 1000, new Sharing.Machines());
 
     public static final Hardware ONE_MACHINE = new Hardware(0, 10_000, 1, 0, new Sharing.AllCores(32));
 

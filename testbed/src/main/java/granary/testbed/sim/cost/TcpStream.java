@@ -26,9 +26,6 @@ public final class TcpStream {
     private static final int RECEIVE_BUFFER_BYTES = 3 << 20;
     private static final long LEAST_TIMEOUT_MICROS = 200_000;
 
-    /** A sender whose segment waits longer than this for the receiver's link slows down, as if it had lost a packet. */
-    private static final long LONGEST_QUEUE_MICROS = 100_000;
-
     private final Timeline timeline;
     private final WorkMeter meter;
     private final RandomGenerator random;
@@ -61,11 +58,11 @@ public final class TcpStream {
 
     record Path(AccessLink from, AccessLink to, long oneWayMicros, int lostPerMillion) {
         long thereMicros() {
-            return oneWayMicros + from.delayMicros();
+            return oneWayMicros + from.delayMicros() + from.throttledMicros();
         }
 
         long backMicros() {
-            return oneWayMicros + to.delayMicros();
+            return oneWayMicros + to.delayMicros() + to.throttledMicros();
         }
 
         long roundTripMicros() {
@@ -186,7 +183,7 @@ public final class TcpStream {
         countSent.accept(wireBytes);
         long leavingMicros = path.from().send(wireBytes);
         boolean lost = path.lostPerMillion() > 0 && random.nextInt(1_000_000) < packets * path.lostPerMillion();
-        long repairMicros = lost ? repairMicros(packets) : 0;
+        long repairMicros = lost || path.from().overflows(path.from().throttledMicros()) ? repairMicros(packets) : 0;
         long end = sent;
         lastArrivalMicros = Math.max(lastArrivalMicros, nowMicros + path.thereMicros());
         timeline.after(lastArrivalMicros - nowMicros, () -> arrive(end, wireBytes, leavingMicros, repairMicros));
@@ -202,7 +199,7 @@ public final class TcpStream {
         long nowMicros = timeline.nowMicros();
         long queuedMicros = path.to().receive(wireBytes);
         long inMicros = nowMicros + Math.max(leavingMicros, queuedMicros);
-        boolean showsLoss = repairMicros > 0 || queuedMicros > LONGEST_QUEUE_MICROS;
+        boolean showsLoss = repairMicros > 0 || path.to().overflows(queuedMicros);
         acknowledgements.add(new Acknowledgement(inMicros + path.backMicros(), end, showsLoss));
         inOrderMicros = Math.max(inOrderMicros, inMicros + repairMicros);
         timeline.after(inOrderMicros - nowMicros, () -> deliverThrough(end));
