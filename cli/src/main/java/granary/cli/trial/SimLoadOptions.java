@@ -2,6 +2,7 @@ package granary.cli.trial;
 
 import granary.runtime.SetupException;
 import granary.testbed.bench.fault.FaultFile;
+import granary.testbed.link.LinkConditions;
 import granary.testbed.local.NetworkPlan;
 import granary.testbed.sim.Size;
 import granary.testbed.sim.cost.Costs;
@@ -9,15 +10,11 @@ import granary.testbed.sim.cost.Hardware;
 import granary.testbed.sim.load.LoadPlan;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options with which {@code sim} measures waits under load, instead of searching for violations. */
 final class SimLoadOptions {
-    private static final Pattern LINKS = Pattern.compile("(\\d{1,6}):(\\d{1,6})");
-
     @Option(
             names = "--load",
             required = true,
@@ -75,14 +72,11 @@ final class SimLoadOptions {
     boolean powerLoss;
 
     LoadPlan plan(long seed) {
-        Matcher link = LINKS.matcher(links);
-        if (!link.matches()) {
-            throw new SetupException("--links must be like 40:200");
-        }
+        LinkConditions link = LinkConditions.parse(links);
         try {
             var hardware = new Hardware(
-                    Integer.parseInt(link.group(1)),
-                    Integer.parseInt(link.group(2)),
+                    2 * link.delayMicros() / 1000,
+                    link.megabits(),
                     sites,
                     (int) Math.round(lossPercent * 10_000),
                     sharing());

@@ -7,6 +7,7 @@ import granary.testbed.bench.fault.LinkFault;
 import granary.testbed.bench.fault.Lying;
 import granary.testbed.bench.fault.PlannedFault;
 import granary.testbed.bench.fault.Target;
+import granary.testbed.link.LinkConditions;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.World;
@@ -28,7 +29,7 @@ final class SimFaults {
     private final Conspiracy conspiracy;
     private final IntFunction<SimProcess> clientOf;
     private final Map<SimNode, FaultedNode> nodes = new HashMap<>();
-    private final Map<AccessLink, List<LinkFault>> linkFaults = new HashMap<>();
+    private final Map<AccessLink, List<Action>> linkFaults = new HashMap<>();
 
     /** Comes before the nodes start, since a node that is to lie must be started with its switches. */
     SimFaults(World world, LoadPlan plan, Conspiracy conspiracy, IntFunction<SimProcess> clientOf) {
@@ -90,19 +91,12 @@ final class SimFaults {
     }
 
     private void setLink(SimProcess process) {
-        long delayMillis = 0;
-        long mostMegabits = Long.MAX_VALUE;
-        for (LinkFault fault : linkFaultsOf(process)) {
-            switch (fault) {
-                case LinkFault.Delay(long millis) -> delayMillis = Math.max(delayMillis, millis);
-                case LinkFault.RateLimit(long megabits) -> mostMegabits = Math.min(mostMegabits, megabits);
-            }
-        }
-        process.host().link().setDelay(delayMillis);
-        process.host().link().setThrottle(mostMegabits);
+        LinkConditions slowed = LinkFault.applied(linkFaultsOf(process), LinkConditions.PERFECT);
+        process.host().link().setDelay(slowed.delayMicros() / 1000);
+        process.host().link().setThrottle(slowed.megabits());
     }
 
-    private List<LinkFault> linkFaultsOf(SimProcess process) {
+    private List<Action> linkFaultsOf(SimProcess process) {
         return linkFaults.computeIfAbsent(process.host().link(), _ -> new ArrayList<>());
     }
 
