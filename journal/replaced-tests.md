@@ -270,3 +270,10 @@ first gave the voters 3 or 10 s to learn.
 | `forgedCertificateBehindAGenuineOne`, `forgedCertificateOfABatchWhoseGenuineOneWasChecked` | `forgedAcknowledgementsBehindGenuineOnes`, `forgedCertificateOfABatchThatTheVoterKnowsToBeHeld` | A block has one certificate |
 | `aTransactionOfManyOperationsVoidsABatchInWhichItTakesTooLittleRoom` | `aHeaderThatMisstatesItsWorkVoidsTheBatch` | Declared work has replaced the padding |
 | `CollidingSignaturesTest`, 8,000 transactions | as many as fill a batch, about 3,200 | A batch has at most 512 KiB. The limit is unchanged |
+## A flood of connections
+
+`GatewayAccessTest.aFloodOfConnectionsCostsOnlyTheFloodersOwn` failed in its first version, which was never committed. With room for 8 connections, it
+demanded that a new connection from the flooder's own address be served while 100 others were still being accepted. No gateway can tell that one from the
+flood before it has read its request. The test now sends it once the flood has been accepted. It also demands, as it did not before, that a silent connection from another
+address outlives the flood, and that exactly six of the flooder's remain. A newcomer during a live flood is checked at the real limit of 4,096, by `scripts/gateway-crowd`.
+**Nobody else has checked this yet.**

@@ -66,7 +66,7 @@ final class Replica {
         checkpointer = new Checkpointer(
                 node.archive, host, restored, node.tuning.checkpoints(), node.index::afterQueued, this::advance);
         clients = new ClientDesk(node.identity, host, node.archive, restored, node.tuning.recentBlocks());
-        indexDesk = new IndexDesk(node.identity.genesis(), host, node.index, ledger);
+        indexDesk = new IndexDesk(host, node.index, ledger);
         teacher = new Teacher(node.identity.genesis(), host, node.archive, node.index, ledger);
         standing = new Standing(node.follower, node.tuning.tipLagBlocks());
     }
@@ -108,7 +108,6 @@ final class Replica {
         host.monitor().gauge("register_bytes", register.heapBytes());
         clients.tick();
         indexDesk.tick();
-        teacher.tick();
         advance();
     }
 

@@ -137,6 +137,42 @@ class LinkLimitsTest extends LinksFixture {
         }
     }
 
+    /** Each message takes a whole turn, and the machine always has an event of its own due, as one that runs blocks has. */
+    @Test
+    void allMembersWithAllTheirConnectionsGetOneTurnBetweenTheMachinesOwnEvents() throws Exception {
+        int connections = 24;
+        int messagesEach = 10;
+        Probe store = net.start(STORE).nextLife();
+        var heard = new AtomicInteger();
+        var sinceEvent = new AtomicInteger();
+        var most = new AtomicInteger();
+        store.onReceive = _ -> {
+            LockSupport.parkNanos(5_000_000);
+            most.accumulateAndGet(sinceEvent.incrementAndGet(), Math::max);
+            heard.incrementAndGet();
+        };
+        var flooders = new ArrayList<SSLSocket>();
+        for (int i = 0; i < connections; i++) {
+            flooders.add(bareLink(Loopback.member(i % 2)));
+            store.nextConnected();
+        }
+        store.ask(() -> {
+            store.host.clock().every(0, () -> sinceEvent.set(0));
+            return store;
+        });
+        var burst = new Writer();
+        IntStream.range(0, messagesEach).forEach(_ -> burst.sized(Wire.encode(new Progress(1))));
+        for (SSLSocket flooder : flooders) {
+            flooder.getOutputStream().write(burst.toArray());
+        }
+        await(() -> heard.get() == messagesEach * connections);
+        for (SSLSocket flooder : flooders) {
+            flooder.close();
+        }
+
+        assertThat(most.get()).isLessThanOrEqualTo(3);
+    }
+
     private static byte[] frame(byte[] content) {
         return new Writer().sized(content).toArray();
     }

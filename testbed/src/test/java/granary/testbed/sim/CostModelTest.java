@@ -55,6 +55,20 @@ class CostModelTest {
     }
 
     @Test
+    void aThrottleMakesASmallMessageWaitBehindOtherConnections() {
+        var rig = new Rig(Hardware.links(2, 1000));
+        rig.node(0).host().link().setThrottle(8);
+
+        rig.send(0, 1, 1, MEGABYTE);
+        rig.world.runFor(500);
+        rig.send(0, 2, 2, 100);
+        rig.world.runFor(5000);
+
+        assertThat(rig.arrivedMillis.get(1L)).isBetween(1000L, 1100L);
+        assertThat(rig.arrivedMillis.get(2L)).isGreaterThan(900);
+    }
+
+    @Test
     void aDelayHoldsOnlyWhatItsTargetSends() {
         var rig = new Rig(Hardware.links(40, 1000));
         rig.node(0).host().link().setDelay(300);
@@ -99,8 +113,10 @@ class CostModelTest {
     void aMessageLeavesOnlyAfterTheWorkBeforeIt() {
         var rig = new Rig(Hardware.links(2, 1000));
 
-        rig.node(0).run(rig::signTenThousandTimes);
-        rig.send(0, 1, 1, 100);
+        rig.node(0).run(() -> {
+            var _ = rig.signTenThousandTimes();
+            rig.host(0).network().send(NodeId.storage(1), new Submit(1, List.of()));
+        });
         rig.world.runFor(1000);
 
         assertThat(rig.arrivedMillis.get(1L)).isEqualTo(171);
