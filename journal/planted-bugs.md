@@ -136,6 +136,62 @@ means that something the storm waited for never came. Seeds shift with any chang
 | voters-ignore-lag | `ReservationTest.blockThatTakesAllThatIsLeftGetsAVoteOnceExecutionHasRoom` |
 | work-unchecked | `BatchVerifierTest.aHeaderThatMisstatesItsWorkVoidsTheBatch` |
 
+## Against lanes, in storage and the client (no storms)
+
+These replace the earlier rows of the same names. `expired-batch-is-no-strike`, `holders-ignore-lag`, `minority-stops-admission`,
+`no-floor-for-dispersers`, `ranking-has-no-claim` and `parcel-forgets-its-zeros` went with the code that they changed.
+`repeat-signed-early`, `batch-dated-by-an-old-seal` and `ordered-piece-filed-as-unordered` survived the first tests written for them.
+
+| Bug | Named tests that fail |
+|---|---|
+| acknowledgement-never-repeated | `DispersalTest.lostAcknowledgementsAreSentAgainUntilTheBatchIsOrdered` |
+| always-the-same-quorum | `FailOverTest.theOnlyExecutorThatAnswersIsFoundWhicheverItIs` |
+| batch-dated-by-an-old-seal | `WrongClocksTest.clientUsesItsOwnLaneAfterTheOrderersClocksWereSetBack` |
+| batch-dated-by-the-clients-clock | `WrongClocksTest.clientWithAWrongClockUsesItsOwnLane` |
+| batch-named-by-root | `ExpiryTest.theSameBytesUnderAnotherHeaderExpireWithoutTakingTheOrderedPiece` |
+| client-believes-false-absence | `KeptRegisterTest.falseAbsenceIsCaughtAndTheTruthIsFetchedElsewhere` |
+| client-reads-below-floor | `AnswersTest.readBelowWhatWasSeenSavedIsNotBelieved` |
+| client-takes-another-account | `AnswersTest.trueProofOfAnotherAccountIsNotBelieved` |
+| clocks-set-back-look-like-a-stall | `WrongClocksTest.clientUsesItsOwnLaneAfterTheOrderersClocksWereSetBack` |
+| conflict-without-displacement | `RivalBodiesTest.refusalCannotBeShownAsAConflictByTheReceiptOfTheBodyThatRan` |
+| copy-at-every-deadline | `WaitUnderFaultsTest.savingResumesSoonAfterAnOutageOfOrderingWhichDispersesAtMostTwiceTheBytes` |
+| copy-repeated-for-each-batch | `FailOverTest.aCopyThatLayInTwoBatchesIsRepeatedOnceAndNotForEachOfThem` |
+| expired-copy-never-repeated | `FailOverTest.anotherCopyIsMadeOnlyWhenTheChainHasPassedTheLastOnesExpiry` |
+| four-reports-suspend | `FloodingTest.fiveReportsOfAVoidBatchSuspendItsLaneForTwentyLifetimesAndFourDoNot` |
+| full-batch-waits | `FloodingTest.aFullBatchIsSignedAlthoughSmallOnesHaveSpentTheBatchRate` |
+| header-over-any-link | `HoldingTest.aMembersTrueHeaderCountsOnlyOverThatMembersLink` |
+| header-signature-unchecked | `HoldingTest.aForgedHeaderInATicksJointCheckSpoilsNoOtherLanesBatch` |
+| hidden-part-never-asked-for | `FailOverTest.anExecutorThatHidesAllOrPartOfAParcelCostsOneDeadline` |
+| idle-client-gets-no-seal | `OwnLaneTest.aMemberThatHasLongBeenIdleWaitsNoLongerThanAnyOther` |
+| intake-miscounts-work | `GreedyMemberTest.transactionsOfManyOperationsPayForThemInWorkAndRun` |
+| invalid-transaction-dispersed | `OwnLaneTest.anInvalidTransactionIsCalledInvalidAndVoidsNothing` |
+| junk-forwarded | `FloodingTest.junkThatIsNeverOrderedTakesLittleOfTheExecutorsLinks` |
+| junk-leaves-early | `FloodingTest.junkHoldsItsPlacesAWholeLifetimeHoweverSoonItSaysThatItExpires` |
+| lane-fills-an-acknowledgement | `FloodingTest.aLaneHasOnePlaceInEachAcknowledgementAndATicksLanesShareOne` |
+| lanes-share-a-quota | `FloodingTest.floodersGetTheirOwnPlacesAndDelayNoOtherLane` |
+| late-parcel-stays-with-its-disperser | `ShortLifetimeTest.clientThatHasKnownASlowLedgerStillLeavesADisperserThatDropsItsTransfers` |
+| late-piece-deleted | `ExpiryTest.aLatePieceIsNotTakenForUnorderedWhileTheChainStandsOnItsExpiry` |
+| lost-piece-never-offered | `OwnLaneTest.lostPiecesAreOfferedAgainAfterOneDeadlineAndOnlyThoseThatAreLackingAreSent` |
+| new-orderer-told-nothing | `DispersalTest.anOrdererThatConnectsIsAtOnceSentEveryAcknowledgementThatIsStillOfUse` |
+| one-process-takes-the-lane | `OwnLaneTest.twoProcessesOfOneMemberShareItsLane` |
+| ordered-piece-filed-as-unordered | `ExpiryTest.aPieceWhoseBatchIsOrderedWhileItWaitsForTheTickStays` |
+| payment-of-two-transactions | `VerdictsTest.theOfflineChecksReachEachVerdict` |
+| piece-deleted-early | `ExpiryTest.aCertificateOrderedInItsLastMillisecondFindsItsPiecesWhateverTheClocksSay` |
+| piece-for-every-request | `OwnLaneTest.aHolderGetsOnePieceForOneOfferHoweverOftenItAsks` |
+| piece-not-synced | `HoldingTest.aPieceIsDurableBeforeItsSignatureLeavesHoweverOftenItIsSent` |
+| quota-forgotten-at-restart | `FloodingTest.aRestartFreesNoPlaceAndAnOrderedBatchFreesOne` |
+| ready-before-old-promises-end | `RecoveryTest.aWipedNodeIsNotReadyWhileAHeldBackCertificateCanStillBeOrdered` |
+| repeat-signed-early | `HoldingTest.aNewLifeOnASlowDiskSignsForNothingThatItHasNotSynced` |
+| result-path-unchecked | `AnswersTest.falseOutcomeUnderATrueSealIsNotBelieved` |
+| sample-speaks-only-for-itself | `FailOverTest.aBacklogWhoseWatchesWereDroppedIsNotFoundParcelByParcel` |
+| samples-unrationed | `FailOverTest.resultsThatComeSlowerThanTheLoadAreNotAskedForAgain` |
+| shortcut-never-left | `FailOverTest.aDisperserThatFailsWheneverItIsTrustedMakesFewTransfersWait` |
+| thin-batches-are-free | `FloodingTest.thinBatchesAreHeldToTwelveASecondEvenWhenTheyAreOrdered` |
+| two-batches-a-tick | `DispersalTest.underLoadItCutsTenBatchesASecondWhateverTheSizeOfTransactions` |
+| unordered-unbounded | `FloodingTest.aLaneThatNeverOrdersItsBatchesFillsItsQuotaAndNotTheDisk` |
+| void-batch-goes-unpunished | `FloodingTest.fiveReportsOfAVoidBatchSuspendItsLaneForTwentyLifetimesAndFourDoNot` |
+| window-always-open | `FailOverTest.backlogWaitsInTheClient` |
+
 ## What it showed
 
 - `full-batch-waits` had survived storage's own tests, and survived the first test written for it. That test spent the

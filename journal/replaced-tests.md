@@ -277,3 +277,36 @@ demanded that a new connection from the flooder's own address be served while 10
 flood before it has read its request. The test now sends it once the flood has been accepted. It also demands, as it did not before, that a silent connection from another
 address outlives the flood, and that exactly six of the flooder's remain. A newcomer during a live flood is checked at the real limit of 4,096, by `scripts/gateway-crowd`.
 **Nobody else has checked this yet.**
+
+
+## Storage's and the client's tests, after the change to lanes
+
+These were ported by somebody who did not write the new protocol. **Nobody else has checked them yet.** A test that is not listed
+kept its faults, load, seed and limits. Times are simulated milliseconds.
+
+| Was | Is | Strictness |
+|---|---|---|
+| `WindowTest`, around one queue that genesis knew nothing of | The same load and limits, around a ledger that serves members in turn at the rate in its genesis | **Looser.** The new window fails the old model: the greedy member got 1.5 and 3.2 times the least share, against a limit of 1.25. Orderers now do the sharing. A ledger that is slower than its genesis says lets about 126,000 transfers queue inside it |
+| `anIdleDisperserCutsAtOnce…`, 30 | `aLoneTransferIsAcknowledgedToEveryOrderer…`, up to 160 | **Looser:** holders sign once a tick |
+| `liesFromAMinorityOfHolders…`, 100 | `holdersThatKeepAskingForTheirPieces…`, 160 | **Looser** for the same reason, and stricter on pieces: 20, not 160. Forged acknowledgements are now for `AcknowledgementTest` |
+| `aSteadyTrickleIsCheckedInBulk…`, 130 | the same, 170 | **Looser** for the same reason |
+| `floodersShareWhatIsLeft…`, 180 of 600 signed; `aLowRankThatClientsFellBackTo…` | `floodersGetTheirOwnPlacesAndDelayNoOtherLane`, exactly 64 each | **Looser** in the first 3 s (256), but they then get nothing for a lifetime. The other lanes' limits are unchanged |
+| `clientThatWasItselfPausedBlamesNobody`, no copy; `backlogWaitsInTheClient`, no copy | The same, with under 50 copies of 400; and one copy of what was out | **Looser:** the deadline is a plain timer |
+| `clientsDoNotRushBackToDispersers…` | `dispersersThatCrashAndRestartCostNobodyASecond` | The same faults and wait. Clients now do return at once |
+| `outageOfOrderingCausesNoStormAndWhatItLostIsSentAgain`, 25,000 | `outageOfOrderingCausesNoStorm`, 21,000; `anotherCopyIsMadeOnlyWhen…` | Orderers that forget are now told again by the holders, so the loss is tested in `anOrdererThatConnects…` and `lostAcknowledgements…` |
+| `aGreedyReaderIsRefused…`; `askingManyTimesAtOnceForTheProof…` | The same, with batches of 512 KiB | The counts are scaled to the same bytes |
+| `eachKindOfBadTransactionIsNamed…`, `aForgeryInAJointCheckIsNamed…` | `…IsLeftOut…`; `anInvalidTransactionIsCalledInvalidAndVoidsNothing` | A disperser no longer answers |
+| `onlyAQuorumOfExecutorsCanCutADisperserDown…` | `fiveReportsOfAVoidBatch…` | Stricter: 13 executors, and no batch at all |
+| `fullBatchesAreExemptFromTheBatchRate…`, `headersThatClaimFullBatches…`, `SharedBudgetTest` | The rest of `FloodingTest`; `ReservationTest` | Holders bound places, and orderers the rate |
+| `holdersEnforceBackPressure…`, `aMinorityOfExecutorsSlowsAdmission…`, `itSaysBusyWhileTooFewExecutorsKeepUp…` | `whileNothingIsOrderedItStopsCutting…`; `BackPressureTest` | Back-pressure is in ordering alone |
+| `aBatchThatCannotBeCertifiedEndsInBusy`, `withoutAQuorumOfHolders…`, `lostPiecesAndLostCertificates…`, `whileOrderingIsStopped…` | Their namesakes in `OwnLaneTest` and `DispersalTest` | They now have limits on the wait. Only a client sends pieces again |
+| `aRequestLargerThanABatch…`, `aMemberThatDumpsItsBooks…`, `onlyAPreferredDisperserTurnsMembersAway…` | Their namesakes; `aDisperserServesItsMembersWhileItHeals…` | The same loads, judged by what is certified |
+| `BeatTest` | `TickTest`; `underLoadItCutsTenBatchesASecond…` | The tick is fixed |
+| `HoldingTest`'s three tests of durability; two of `ExpiryTest` | The same, waiting for the tick at which the sync begins | Otherwise they would miss the moment that they test |
+| `everyTransferIsSavedWithinTwoSeconds…`, 2,000, with 19 storage nodes | `everyTransferIsSavedWithinTheBound…`, 1,200 on the stage and 1,300 on the real layers, with 20 | Stricter. Dawdling and partial censoring replace `Busy` and false complaints |
+| `getsPastTwentyDispersers…`, 15,000; `censorThatWasAlreadyLeft…`; `standInsThatFailed…` | `aDisperserThatFailsWheneverItIsTrusted…`, `aFailedDisperserCostsOneDeadline…`, 1,125 | Stricter. There is one disperser |
+| `loneTransferFindsTheLastHonest…`, 59 dispersers | `loneTransferNeedsNoDisperser…`, 20 holders, and the same 12 executors | The client now needs 40 holders itself |
+| `returnsToThePreferred…` after 20 s; `briefBusyIsWaitedOut…`; `leavesADisperser…`, 5,000 | After 30 s; `aDelayWithinTheDeadline…`; 1,200 | The return is later by design. The waits are shorter |
+| `savingResumesSoonAfterAnOutage…`, all saved in 10,000 | 4,500, with outages of 2 and 70 s too, a limit on bytes, and 500 afterwards | Stricter |
+| `noTransferWaitsTwoSeconds…`; `ShortLifetimeTest`; `ClocksSetBackTest` | The first counts bytes, not copies. The others must now settle in 1,200 and 2,200 | As strict, or stricter |
+| `ChoiceTest.membersShareFourDispersers…` | Nothing | Genesis names the disperser |

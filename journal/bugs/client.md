@@ -74,3 +74,30 @@
 - **Symptom:** 300 ms after ordering returned, clients moved to their stand-ins.
 - **Cause:** a rival's fresh transfer was compared with the usual wait, which the outage had just stretched to 5 s.
 - **Fix:** it is compared with the parcel that left next. Guarded by `WaitUnderFaultsTest`, which found it.
+
+## With lanes, slow results made themselves slower without end
+
+- **Symptom:** when results came at 125 a second against a load of 200, transfers were still unanswered after two minutes.
+- **Cause:** every late parcel was sampled at five executors at every deadline, so the answers to samples soon filled the queue.
+- **Fix:** samples have a token bucket: one deadline's parcels at once, and then two a second, newest first. A later parcel's
+  receipt makes the client ask for the earlier ones. Executors that go on hiding results can now cost half a second more.
+- **Found by:** `FailOverTest.resultsThatComeSlowerThanTheLoadAreNotAskedForAgain`, unchanged.
+
+## With lanes, a client asked the same five executors for ever
+
+- **Symptom:** with those five paused or mute, no transfer was answered, although the other eight could seal.
+- **Fix:** each deadline asks the next five. Any five include an honest one, so the bound is the same.
+- **Found by:** the port of `FailOverTest.loneTransferFindsTheLastHonestDisperserAndExecutor`.
+
+## A copy that lay in two batches was repeated twice
+
+- **Cause:** each batch's expiry ended the parcel's copy, and the second could come after the next copy had been made.
+- **Fix:** a copy ends once. Found by reading, and shown by `FailOverTest.aCopyThatLayInTwoBatchesIsRepeatedOnceAndNotForEachOfThem`.
+
+## An idle client dated its batch in the future
+
+- **Symptom:** after the orderers' clocks were set back by 10 s, a transfer in its member's own lane expired.
+- **Cause:** the client worked the ledger's time out from a seal that it had heard before the change.
+- **Fix:** it cuts a batch only within 2.5 s of a new seal. An executor sends a seal to any client that had no watch open, and not
+  only to a new one. A client also cuts less in an outage now.
+- **Found by:** `WrongClocksTest.clientUsesItsOwnLaneAfterTheOrderersClocksWereSetBack`.

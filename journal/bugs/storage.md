@@ -52,3 +52,10 @@ and the restart could undo an unsynced deletion. They now force a sync first.
   and 20802730 are of full size, and too slow for the tests. All five now pass.
   The orderer that "cannot reach a quorum" in 20776704 had been cut off
   for good on purpose, and was not waited for.
+
+## An honest disperser cut fifteen thin batches a second
+
+- **Symptom:** 46 batches in 3 s of steady load. Holders take 12 a second, so they would soon have deferred an honest lane.
+- **Cause:** a check that ended just before the tick's timer had the batch cut, and the timer then allowed another.
+- **Fix:** the timer brings the next cut forward only if it is less than half a period away.
+- **Found by:** `DispersalTest.underLoadItCutsTenBatchesASecondWhateverTheSizeOfTransactions`.

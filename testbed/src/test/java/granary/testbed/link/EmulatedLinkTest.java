@@ -16,6 +16,7 @@ import granary.testbed.local.LocalNetwork;
 import granary.testbed.local.NetworkPlan;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -174,7 +175,9 @@ class EmulatedLinkTest {
         void send(End to, int messages) {
             onLoop(() -> {
                 for (int i = 0; i < messages; i++) {
-                    links.send(to.self, new Submit(sent++, List.of(Bytes.wrap(new byte[MESSAGE_BYTES]))));
+                    byte[] numbered =
+                            ByteBuffer.allocate(MESSAGE_BYTES).putLong(sent++).array();
+                    links.send(to.self, new Submit(List.of(Bytes.wrap(numbered))));
                 }
             });
         }
@@ -202,7 +205,10 @@ class EmulatedLinkTest {
 
         @Override
         public void received(Peer sender, Message message) {
-            arrivals.add(new Arrival(sender, ((Submit) message).request(), System.nanoTime()));
+            long number = ByteBuffer.wrap(
+                            ((Submit) message).transactions().getFirst().array())
+                    .getLong();
+            arrivals.add(new Arrival(sender, number, System.nanoTime()));
         }
     }
 }

@@ -9,19 +9,21 @@ import granary.protocol.transaction.TransactionId;
 import granary.testbed.sim.ledger.Simulation;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client dates its own batches by the ledger's time, which it must know whatever anybody's clock says. */
 class WrongClocksTest {
     private final Simulation ledger = Simulation.small(1);
 
     @ParameterizedTest
-    @ValueSource(ints = {3000, 10_000})
-    void clientUsesItsOwnLaneAfterTheOrderersClocksWereSetBack(int aheadMillis) {
+    @CsvSource({"3000, false", "10000, false", "3000, true", "10000, true"})
+    void clientUsesItsOwnLaneAfterTheOrderersClocksWereSetBack(int aheadMillis, boolean disperserIsDown) {
         ledger.ordering().forEach(orderer -> orderer.setClockSkew(aheadMillis));
         ledger.world().runFor(2000);
         ledger.save(transferAt(ledger.world().wallMillis() + aheadMillis / 2));
         ledger.ordering().forEach(orderer -> orderer.setClockSkew(0));
+        if (disperserIsDown) {
+            ledger.disperser(0).crash();
+        }
         ledger.world().runFor(aheadMillis + 2000);
 
         assertSavedInOwnLane();

@@ -155,10 +155,11 @@ class ExpiryTest {
         assertThat(keepsPieceOf(batch)).isTrue();
     }
 
+    /** The certificate names the holder, which therefore heals at once. Healing after the expiry would hide a deletion. */
     @Test
     void aPieceWhoseBatchIsOrderedWhileItWaitsForTheTickStays() {
         layer.chain.setRunning(false);
-        Certified certificate = batch.certify(List.of(layer.node(2), layer.node(3)), 0);
+        Certified certificate = batch.certify(List.of(layer.node(2), layer.node(3)), 1);
         layer.world.runFor(1000 + Math.floorMod(55 - layer.world.wallMillis(), ONE_TICK_MILLIS));
         batch.sendTo(List.of(holder));
         layer.world.runFor(5);

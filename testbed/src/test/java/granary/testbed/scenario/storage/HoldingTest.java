@@ -96,6 +96,26 @@ class HoldingTest {
         assertThat(durableWhenSigned).hasSizeGreaterThanOrEqualTo(30).containsOnly(true);
     }
 
+    /** With a slow disk, a new life reaches the tip and its next tick long before its first sync ends. */
+    @Test
+    void aNewLifeOnASlowDiskSignsForNothingThatItHasNotSynced() {
+        var cuts = new ArrayList<HandCut>();
+        List<Boolean> durableWhenSigned = watchSignatures(cuts);
+        for (int crash = 0; crash < 30; crash++) {
+            cuts.add(HandCut.of(layer, 0));
+            layer.world.runFor(Math.floorMod(40 - layer.world.wallMillis(), 100));
+            cuts.getLast().sendTo(List.of(holder));
+            holder.setSlowdown(100);
+            layer.world.runFor(70);
+            holder.restart();
+            layer.await(holder::isReady);
+            holder.setSlowdown(1);
+            layer.world.runFor(500);
+        }
+
+        assertThat(durableWhenSigned).isNotEmpty().containsOnly(true);
+    }
+
     @Test
     void anotherNodesPieceIsRejected() {
         assertRejected(new Store(batch.signedHeader(), batch.pieceOf(layer.node(2))), Fault.BAD_PIECE);
