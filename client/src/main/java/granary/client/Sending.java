@@ -24,6 +24,9 @@ final class Sending implements Disperser.Owner {
     /** All members may be in their own lanes at once, and each batch has a cost for every holder and executor. */
     private static final int TICKS_PER_BATCH = 2;
 
+    /** Fewer than this are under way as long as receipts come within their deadline. */
+    private static final int BATCHES_PER_WAIT = 4;
+
     /** One copy of a parcel's open transactions. */
     private final class Copy implements Submission {
         private final Parcel parcel;
@@ -146,6 +149,15 @@ final class Sending implements Disperser.Owner {
     @Override
     public long ledgerMillis() {
         return ledger.estimateMillis();
+    }
+
+    /**
+     * When receipts are slow to come, a transfer would wait in any case, and it costs the ledger less in a fatter batch.
+     * So a ledger that is overloaded or stalled is sent no more batches than one whose members all take the shortcut.
+     */
+    @Override
+    public int periodsToNextBatch(int underWay) {
+        return 1 + underWay / BATCHES_PER_WAIT;
     }
 
     private void submit(Parcel parcel, NodeId disperser) {

@@ -10,6 +10,7 @@ import granary.protocol.genesis.Principal;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -39,6 +40,7 @@ final class AcknowledgementPool {
         final Hash id;
         final List<Part> parts = new ArrayList<>(1);
         final long namedMillis;
+        private final BitSet holders = new BitSet();
 
         /** When more than f holders had named it, so that an honest one has told every leader. */
         long vouchedMillis = Round.NEVER;
@@ -51,15 +53,6 @@ final class AcknowledgementPool {
 
         BatchHeader header() {
             return signed.header();
-        }
-
-        private boolean isNamedBy(int holder) {
-            for (Part part : parts) {
-                if (part.holder() == holder) {
-                    return true;
-                }
-            }
-            return false;
         }
     }
 
@@ -95,23 +88,30 @@ final class AcknowledgementPool {
                 named.stream().map(entry -> entry.id).toList(), acknowledgement.holder(), acknowledgement.signature());
         boolean news = false;
         for (Entry entry : named) {
-            int[] ofLane = counts.get(entry.header().disperser());
-            if (ofLane == null
-                    || ofLane[part.holder()] >= MAX_PER_HOLDER_AND_LANE
-                    || entry.isNamedBy(part.holder())
-                    || (entry.parts.isEmpty()
-                            && (!mayBeOrdered(entry) || entries.putIfAbsent(entry.signed, entry) != null))) {
-                continue;
+            if (!entry.holders.get(part.holder()) && takesPlace(entry, part.holder())) {
+                entry.holders.set(part.holder());
+                entry.parts.add(part);
+                boolean isVouched = entry.parts.size() == genesis.storage().faults() + 1 && vouched.add(entry);
+                if (isVouched) {
+                    entry.vouchedMillis = nowMillis;
+                }
+                news = news || isVouched || entry.parts.size() == 1;
             }
-            ofLane[part.holder()]++;
-            entry.parts.add(part);
-            boolean isVouched = entry.parts.size() > genesis.storage().faults() && vouched.add(entry);
-            if (isVouched) {
-                entry.vouchedMillis = nowMillis;
-            }
-            news = news || isVouched || entry.parts.size() == 1;
         }
         return news;
+    }
+
+    /** Counts the batch among the holder's for its lane, and files it if it is new, unless it has no place here. */
+    private boolean takesPlace(Entry entry, int holder) {
+        int[] ofLane = counts.get(entry.header().disperser());
+        if (ofLane == null || ofLane[holder] >= MAX_PER_HOLDER_AND_LANE) {
+            return false;
+        }
+        if (entry.parts.isEmpty() && (!mayBeOrdered(entry) || entries.putIfAbsent(entry.signed, entry) != null)) {
+            return false;
+        }
+        ofLane[holder]++;
+        return true;
     }
 
     /** Since when any holder has named a batch that is not in the tip. */
@@ -137,6 +137,7 @@ final class AcknowledgementPool {
     void forget(int holder) {
         for (Entry entry : List.copyOf(entries.values())) {
             if (entry.parts.removeIf(part -> part.holder() == holder)) {
+                entry.holders.clear(holder);
                 Objects.requireNonNull(counts.get(entry.header().disperser()))[holder]--;
                 if (entry.parts.isEmpty()) {
                     entries.remove(entry.signed);

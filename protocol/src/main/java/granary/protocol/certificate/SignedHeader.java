@@ -6,15 +6,34 @@ import granary.protocol.codec.Writer;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.Statement;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A header with its disperser's signature, which makes a void batch evidence against that disperser. */
-public record SignedHeader(BatchHeader header, Signature signature) implements Encodable {
+public record SignedHeader(BatchHeader header, Signature signature) implements Encodable, Comparable<SignedHeader> {
     public static Statement cut(Hash batch) {
         return new Statement.About(Statement.Kind.BATCH_CUT, batch);
     }
 
     public static SignedHeader read(Reader in) {
         return new SignedHeader(BatchHeader.read(in), Signature.read(in));
+    }
+
+    /** An orderer looks every header up once for each holder, so this is kept cheap. */
+    @Override
+    public int hashCode() {
+        return Long.hashCode(header.root().word0() + header.cutMillis());
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof SignedHeader that && signature.equals(that.signature) && header.equals(that.header);
+    }
+
+    /** A liar can choose headers whose hash codes collide. With an order, a hash map stays quick all the same. */
+    @Override
+    public int compareTo(SignedHeader other) {
+        return Arrays.compare(encode(), other.encode());
     }
 
     @Override

@@ -42,6 +42,11 @@ public final class Disperser {
 
         /** An estimate of the ledger's time now. */
         long ledgerMillis();
+
+        /** How many periods are to pass before the next batch that is not full, while so many are under way. */
+        default int periodsToNextBatch(int underWay) {
+            return 1;
+        }
     }
 
     /** A batch whose pieces have left. */
@@ -81,7 +86,7 @@ public final class Disperser {
     private long nextCutMillis;
     private long nextOfferMillis;
 
-    /** @param ticksPerBatch how many ticks pass between batches that are not full */
+    /** @param ticksPerBatch the period: the least that passes between batches that are not full */
     public Disperser(Principal lane, Signer signer, Verifier verifier, Host host, int ticksPerBatch, Owner owner) {
         this.lane = lane;
         this.signer = signer;
@@ -172,7 +177,8 @@ public final class Disperser {
 
     private void cut() {
         coding = true;
-        nextCutMillis = Tick.CUT.nextAfter(clock.steadyMillis(), periodMillis, clock);
+        long skippedMillis = (owner.periodsToNextBatch(dispersals.size() + 1) - 1) * periodMillis;
+        nextCutMillis = Tick.CUT.nextAfter(clock.steadyMillis() + skippedMillis, periodMillis, clock);
         List<Intake.Checked> batch = intake.takeBatch();
         long cutMillis = nextCutTime();
         host.workers().run(() -> code(batch, cutMillis), cut -> {
