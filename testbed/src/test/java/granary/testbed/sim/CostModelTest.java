@@ -115,7 +115,7 @@ class CostModelTest {
 
         rig.node(0).run(() -> {
             var _ = rig.signTenThousandTimes();
-            rig.host(0).network().send(NodeId.storage(1), new Submit(1, List.of()));
+            rig.host(0).network().send(NodeId.storage(1), new Pieces(new Hash(1, 0, 0, 0), List.of()));
         });
         rig.world.runFor(1000);
 

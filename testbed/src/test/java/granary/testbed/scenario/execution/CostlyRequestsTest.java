@@ -2,7 +2,6 @@ package granary.testbed.scenario.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ClientMessage;
@@ -24,7 +23,6 @@ import granary.testbed.sim.SimNode;
 import granary.testbed.sim.Size;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.World;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -100,7 +98,11 @@ class CostlyRequestsTest {
     @Test
     void evidenceIsReadInTasksAndSentAtOneRateForAllMembers() {
         var junk = world.keys().verifier().batches().code().encode(new byte[BatchHeader.MAX_LENGTH]);
-        layer.order(List.of(layer.chain.certify(junk, world.wallMillis())), List.of());
+        long nowMillis = world.wallMillis();
+        long expiryMillis = nowMillis + world.genesis().timing().batchLifetimeMillis();
+        var header =
+                new BatchHeader(NodeId.storage(0), BatchHeader.MAX_LENGTH, 1, junk.root(), nowMillis, expiryMillis);
+        layer.order(List.of(layer.chain.disperse(header, junk)), List.of());
         layer.awaitReady();
         work.reset();
 
@@ -109,7 +111,9 @@ class CostlyRequestsTest {
 
         assertThat(greedy)
                 .allMatch(member -> !member.received(EvidenceItem.class).isEmpty());
-        assertThat(receivedByTheGreedy(EvidenceItem.class)).as("items of 2 MiB").isLessThan(12);
+        assertThat(receivedByTheGreedy(EvidenceItem.class) * BatchHeader.MAX_LENGTH)
+                .as("bytes")
+                .isLessThan(24 << 20);
         assertThat(work.bytesReadOnMachineThread).isZero();
     }
 
@@ -179,12 +183,7 @@ class CostlyRequestsTest {
     private List<Transaction> orderLargeBlock() {
         List<Transaction> transfers =
                 Stream.generate(() -> layer.transfer(1, 2, 1)).limit(RESULTS).toList();
-        var certificates = new ArrayList<AvailabilityCertificate>();
-        for (int from = 0; from < RESULTS; from += 6000) {
-            certificates.add(layer.chain.certify(
-                    layer.chain.encode(transfers.subList(from, Math.min(RESULTS, from + 6000))), world.wallMillis()));
-        }
-        layer.order(certificates, transfers);
+        layer.order(transfers.toArray(Transaction[]::new));
         return transfers;
     }
 
