@@ -87,3 +87,14 @@
   the certificate had no reason to vote, and a node that has not voted for one deadline counts as absent.
 - **Fix:** a node whose view ends without its vote adds its vote to the outcome. The guard judges that vote like any other.
 - **Found by:** reading the code. Both `leadersCannotMakeAnHonestOneSeemAbsent` tests fail without the fix.
+
+## Costly certificates crowded honest batches out of every block
+
+- **Symptom:** with three lying members and twenty lying holders, an honest member's batches waited 3.6 s in its own lane, and
+  those of a shared lane expired.
+- **Cause:** a liar's batch that only twenty honest holders have needs the lying holders' acknowledgements. Padded with junk,
+  two such batches fill a certificate. They are light, and lanes took turns by weight alone, so they always went first.
+- **Fix:** each lane may first take only an equal share of the certificate's room, and what is left goes to anybody.
+- **Not closed:** while lying lanes also pad the *honest* holders' acknowledgements, an honest batch costs more than a share.
+  Only the holders' quota of unordered batches limits that.
+- **Found by:** reading the code. `batchesWithCostlyCertificatesDoNotCrowdOutHonestOnes` fails without the fix.

@@ -30,12 +30,16 @@ import java.util.function.Predicate;
  * Chooses what a leader proposes. Batches within their members' reservations come first, and then those that draw on the
  * spare. In both passes the lane that has had least lately goes next, so a scarce spare is shared equally among those that
  * wait for it.
+ *
+ * <p>Room in the certificate is scarce too, since liars can make a batch need acknowledgements that are full of junk. So
+ * both passes are made twice, and the first time each lane may take only its share of that room.
  */
 final class BlockBuilder {
     /** A lane's certified batches that are not in the block yet, oldest first. */
     private static final class Waiting {
         final Deque<AcknowledgementPool.Entry> batches = new ArrayDeque<>();
         long usage;
+        int certificateBytes;
     }
 
     private final Verifier verifier;
@@ -70,16 +74,20 @@ final class BlockBuilder {
             Collection<Waiting> lanes = waitingFor(tip, timeMillis);
             int reservedRoom = pressure.reservedRoom(tip);
             int spareRoom = pressure.spareRoom(tip);
-            fill(
-                    lanes,
-                    certificate,
-                    budget,
-                    batch -> budget.reserves(batch) && budget.weight() + batch.weight() <= reservedRoom);
-            fill(
-                    lanes,
-                    certificate,
-                    budget,
-                    batch -> budget.allows(batch) && budget.weight() + batch.weight() <= spareRoom);
+            for (int shareBytes : List.of(certificate.shareOf(lanes.size()), Integer.MAX_VALUE)) {
+                fill(
+                        lanes,
+                        certificate,
+                        shareBytes,
+                        budget,
+                        batch -> budget.reserves(batch) && budget.weight() + batch.weight() <= reservedRoom);
+                fill(
+                        lanes,
+                        certificate,
+                        shareBytes,
+                        budget,
+                        batch -> budget.allows(batch) && budget.weight() + batch.weight() <= spareRoom);
+            }
             if (allAreTrue(certificate.parts())) {
                 return Block.after(tip.parent(), view, timeMillis, certificate.build(), budget.closing());
             }
@@ -103,6 +111,7 @@ final class BlockBuilder {
     private static void fill(
             Collection<Waiting> lanes,
             CertificateBuilder certificate,
+            int shareBytes,
             BlockBudget budget,
             Predicate<BatchHeader> fits) {
         var turns = new PriorityQueue<Waiting>(Comparator.comparingLong(lane -> lane.usage));
@@ -110,7 +119,11 @@ final class BlockBuilder {
         while (!turns.isEmpty()) {
             Waiting lane = turns.remove();
             AcknowledgementPool.Entry next = lane.batches.peek();
-            if (next != null && fits.test(next.header()) && certificate.add(next.signed, next.parts)) {
+            int bytesBefore = certificate.bytes();
+            if (next != null
+                    && fits.test(next.header())
+                    && certificate.add(next.signed, next.parts, shareBytes - lane.certificateBytes)) {
+                lane.certificateBytes += certificate.bytes() - bytesBefore;
                 budget.charge(next.header());
                 lane.usage += next.header().weight();
                 lane.batches.remove();

@@ -65,13 +65,18 @@ public final class CertificateBuilder {
      * @param candidates acknowledgements that name the batch, at most one from each holder
      */
     public boolean add(SignedHeader signed, Collection<Part> candidates) {
+        return add(signed, candidates, maxBytes);
+    }
+
+    /** The same, but only if the batch adds no more than so many bytes. */
+    public boolean add(SignedHeader signed, Collection<Part> candidates, int allowedBytes) {
         Hash id = signed.header().id();
         if (candidates.size() < quorum || batches.containsKey(id)) {
             return false;
         }
         List<Part> more = cheapestToComplete(candidates);
         int moreBytes = AvailabilityCertificate.HEADER_BYTES - Hash.BYTES + bytesOf(more);
-        if (bytes + moreBytes > maxBytes) {
+        if (moreBytes > allowedBytes || bytes + moreBytes > maxBytes) {
             return false;
         }
         bytes += moreBytes;
@@ -82,6 +87,20 @@ public final class CertificateBuilder {
             groups.computeIfAbsent(part.ids(), _ -> new TreeMap<>()).put(part.holder(), part.signature());
         }
         return true;
+    }
+
+    /** The length of the encoding so far. */
+    public int bytes() {
+        return bytes;
+    }
+
+    /** An equal part of the room for each of so many lanes, and at least enough for a quorum that all signed the same. */
+    public int shareOf(int lanes) {
+        int names = Acknowledgement.MAX_BATCHES;
+        int oneGroup = Group.bytesBeforeSignatures(names)
+                + names * Hash.BYTES
+                + quorum * AvailabilityCertificate.SIGNATURE_BYTES;
+        return Math.max(maxBytes / Math.max(1, lanes), AvailabilityCertificate.HEADER_BYTES + oneGroup);
     }
 
     /** The acknowledgements that are in the certificate so far. */

@@ -115,6 +115,26 @@ class AcknowledgementTest {
         assertThat(cluster.orderers()).allMatch(node -> node.monitor().figure("views.timed_out") == 0);
     }
 
+    /**
+     * Lying members give their batches to only twenty honest holders. So their certificates need the liars'
+     * acknowledgements, which are padded until two such batches leave no room in a block for a third.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void batchesWithCostlyCertificatesDoNotCrowdOutHonestOnes(boolean inASharedLane) {
+        cluster.every(
+                100,
+                () -> IntStream.of(2, 3, 4).forEach(member -> {
+                    SignedHeader costly = cluster.batches.next(new MemberId(member), 16);
+                    IntStream.range(0, 20).forEach(holder -> tell(orderers, holder, List.of(costly)));
+                    liars().forEach(liar -> tell(orderers, liar, padded(costly, 60)));
+                }));
+        Principal lane = inASharedLane ? NodeId.storage(0) : new MemberId(0);
+        cluster.every(100, () -> cluster.offer(cluster.batches.next(lane, 500)));
+
+        assertThat(cluster.waitsOver(2000).getLast()).isLessThan(125);
+    }
+
     private List<SignedHeader> padded(SignedHeader batch, int junk) {
         return Stream.concat(Stream.of(batch), cluster.batches.several(junk, NodeId.storage(59), 16).stream())
                 .toList();
