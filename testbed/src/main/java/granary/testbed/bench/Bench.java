@@ -66,11 +66,10 @@ public final class Bench {
     public TransferLog run(Rendezvous rendezvous) throws TimeoutException, IOException {
         try (Venue venue = Venue.choose(options)) {
             if (venue.isFresh()
-                    || options.faults().isPresent()
                     || options.tradesPerSecond() > 0
                     || !(options.source() instanceof BenchOptions.Generated)) {
                 throw new SetupException(
-                        "--share needs a network that is running in --dir, a generated load, and no --faults or --trades-per-second");
+                        "--share needs a network that is running in --dir, a generated load, and no --trades-per-second");
             }
             progress.accept("preparing the load");
             Programme programme = Programme.of(options, venue, rendezvous.share());

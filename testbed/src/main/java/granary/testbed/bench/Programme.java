@@ -4,6 +4,7 @@ import granary.runtime.SetupException;
 import granary.testbed.bench.fault.FaultFile;
 import granary.testbed.bench.fault.LinkFault;
 import granary.testbed.bench.fault.PlannedFault;
+import granary.testbed.bench.fault.Target;
 import granary.testbed.bench.load.Load;
 import granary.testbed.bench.load.LoadGenerator;
 import granary.testbed.bench.load.Share;
@@ -14,6 +15,7 @@ import granary.testbed.local.NetworkPlan;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * All that a run will do, read and checked before anything starts.
@@ -31,14 +33,18 @@ record Programme(
 
     static Programme of(BenchOptions options, Venue venue, Share share) {
         NetworkPlan plan = venue.plan();
-        List<PlannedFault> faults = options.faults()
-                .map(file -> FaultFile.read(file, plan.size()::of))
-                .orElse(List.of());
-        if (!venue.isFresh() && venue.network().isTrial() && !faults.isEmpty()) {
-            throw new SetupException("the nodes of a trial are on other hosts, so --faults cannot reach them");
+        List<PlannedFault> faults =
+                options.faults().map(file -> FaultFile.read(file, plan.size()::of)).orElse(List.of()).stream()
+                        .flatMap(fault -> partFor(share, fault))
+                        .toList();
+        List<PlannedFault> onNodes = faults.stream()
+                .filter(fault -> fault.target().members().isEmpty())
+                .toList();
+        if (!venue.isFresh() && (venue.network().isTrial() || !share.equals(Share.ALL)) && !onNodes.isEmpty()) {
+            throw new SetupException("in a trial or a share, --faults can reach only members, and no node");
         }
         if (!venue.isFresh()
-                && (options.links().isPresent() || faults.stream().anyMatch(PlannedFault::needsSwitchboard))) {
+                && (options.links().isPresent() || onNodes.stream().anyMatch(PlannedFault::needsSwitchboard))) {
             throw new SetupException(
                     "the nodes running in " + options.dir()
                             + " are production nodes, which cannot lie, isolate themselves or slow their links. Give another --dir");
@@ -61,6 +67,20 @@ record Programme(
                 yield new Programme(load, (long) (seconds * 1e6), warmUp, faults, links);
             }
         };
+    }
+
+    /** A machine can strike only the members that it plays. */
+    private static Stream<PlannedFault> partFor(Share share, PlannedFault fault) {
+        if (share.equals(Share.ALL) || fault.target().members().isEmpty()) {
+            return Stream.of(fault);
+        }
+        return fault.target().members().stream()
+                .filter(share.members()::contains)
+                .map(member -> new PlannedFault(
+                        fault.atMillis(),
+                        fault.action(),
+                        new Target.MemberRange(member, member),
+                        fault.durationMillis()));
     }
 
     Programme endingAt(long micros) {
