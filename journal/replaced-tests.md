@@ -62,7 +62,7 @@ out, asked or unasked, and `ThreeDangersTest` still demands that on the wire. Th
 
 One count proves less. `told` now rises for each dropped unasked piece, so it no longer shows that anybody *asked* the liar.
 `isToldAndCaughtWhileTransfersSettle` also demands `caught`, which for `withhold` needs a request that was overdue or refused.
-`isToldByANodeThatNoClientPrefers` and the campaign's check that every lie was told rest on `told` alone.
+`isToldByANodeThatHasNoLane` and the campaign's check that every lie was told rest on `told` alone.
 
 ## An executor served beside a greedy reader
 
@@ -225,6 +225,8 @@ for each lie, so every seed tells another story than before. **Nobody else has c
 | `Siege.everyMemberPays` | **It failed after the port, and the test was wrong.** It paid 7 from each member's first account, after a workload that pays random amounts. Under `stall` that account had less, and the refusal agreed with the model. It now pays from the member's first account that has 7. The assertions are the same |
 | `EveryLieTest.isToldAndCaughtWhileTransfersSettle` | It no longer waits for `censor` and `slow-leader` to be caught, since orderers no longer keep an opinion of a leader, nor for the new `hoard`. `LawfulLiesTest` requires the marks of all three in the final chain instead |
 | `EveryLieTest`, flooders' unasked pieces | The junk comes in `Forwarded`. The bounds are the same |
+| `EveryLieTest.everyKindOfBadBatchIsCertifiedAndVoid` | It also requires a false figure of work. The liar now sends 32 batches at once, which are judged in any order, and the first ten once lacked that kind. It waits for all 32 |
+| `HoardTest.norCanALeaderThatProposesTheHoardWhateverTheBudgetSays` | **It failed after other changes, and the test was wrong.** All 103 forged blocks were refused as bad proposals before their budget was looked at, since honest leaders take a released hoard in no fixed order. The forger now leaves out what is already in the chain. The assertions are the same |
 | `OwnVoteTest` | Was `CollectorsOwnVoteTest`. There is no collector, so the vote first leaves by itself. An unsynced vote must be neither sent nor in a certificate, and must not make its block final at its own node |
 | `ThreeDangersTest` | It judges the block's one certificate, and counts forwarded pieces as served |
 | `StorageTakenOverTest`, `OrderingTakenOverTest` | Puppets send acknowledgements, and the attacker hides those, where it used to be certificates |

@@ -59,7 +59,7 @@
   from the sync's callback, and it publishes before it prunes.
 - **Fix:** none to the orderer. The checker overlooks rot in a vote's record until the node has read any. The vote must still
   have been synced on this disk, and not be deleted unless its view is final. The check of pieces is unchanged.
-  `CollectorsOwnVoteTest` holds both sides: a vote that rots passes, which fails with the old checker, and its node is fenced
+  `OwnVoteTest` holds both sides: a vote that rots passes, which fails with the old checker, and its node is fenced
   at the next start; one that was only written, or was deleted, is caught inside the certificate. The planted `vote-not-synced`
   and the new `own-vote-counted-early` are each caught by `HonestVotes` in the first storm.
 - **Found by:** a sweep of 96,000 seeds on f6ca00b.

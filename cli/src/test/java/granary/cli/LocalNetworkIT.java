@@ -152,8 +152,7 @@ class LocalNetworkIT {
 
     @Test
     void withoutAQuorumTheAnswerIsUnknownAndTheLedgerGoesOnByItselfAfterwards() {
-        network.kill(
-                List.of(NodeId.ordering(3), network.genesis().disperserRanking().getFirst(), NodeId.execution(0)));
+        network.kill(List.of(NodeId.ordering(3), network.genesis().dispersers().getFirst(), NodeId.execution(0)));
         assertThat(send(transfer(20, 21), PATIENCE)).isInstanceOf(Answer.Settled.class);
         assertThat(granary("status").out()).contains("NO MARGIN");
 

@@ -2,6 +2,7 @@ package granary.testbed.liar;
 
 import granary.protocol.batch.BatchCode;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts as many full batches with the holders as they will take, in such a way that none can be ordered yet, and makes them
+ * Puts as many batches with the holders as they will take, in such a way that none can be ordered yet, and makes them
  * all fit to be ordered at the same moment as every other hoarder. Either each batch is one acknowledgement short of a
  * quorum until then, or it is certified at once and dated for then.
  */
@@ -56,15 +57,37 @@ final class HoardingDisperser extends Liar {
                             made -> junk = made);
         }
         RogueLane.Contents contents = junk;
-        if (contents != null && hoarded < vigour.hoardedBatches()) {
-            int rank = scene.plot().tellersOf(Lie.HOARD).indexOf(scene.self());
-            if (scene.variant(rank, Lie.HOARD.variants()) == Variant.ONE_SHORT) {
+        List<Principal> hoarders = scene.plot().tellersOf(Lie.HOARD).stream()
+                .filter(scene.genesis()::hasLane)
+                .toList();
+        int rank = hoarders.indexOf(scene.self());
+        Variant variant = scene.variant(rank, Lie.HOARD.variants());
+        if (variant == Variant.THIN) {
+            if (nowMillis / scene.genesis().timing().tickMillis() % hoarders.size() == rank) {
+                hoardThin(hoarders.size());
+            }
+        } else if (contents != null && hoarded < vigour.hoardedBatches()) {
+            if (variant == Variant.ONE_SHORT) {
                 keepOneShort(lane.cut(contents));
             } else if (releaseMillis - nowMillis <= MAX_POSTDATING_MILLIS) {
                 hoard(
                         lane.cut(contents, releaseMillis - hoarded),
                         scene.genesis().storage().nodes());
             }
+        }
+    }
+
+    /**
+     * A holder signs apart for each of the batches that one lane sends in a tick. So if the hoarders take the ticks in turn,
+     * every batch needs a quorum of signatures of its own in the certificate, and it weighs next to nothing.
+     */
+    private void hoardThin(int hoarders) {
+        var thin = RogueLane.Contents.of(scene.code(), List.of(new Junk(scene).transaction(0)));
+        // One for each tick since its last turn keeps it within the quota of thin batches.
+        long due = Math.ceilDiv(
+                hoarders * LiarChain.TICK_MILLIS, scene.genesis().timing().tickMillis());
+        for (; due > 0 && hoarded < vigour.hoardedBatches(); due--) {
+            keepOneShort(lane.cut(thin));
         }
     }
 

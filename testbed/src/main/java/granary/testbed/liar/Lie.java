@@ -97,7 +97,7 @@ public enum Lie {
                         Variant.SUBMIT,
                         Variant.PHANTOMS,
                         Variant.PIECES);
-            case HOARD -> List.of(Variant.ONE_SHORT, Variant.POSTDATED);
+            case HOARD -> List.of(Variant.THIN, Variant.ONE_SHORT, Variant.POSTDATED);
             case CENSOR -> List.of(Variant.EMPTY, Variant.JUNK, Variant.AHEAD);
             case SLOW_LEADER -> List.of(Variant.LATE, Variant.AHEAD, Variant.HIDE);
             case STALL -> List.of(Variant.LATE, Variant.AHEAD, Variant.HIDE, Variant.TIMEOUT);

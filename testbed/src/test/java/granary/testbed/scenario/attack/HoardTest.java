@@ -30,6 +30,7 @@ import granary.testbed.sim.SimNode;
 import granary.testbed.sim.Size;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.World;
+import granary.testbed.sim.check.OneChain;
 import granary.testbed.sim.ledger.Simulation;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -159,10 +161,14 @@ class HoardTest {
         }
     }
 
-    /** A block as heavy as any may be, from the end of the hoard that honest leaders come to last. */
+    /** A block as heavy as any may be, from what is left of the hoard, so that only the budget stands against it. */
     private Proposal ofHoard(SimNode leader, Block honest, int turn) {
         int count = Block.MAX_WEIGHT / BATCH_TRANSACTIONS;
         var batches = new ArrayList<>(hoard.reversed());
+        OneChain chain = ledger.checkers().chain();
+        LongStream.rangeClosed(1, chain.tip().height())
+                .forEach(height ->
+                        batches.removeAll(chain.block(height).certificate().batches()));
         Collections.rotate(batches, -turn * count);
         var builder = new CertificateBuilder(world.genesis().storage());
         batches.subList(0, count)

@@ -224,7 +224,9 @@ class EveryLieTest {
         NodeId liar = siege.atFullStrength(Lie.BAD_ENCODING).getFirst().id();
         SimNode executor = siege.ledger().execution().getFirst();
 
-        siege.runUntil("ten void batches", () -> executor.monitor().figure("void_batches") >= 10);
+        siege.runUntil(
+                "the whole first burst of void batches",
+                () -> executor.monitor().figure("void_batches") >= 32);
 
         assertThat(executor.monitor().figure("results")).isZero();
         for (Fault fault : List.of(Fault.BAD_CODING, Fault.BAD_SIGNATURE, Fault.MALFORMED, Fault.FALSE_WORK)) {

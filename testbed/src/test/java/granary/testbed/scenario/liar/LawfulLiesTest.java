@@ -23,9 +23,11 @@ import granary.testbed.sim.check.OneChain;
 import granary.testbed.sim.ledger.Workload;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -37,17 +39,19 @@ class LawfulLiesTest {
     private final Siege siege = Siege.of(1, new Size(10, 12, 7));
     private final World world = siege.world();
 
-    /** For each block that a liar proposed, the true time at which it left and how many were sent it. */
+    /** For each block that a liar proposed, the true time at which it left and who was sent it. */
     private final Map<Hash, Proposed> proposed = new HashMap<>();
 
-    private record Proposed(long wallMillis, int audience) {}
+    private record Proposed(long wallMillis, Set<Peer> audience) {}
 
     LawfulLiesTest() {
         world.observe(new Observer() {
             @Override
             public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
                 if (!from.isHonest() && message instanceof Proposal(Block block, var _)) {
-                    proposed.putIfAbsent(block.digest(), new Proposed(world.wallMillis(), to.size()));
+                    proposed.computeIfAbsent(block.digest(), _ -> new Proposed(world.wallMillis(), new HashSet<>()))
+                            .audience()
+                            .addAll(to);
                 }
             }
         });
@@ -79,7 +83,7 @@ class LawfulLiesTest {
             assertThat(proposalOf(block).wallMillis() - block.header().timeMillis())
                     .isGreaterThanOrEqualTo(100);
             assertThat(proposalOf(block).audience())
-                    .isEqualTo(world.genesis().ordering().quorum() - 1);
+                    .hasSize(world.genesis().ordering().quorum() - 1);
         });
     }
 
