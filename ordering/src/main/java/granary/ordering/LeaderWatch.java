@@ -1,5 +1,6 @@
 package granary.ordering;
 
+import granary.protocol.chain.Vote;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Host;
 import java.util.OptionalLong;
@@ -64,9 +65,12 @@ final class LeaderWatch {
     }
 
     /** The view has its first certificate. */
-    void onEnded(Round round) {
+    void onEnded(Round round, Vote certified) {
         if (round.dueMillis != Round.NEVER) {
-            deadline.onTurn(round.leader, Math.max(0, alarm.nowMillis() - round.dueMillis));
+            deadline.onTurn(
+                    round.leader,
+                    Math.max(0, alarm.nowMillis() - round.dueMillis),
+                    certified.choice() != Vote.Choice.NULLIFY);
             host.monitor().gauge("view_deadline_millis", deadline.millis());
         }
     }

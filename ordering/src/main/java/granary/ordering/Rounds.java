@@ -33,6 +33,17 @@ final class Rounds {
         return isNear(view, certificates.currentView()) ? Optional.of(of(view)) : Optional.empty();
     }
 
+    /** The views nearby that have ended since the last one with a notarized block, latest first. */
+    List<Round> sinceLastNotarized() {
+        return byView
+                .subMap(certificates.finalizedView(), false, certificates.currentView(), false)
+                .descendingMap()
+                .values()
+                .stream()
+                .takeWhile(round -> certificates.notarized(round.view) == null)
+                .toList();
+    }
+
     void prune() {
         long lowestView = certificates.currentView() - WINDOW_VIEWS;
         byView.headMap(lowestView).clear();

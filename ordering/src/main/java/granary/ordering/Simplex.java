@@ -161,7 +161,7 @@ final class Simplex {
         }
         Round round = rounds.current();
         Ancestry tip = tree.tip();
-        voter.step(round, tip);
+        voter.step(round, tip, rounds.sinceLastNotarized());
         askForWhatIsMissing(round, tip);
     }
 
@@ -170,6 +170,14 @@ final class Simplex {
             host.monitor().blame(sender, Fault.BAD_PROPOSAL);
             return;
         }
+        host.monitor()
+                .time(
+                        "proposal",
+                        Math.clamp(
+                                host.clock().wallMillis()
+                                        - proposal.block().header().timeMillis(),
+                                0,
+                                10_000));
         rounds.near(proposal.vote().statement().view())
                 .ifPresent(round -> admission.onProposal(sender, round, proposal));
         onCast(sender, proposal.vote());
@@ -249,7 +257,7 @@ final class Simplex {
         Vote vote = verified.value().vote();
         if (certificates.lacks(vote)) {
             if (vote.view() == certificates.currentView()) {
-                watch.onEnded(rounds.current());
+                watch.onEnded(rounds.current(), vote);
                 voter.onViewEnded(vote);
             }
             certificates.add(verified);
@@ -291,6 +299,7 @@ final class Simplex {
             guard.pruneThrough(view);
             pool.prune();
             for (Block block : tree.chain().recent().above(settledHeight)) {
+                host.monitor().count("block_bytes", block.bytes());
                 pressure.onFinal(block);
                 builder.onFinal(block);
             }

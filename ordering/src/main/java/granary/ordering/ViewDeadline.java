@@ -5,9 +5,9 @@ import granary.protocol.genesis.NodeId;
 import java.util.Arrays;
 
 /**
- * How long a leader has, from when its block is due until that is notarized. It is what genesis says, unless the last turns
- * of more than f leaders took longer. Liars alone cannot bring that about, so then the network is slower than genesis
- * assumed, and the deadline follows it for as long as that lasts.
+ * How long a leader has, from when its block is due until that is notarized. It is what genesis says, unless more than f
+ * leaders have shown that to be too short, which liars alone cannot do. It then follows how long honest leaders really take.
+ * While every view fails there is nothing to follow, and it doubles.
  */
 final class ViewDeadline {
     private static final long MAX_MILLIS = 4000;
@@ -16,6 +16,7 @@ final class ViewDeadline {
     private final int faults;
     private final long[] lastTurnMillis;
     private long millis;
+    private int failuresInARow;
 
     ViewDeadline(Genesis genesis) {
         leastMillis = genesis.timing().viewDeadlineMillis();
@@ -25,8 +26,14 @@ final class ViewDeadline {
     }
 
     /** @param tookMillis until the view ended in either way, which is longer than the deadline if that was missed */
-    void onTurn(NodeId leader, long tookMillis) {
+    void onTurn(NodeId leader, long tookMillis, boolean notarized) {
         lastTurnMillis[leader.index()] = tookMillis;
+        boolean missed = tookMillis >= millis;
+        failuresInARow = notarized && !missed ? 0 : failuresInARow + 1;
+        if (missed && failuresInARow > faults) {
+            // Every leader is taken to need twice as long, until its next turn shows otherwise.
+            Arrays.fill(lastTurnMillis, 2 * millis);
+        }
         long[] rising = Arrays.stream(lastTurnMillis).sorted().toArray();
         long honestMillis = rising[rising.length - 1 - faults];
         millis = Math.clamp(honestMillis + honestMillis / 4, leastMillis, MAX_MILLIS);

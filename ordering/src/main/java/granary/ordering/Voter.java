@@ -47,8 +47,10 @@ final class Voter {
         this.builder = builder;
     }
 
-    void step(Round round, Ancestry tip) {
+    /** @param justNullified the rounds since the highest notarized block, which have ended */
+    void step(Round round, Ancestry tip, List<Round> justNullified) {
         finalizeWhatIsNotarized();
+        justNullified.forEach(this::notarizeLate);
         if (guard.maySignIn(round.view)) {
             if (!guard.hasCast(Choice.NOTARIZE, round.view)) {
                 proposeIfDue(round, tip);
@@ -103,6 +105,16 @@ final class Voter {
             }
             case Ancestry.Missing(var request) -> backfill.want(request, List.of(round.leader));
             case Ancestry.Impossible _ -> admission.reject(round, Fault.BAD_PROPOSAL);
+        }
+    }
+
+    /**
+     * A block may miss its deadline only because it holds a long backlog. The next leader's would hold the same and more,
+     * so it is notarized all the same. A later leader then builds on it with a small block, which makes both final.
+     */
+    private void notarizeLate(Round round) {
+        if (guard.maySignIn(round.view) && !guard.hasCast(Choice.NOTARIZE, round.view)) {
+            notarizeIfValid(round);
         }
     }
 

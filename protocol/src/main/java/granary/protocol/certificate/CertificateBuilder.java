@@ -6,15 +6,14 @@ import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.Signatures;
 import granary.protocol.genesis.Committee;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -28,30 +27,46 @@ public final class CertificateBuilder {
         public static Part of(Acknowledgement acknowledgement) {
             return new Part(acknowledgement.ids(), acknowledgement.holder(), acknowledgement.signature());
         }
+    }
 
-        /** A signature all but identifies a part, and is quicker to hash than its ids. */
-        @Override
-        public int hashCode() {
-            return signature.hashCode();
-        }
+    /** A batch's id, as one acknowledgement or many name it. */
+    private static final class Name {
+        final Hash id;
+        final BitSet holders = new BitSet();
+        int holderCount;
+        boolean inTable;
+        int pricedIn;
 
-        @Override
-        public boolean equals(Object other) {
-            return other instanceof Part that
-                    && holder == that.holder
-                    && signature.equals(that.signature)
-                    && ids.equals(that.ids);
+        Name(Hash id) {
+            this.id = id;
         }
     }
 
-    private record Priced(Part part, long newIds) {}
+    /** The acknowledgements that name the same batches, and those of them that are in the certificate. */
+    private static final class Listing {
+        final List<Name> names;
+        final SortedMap<Integer, Signature> taken = new TreeMap<>();
+        int pricedIn;
+
+        Listing(List<Name> names) {
+            this.names = names;
+        }
+    }
+
+    private record Priced(Part part, Listing listing, int rareNames) {}
 
     private final int quorum;
     private final int maxBytes;
     private final Map<Hash, SignedHeader> batches = new LinkedHashMap<>();
-    private final Set<Hash> named = new LinkedHashSet<>();
-    private final Set<Part> parts = new LinkedHashSet<>();
-    private final Map<List<Hash>, SortedMap<Integer, Signature>> groups = new LinkedHashMap<>();
+    private final List<Part> parts = new ArrayList<>();
+    private final List<Name> table = new ArrayList<>();
+    private final List<Listing> groups = new ArrayList<>();
+
+    // A leader offers the same parts for batch after batch, within its deadline, so each is looked into only once.
+    private final Map<Part, Listing> listingOfPart = new IdentityHashMap<>();
+    private final Map<List<Hash>, Listing> listings = new HashMap<>();
+    private final Map<Hash, Name> names = new HashMap<>();
+    private int pricings;
     private int bytes = AvailabilityCertificate.EMPTY_BYTES;
 
     public CertificateBuilder(Committee storage) {
@@ -74,18 +89,14 @@ public final class CertificateBuilder {
         if (candidates.size() < quorum || batches.containsKey(id)) {
             return false;
         }
-        List<Part> more = cheapestToComplete(candidates);
+        List<Priced> more = cheapestToComplete(candidates);
         int moreBytes = AvailabilityCertificate.HEADER_BYTES - Hash.BYTES + bytesOf(more);
         if (moreBytes > allowedBytes || bytes + moreBytes > maxBytes) {
             return false;
         }
         bytes += moreBytes;
         batches.put(id, signed);
-        for (Part part : more) {
-            parts.add(part);
-            named.addAll(part.ids());
-            groups.computeIfAbsent(part.ids(), _ -> new TreeMap<>()).put(part.holder(), part.signature());
-        }
+        more.forEach(this::take);
         return true;
     }
 
@@ -109,52 +120,95 @@ public final class CertificateBuilder {
     }
 
     public AvailabilityCertificate build() {
-        List<Hash> others =
-                named.stream().filter(id -> !batches.containsKey(id)).toList();
+        List<Hash> others = table.stream()
+                .map(name -> name.id)
+                .filter(id -> !batches.containsKey(id))
+                .toList();
         var places = new HashMap<Hash, Integer>();
         batches.keySet().forEach(id -> places.put(id, places.size()));
         others.forEach(id -> places.put(id, places.size()));
-        var built = new ArrayList<Group>();
-        groups.forEach((ids, holders) ->
-                built.add(new Group(ids.stream().map(places::get).toList(), Signatures.of(holders))));
+        List<Group> built = groups.stream()
+                .map(group -> new Group(
+                        group.names.stream().map(name -> places.get(name.id)).toList(), Signatures.of(group.taken)))
+                .toList();
         return new AvailabilityCertificate(List.copyOf(batches.values()), others, built);
     }
 
     /** Among equals the fuller acknowledgement is better, since it will serve for more of the batches to come. */
-    private List<Part> cheapestToComplete(Collection<Part> candidates) {
-        List<Part> unused =
-                candidates.stream().filter(part -> !parts.contains(part)).toList();
+    private List<Priced> cheapestToComplete(Collection<Part> candidates) {
+        var unused = new ArrayList<Part>();
+        for (Part part : candidates) {
+            if (!listingOf(part).taken.containsKey(part.holder())) {
+                unused.add(part);
+            }
+        }
         int lacking = quorum - (candidates.size() - unused.size());
         if (lacking <= 0) {
             return List.of();
         }
-        var mentions = new HashMap<Hash, Integer>();
-        candidates.forEach(part -> Set.copyOf(part.ids()).forEach(id -> mentions.merge(id, 1, Integer::sum)));
-        // An id that most of the candidates name is as good as in the table already.
         return unused.stream()
-                .map(part -> new Priced(
-                        part,
-                        part.ids().stream()
-                                .filter(id -> !named.contains(id) && 2 * mentions.getOrDefault(id, 0) <= quorum)
-                                .count()))
-                .sorted(Comparator.comparingLong(Priced::newIds)
-                        .thenComparingInt(priced -> -priced.part().ids().size()))
+                .map(part -> new Priced(part, listingOf(part), rareNamesIn(listingOf(part))))
+                .sorted(Comparator.comparingInt(Priced::rareNames)
+                        .thenComparingInt(priced -> -priced.listing().names.size()))
                 .limit(lacking)
-                .map(Priced::part)
                 .toList();
     }
 
-    private int bytesOf(List<Part> more) {
-        var newIds = new HashSet<Hash>();
-        var newGroups = new HashSet<List<Hash>>();
-        int total = 0;
-        for (Part part : more) {
-            total += AvailabilityCertificate.SIGNATURE_BYTES;
-            if (!groups.containsKey(part.ids()) && newGroups.add(part.ids())) {
-                total += Group.bytesBeforeSignatures(part.ids().size());
-                part.ids().stream().filter(id -> !named.contains(id)).forEach(newIds::add);
+    /** An id that over half of a quorum names is as good as in the table already. */
+    private int rareNamesIn(Listing listing) {
+        int rare = 0;
+        for (Name name : listing.names) {
+            rare += name.inTable || 2 * name.holderCount > quorum ? 0 : 1;
+        }
+        return rare;
+    }
+
+    private int bytesOf(List<Priced> more) {
+        pricings++;
+        int total = more.size() * AvailabilityCertificate.SIGNATURE_BYTES;
+        for (Priced priced : more) {
+            Listing listing = priced.listing();
+            if (listing.taken.isEmpty() && listing.pricedIn != pricings) {
+                listing.pricedIn = pricings;
+                total += Group.bytesBeforeSignatures(listing.names.size());
+                for (Name name : listing.names) {
+                    total += name.inTable || name.pricedIn == pricings ? 0 : Hash.BYTES;
+                    name.pricedIn = pricings;
+                }
             }
         }
-        return total + newIds.size() * Hash.BYTES;
+        return total;
+    }
+
+    private void take(Priced priced) {
+        Listing listing = priced.listing();
+        if (listing.taken.isEmpty()) {
+            groups.add(listing);
+            for (Name name : listing.names) {
+                if (!name.inTable) {
+                    name.inTable = true;
+                    table.add(name);
+                }
+            }
+        }
+        listing.taken.put(priced.part().holder(), priced.part().signature());
+        parts.add(priced.part());
+    }
+
+    private Listing listingOf(Part part) {
+        Listing listing = listingOfPart.get(part);
+        if (listing == null) {
+            listing = listings.computeIfAbsent(
+                    part.ids(),
+                    ids -> new Listing(ids.stream()
+                            .map(id -> names.computeIfAbsent(id, Name::new))
+                            .toList()));
+            listingOfPart.put(part, listing);
+            for (Name name : listing.names) {
+                name.holderCount += name.holders.get(part.holder()) ? 0 : 1;
+                name.holders.set(part.holder());
+            }
+        }
+        return listing;
     }
 }

@@ -8,6 +8,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Comparator;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** A SHA-256 digest. */
 public record Hash(long word0, long word1, long word2, long word3) implements Encodable, Comparable<Hash> {
@@ -42,6 +43,21 @@ public record Hash(long word0, long word1, long word2, long word3) implements En
     @Override
     public void write(Writer out) {
         out.i64(word0).i64(word1).i64(word2).i64(word3);
+    }
+
+    /** A digest needs no mixing. The generated methods are slow until the optimising compiler has seen them. */
+    @Override
+    public int hashCode() {
+        return Long.hashCode(word0 ^ word1 ^ word2 ^ word3);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Hash that
+                && word0 == that.word0
+                && word1 == that.word1
+                && word2 == that.word2
+                && word3 == that.word3;
     }
 
     @Override
