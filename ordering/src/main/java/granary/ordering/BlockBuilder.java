@@ -1,6 +1,7 @@
 package granary.ordering;
 
 import granary.protocol.certificate.Acknowledgement;
+import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertificateBuilder;
 import granary.protocol.certificate.CertificateBuilder.Part;
@@ -32,7 +33,7 @@ import java.util.function.Predicate;
  * wait for it.
  *
  * <p>Room in the certificate is scarce too, since liars can make a batch need acknowledgements that are full of junk. So
- * both passes are made twice, and the first time each lane may take only its share of that room.
+ * both passes are made in rounds. In the first each lane may take only its share of that room, and each round doubles that.
  */
 final class BlockBuilder {
     /** A lane's certified batches that are not in the block yet, oldest first. */
@@ -74,7 +75,8 @@ final class BlockBuilder {
             Collection<Waiting> lanes = waitingFor(tip, timeMillis);
             int reservedRoom = pressure.reservedRoom(tip);
             int spareRoom = pressure.spareRoom(tip);
-            for (int shareBytes : List.of(certificate.shareOf(lanes.size()), Integer.MAX_VALUE)) {
+            int maxBytes = AvailabilityCertificate.maxBytes(verifier.genesis().storage());
+            for (int shareBytes = certificate.shareOf(lanes.size()); shareBytes < 2 * maxBytes; shareBytes *= 2) {
                 fill(
                         lanes,
                         certificate,
