@@ -296,6 +296,42 @@ tests:
               runbook: docs/operations.md#disk-slow
       - {alertname: GranaryDiskSlow, eval_time: 40m}
 
+  - name: members leave their disperser for a minute, and later for twenty
+    interval: 1m
+    input_series:
+      - {series: 'granary_ordered_batches_total{job="granary", instance="a", lane="shared"}', values: 0+600x60}
+      - {series: 'granary_ordered_batches_total{job="granary", instance="a", lane="own"}', values: 0+300x60}
+      - {series: 'granary_ordered_batches_total{job="granary", instance="a", lane="fallback"}', values: 0 300x19 300+300x20 6300x18}
+    alert_rule_test:
+      - {alertname: GranaryMembersOffShortcut, eval_time: 18m}
+      - {alertname: GranaryMembersOffShortcut, eval_time: 35m}
+      - alertname: GranaryMembersOffShortcut
+        eval_time: 39m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary}
+            exp_annotations:
+              summary: "For 15 minutes, members that have a disperser have been dispersing for themselves."
+              runbook: docs/operations.md#members-off-the-shortcut
+      - {alertname: GranaryMembersOffShortcut, eval_time: 46m}
+
+  - name: one orderer's deadline stretches for twenty minutes, and another's does not
+    interval: 1m
+    input_series:
+      - {series: 'granary_least_view_deadline_seconds{job="granary", instance="a"}', values: 0.15x39}
+      - {series: 'granary_view_deadline_seconds{job="granary", instance="a"}', values: 0.15x4 0.4x19 0.15x14}
+      - {series: 'granary_least_view_deadline_seconds{job="granary", instance="b"}', values: 0.15x39}
+      - {series: 'granary_view_deadline_seconds{job="granary", instance="b"}', values: 0.15x39}
+    alert_rule_test:
+      - {alertname: GranaryViewDeadlineStretched, eval_time: 14m}
+      - alertname: GranaryViewDeadlineStretched
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, instance: a}
+            exp_annotations:
+              summary: "a finds the network slower than genesis assumes, and gives leaders longer."
+              runbook: docs/operations.md#view-deadline-stretched
+      - {alertname: GranaryViewDeadlineStretched, eval_time: 26m}
+
   - name: an orderer loses its disk
     interval: 1m
     input_series:

@@ -53,6 +53,23 @@ groups:
           summary: "No node here has seen a new block for over a minute."
           runbook: docs/operations.md#chain-stalled
 
+      # A member returns to its disperser after 30 s of calm, so a restart of that node does not last long enough.
+      - alert: GranaryMembersOffShortcut
+        expr: max by (job) (rate(granary_ordered_batches_total{lane="fallback"}[2m])) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "For 15 minutes, members that have a disperser have been dispersing for themselves."
+          runbook: docs/operations.md#members-off-the-shortcut
+
+      - alert: GranaryViewDeadlineStretched
+        expr: granary_view_deadline_seconds > granary_least_view_deadline_seconds
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} finds the network slower than genesis assumes, and gives leaders longer."
+          runbook: docs/operations.md#view-deadline-stretched
+
       - alert: GranaryNodeDown
         expr: up{job=~"granary.*"} == 0
         for: 1m

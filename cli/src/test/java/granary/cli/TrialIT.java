@@ -82,6 +82,9 @@ class TrialIT {
         assertThat(summary.get("balances_checked").asBoolean()).isTrue();
         assertThat(summary.get("clock_skew_ms").asDouble()).isPositive();
         assertThat(summary.at("/cpu_seconds/storage").asDouble()).isPositive();
+        assertThat(summary.get("dispersed_bytes").asLong())
+                .isPositive()
+                .isGreaterThanOrEqualTo(summary.get("transaction_bytes").asLong());
         assertThat(summary.at("/lies/execution:false-root/told").asLong()).isPositive();
         assertThat(summary.get("not_ready").valueStream().map(JsonNode::asString))
                 .contains("ordering:2");

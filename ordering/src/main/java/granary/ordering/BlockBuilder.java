@@ -6,6 +6,7 @@ import granary.protocol.certificate.CertificateBuilder;
 import granary.protocol.certificate.CertificateBuilder.Part;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockBudget;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.genesis.Signed;
@@ -62,7 +63,18 @@ final class BlockBuilder {
         if (!block.isEmpty()) {
             usage.replaceAll((_, weight) -> weight * 7 / 8);
             block.batches().forEach(batch -> usage.merge(batch.disperser(), (long) batch.weight(), Long::sum));
+            block.batches().forEach(batch -> host.monitor().count(figureOf(batch.disperser()), 1));
         }
+    }
+
+    /** A member that has a disperser uses its own lane only when it has left the shortcut. */
+    private String figureOf(Principal lane) {
+        if (lane instanceof MemberId(int member)) {
+            return verifier.genesis().disperserOf(member).isPresent()
+                    ? "batches_ordered.fallback"
+                    : "batches_ordered.own";
+        }
+        return "batches_ordered.shared";
     }
 
     /** Each try that fails is rid of a forger, so there are at most f + 1. */

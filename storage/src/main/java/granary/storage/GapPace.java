@@ -1,5 +1,6 @@
 package granary.storage;
 
+import granary.protocol.limit.TokenBucket;
 import granary.protocol.port.Clock;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
@@ -22,6 +23,7 @@ final class GapPace {
     private static final long RECHECK_MILLIS = 250;
 
     private static final long FINISH_SECONDS = 30;
+    private static final long BURST_MILLIS = 250;
 
     /** The rate doubles this often, and so many times. */
     private static final long STEP_MILLIS = 5000;
@@ -33,7 +35,7 @@ final class GapPace {
 
     private final Clock clock;
     private final long quietMillis;
-    private final Allowance allowance;
+    private final TokenBucket bucket;
     private final long[] newGapsByStep = new long[RECENT_STEPS];
     private long step;
     private boolean begun;
@@ -44,7 +46,7 @@ final class GapPace {
     GapPace(Clock clock, RandomGenerator random) {
         quietMillis = LEAST_QUIET_MILLIS + random.nextLong(STEP_MILLIS);
         this.clock = clock;
-        allowance = new Allowance(250, clock.steadyMillis());
+        bucket = new TokenBucket(SHARED_PER_SECOND, SHARED_PER_SECOND * BURST_MILLIS / 1000, clock.steadyMillis());
         step = Math.floorDiv(clock.steadyMillis(), STEP_MILLIS);
     }
 
@@ -68,11 +70,12 @@ final class GapPace {
         long halvings = Math.max(0, STEPS - (nowMillis - sinceMillis) / STEP_MILLIS);
         long perSecond = Math.ceilDiv(Math.max(mostGaps, recentGaps()), FINISH_SECONDS);
         long least = Math.max(LEAST_PER_SECOND, SHARED_PER_SECOND / healers);
-        return allowance.waitMillis(Math.max(least, perSecond >> halvings), nowMillis);
+        bucket.setRateAndBurst(Math.max(least, perSecond >> halvings), BURST_MILLIS, nowMillis);
+        return bucket.waitMillis(nowMillis);
     }
 
     void charge() {
-        allowance.spend(1);
+        bucket.spend(1, clock.steadyMillis());
     }
 
     void allFilled() {

@@ -2,6 +2,7 @@ package granary.storage;
 
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.limit.TokenBucket;
 import granary.protocol.port.Clock;
 import java.util.Arrays;
 
@@ -19,15 +20,17 @@ final class HealingPace {
     /** A small batch costs as many messages as a large one. This allows 3,000 a second; a day has 3.5 million at most. */
     private static final int MIN_COST_BYTES = 16_000;
 
+    private static final long BURST_MILLIS = 100;
+
     private final Clock clock;
     private final long[] healingUntilMillis;
-    private final Allowance allowance;
+    private final TokenBucket bucket;
 
     HealingPace(Committee storage, Clock clock) {
         this.clock = clock;
         healingUntilMillis = new long[storage.size()];
         Arrays.fill(healingUntilMillis, Long.MIN_VALUE);
-        allowance = new Allowance(100, clock.steadyMillis());
+        bucket = new TokenBucket(BYTES_PER_SECOND, BYTES_PER_SECOND * BURST_MILLIS / 1000, clock.steadyMillis());
     }
 
     void onHealing(NodeId other) {
@@ -36,8 +39,10 @@ final class HealingPace {
 
     /** Zero if another batch may be fetched now. */
     long waitMillis() {
-        return allowance.waitMillis(
-                Math.min(BYTES_PER_SECOND, SHARED_BYTES_PER_SECOND / healers()), clock.steadyMillis());
+        long nowMillis = clock.steadyMillis();
+        bucket.setRateAndBurst(
+                Math.min(BYTES_PER_SECOND, SHARED_BYTES_PER_SECOND / healers()), BURST_MILLIS, nowMillis);
+        return bucket.waitMillis(nowMillis);
     }
 
     /** This node, and those that have lately said that they heal in bulk. */
@@ -50,6 +55,6 @@ final class HealingPace {
     }
 
     void charge(int batchBytes) {
-        allowance.spend(Math.max(batchBytes, MIN_COST_BYTES));
+        bucket.spend(Math.max(batchBytes, MIN_COST_BYTES), clock.steadyMillis());
     }
 }

@@ -72,6 +72,10 @@ public record AboutRoutes(
         SortedMap<String, Long> figures = services.client().figures();
         figures.subMap("client.", "client/")
                 .forEach((name, count) -> page.sample(count, "event", name.substring("client.".length())));
+        page.counter(
+                        "granary_gateway_own_lane_transactions_total",
+                        "Transactions that its client dispersed itself, and not through the member's disperser.")
+                .sample(figures.getOrDefault("client.in_own_lane", 0L));
         page.gauge("granary_gateway_links", "Its client's links to nodes that are up.")
                 .sample(figures.getOrDefault("links", 0L));
         ProcessMetrics.addTo(page);

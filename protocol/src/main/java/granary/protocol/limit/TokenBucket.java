@@ -8,7 +8,7 @@ public final class TokenBucket {
     private static final long MILLIS_PER_SECOND = 1000;
 
     /** Amounts are kept in thousandths, so that a millisecond at one a second is not lost to rounding. */
-    private final long burstThousandths;
+    private long burstThousandths;
 
     private long balanceThousandths;
     private long perSecond;
@@ -42,6 +42,13 @@ public final class TokenBucket {
     public void setRate(long perSecond, long nowMillis) {
         refill(nowMillis);
         this.perSecond = perSecond;
+    }
+
+    /** Changes the rate, and with it the burst, to what that rate earns in so long. Savings beyond it are lost. */
+    public void setRateAndBurst(long perSecond, long burstMillis, long nowMillis) {
+        setRate(perSecond, nowMillis);
+        burstThousandths = perSecond * burstMillis;
+        balanceThousandths = Math.min(balanceThousandths, burstThousandths);
     }
 
     private void refill(long nowMillis) {

@@ -35,4 +35,13 @@ class TokenBucketTest {
 
         assertThat(bucket.waitMillis(1000)).isEqualTo(1000);
     }
+
+    @Test
+    void idlingSavesUpNoMoreThanTheBurstAtThePresentRate() {
+        var bucket = new TokenBucket(1_000_000, 1_000_000, 0);
+        bucket.setRateAndBurst(10, 1000, 86_400_000);
+        bucket.spend(11, 86_400_000);
+
+        assertThat(bucket.waitMillis(86_400_000)).isEqualTo(100);
+    }
 }

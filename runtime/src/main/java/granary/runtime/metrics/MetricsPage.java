@@ -84,6 +84,10 @@ final class MetricsPage {
                 "granary_layer_tolerated_faults",
                 "The faulty nodes that the layer is built to survive.",
                 Committee::faults);
+        page.gauge(
+                        "granary_least_view_deadline_seconds",
+                        "How long genesis gives a leader while the network is timely.")
+                .seconds(genesis.timing().viewDeadlineMillis());
     }
 
     private void roll(Map<NodeId, State> states) {

@@ -20,6 +20,7 @@ import granary.testbed.liar.Lie;
 import granary.testbed.local.NetworkPlan;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -35,6 +36,7 @@ import java.util.stream.Stream;
 final class Catalogue {
     private static final List<Role> LAYERS = List.of(DISPERSER, ORDERING, EXECUTION);
     private static final int WIPE_WAVES = 4;
+    private static final int LYING_MEMBERS = (NetworkPlan.MEMBERS - 1) / 3;
 
     private final NetworkPlan.Size size;
 
@@ -48,6 +50,7 @@ final class Catalogue {
                 new Part("disks", alone(WIPE, ROLLBACK)),
                 new Part("crashes", crashes()),
                 new Part("lies", lies()),
+                new Part("members", liesOfMembers()),
                 new Part("storms", storms()),
                 new Part(
                         "wipe-all",
@@ -62,6 +65,18 @@ final class Catalogue {
 
     private List<Scenario> lies() {
         return Arrays.stream(Lie.values()).map(this::alone).toList();
+    }
+
+    /**
+     * A void batch suspends its lane for longer than a part lasts. So that lie comes last, and on a network whose dispersers
+     * have told none: a member with neither lane would not get its own share of the load saved.
+     */
+    private static List<Scenario> liesOfMembers() {
+        var liars = new Target.MemberRange(NetworkPlan.MEMBERS - LYING_MEMBERS, NetworkPlan.MEMBERS - 1);
+        return Lie.OF_MEMBERS.stream()
+                .sorted(Comparator.comparing(lie -> lie == Lie.BAD_ENCODING))
+                .map(lie -> Scenario.survivable("member-" + lie.title(), new Blow(new Lying(lie), liars)))
+                .toList();
     }
 
     private List<Scenario> crashes() {
