@@ -10,3 +10,7 @@ which the release's trimmed runtime lacked. Found by adding the gateway to `scri
 **A caller with no token could exhaust the memory,** in two ways. A statement was fetched whole, however long, and an answer
 was written only after its request had given up its place, so slow readers could pile up any number. A statement now stops
 at 25,000 entries, and answers are written first. Found by reading the code; only the first has a test.
+
+**Errors spoke the parser's language.** Broken JSON was answered with the names of the parser's settings, and a bad id or asset without its field. One class,
+`JsonMistakes`, now gives the line, the field and the mistake for the gateway, drafts, proof files, genesis and the ceremony. It tells some kinds of mistake apart by the
+parser's wording, so `GatewayTest.aMistakeIsTold…` pins each of them.

@@ -213,6 +213,16 @@ describe('the console', WITH_CHROMIUM, () => {
     await page.keyboard.press('Enter');
     await shows(`1,300.250 ${BARLEY}`);
     await row('Issued by').getByText('+1,500.250').waitFor();
+    const opened = await row('Opening balance').locator('time').innerText();
+    assert.ok(Date.parse(`${opened} UTC`) > genesis.createdMillis - 1000, `it opens at ${opened}, before genesis`);
+    const desk = page.viewportSize();
+    assert.ok(desk);
+    await page.setViewportSize({ width: 375, height: 667 });
+    for (const figure of ['+1,500.250', '1,300.250', '200.000']) {
+      const box = await page.getByRole('table', { name: 'Statement' }).getByText(figure).last().boundingBox();
+      assert.ok(box && box.x >= 0 && box.x + box.width <= 375, `${figure} is off a phone's screen`);
+    }
+    await page.setViewportSize(desk);
     const [json, csv] = [await download('Download JSON'), await download('Download CSV')];
     await follow(/^Hold$/);
     await shows(`200.000 ${BARLEY}`);

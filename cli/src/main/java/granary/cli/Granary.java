@@ -132,11 +132,19 @@ public final class Granary {
                         && !command.getSubcommands().isEmpty())) {
             command.usage(command.getErr());
         } else {
-            command.getErr().println("granary: " + problem.getMessage());
+            command.getErr().println("granary: " + inPlainWords(String.valueOf(problem.getMessage())));
             UnmatchedArgumentException.printSuggestions(problem, command.getErr());
             command.getErr().println("See: ./" + command.getCommandSpec().qualifiedName() + " --help");
         }
         return ExitCode.BAD_INPUT;
+    }
+
+    /** The parser of the command line speaks of Java's types. */
+    private static String inPlainWords(String complaint) {
+        return complaint
+                .replaceFirst("('[+-]?[0-9]+') is not (a long|an int)$", "$1 is too large")
+                .replaceFirst("is not (a long|an int)$", "is not a whole number")
+                .replaceFirst("is not a double$", "is not a number");
     }
 
     /** A mistake of the user's gets a sentence. After one of ours, nobody can say what has happened. */

@@ -86,7 +86,7 @@ class GatewayIT extends GatewayFixture {
             String statement =
                     gateway.get("/v1/accounts/21/statement?format=" + format).text();
             assertThat(StatementFile.check(statement, verifier)).isInstanceOf(Finding.Genuine.class);
-            assertThat(statement).contains("1000070");
+            assertThat(statement).contains("1000070").doesNotContain("1970-01-01");
         }
     }
 

@@ -14,6 +14,7 @@ import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
@@ -112,11 +113,39 @@ class SettlementIT {
         granary.run("account rekey %d --owner %s", cash, "0".repeat(64)).wasBadInput("nobody's public key");
         granary.run("asset issue UNIT --to 5 --amount 1").wasBadInput("has no issuer");
         granary.run("trade draft ~/broken.json --out ~/never.json").wasBadInput("broken JSON at line 2");
+        granary.run("transfer --from 1 --to 2 --amount " + "9".repeat(20)).wasBadInput("--amount is too large");
+        granary.run(pay, payee, "9".repeat(40), USD).wasBadInput("more than the largest amount");
+        granary.run("transfer --from %s --to 2 --amount 1", "9".repeat(20)).wasBadInput("'--from'", "is too large");
+        granary.run("transfer --from 1 --to 2 --amount 1 --id 7").wasBadInput("\"--id\" is wrong");
+        granary.run("transfer --from 1 --to 2 --amount 1 --memo " + "x".repeat(70_000))
+                .wasBadInput("--memo is too long");
         granary.run("hold release 1.%s.0", idAt(0)).wasBadInput("there is no hold");
         granary.run("transfer --from %d --to 5 --amount 1", cash).wasRefused("wrong-asset");
 
         assertThat(balance(cash)).isEqualTo("100.00");
         assertThat(dir.resolve("never.json")).doesNotExist();
+    }
+
+    @Test
+    void aCommandSaysThatItIsSendingOnlyOnceNothingStandsInTheWay() throws IOException {
+        String transfer = "transfer --from 38 --to 39 --amount 1 --id ";
+        Terminal.Ended late = granary.run(transfer + idAt(-2 * Timing.STANDARD.idWindowMillis()));
+        assertThat(late.json(ExitCode.REFUSED).get("outcome").asString()).isEqualTo("expired");
+        assertThat(late.err()).contains("window has closed").doesNotContain("Sending");
+
+        String retried = transfer + idAt(0);
+        assertThat(granary.run(retried).err()).contains("Sending");
+        Path onFile;
+        try (Stream<Path> files = Files.walk(dir.resolve("sent"))) {
+            onFile = files.filter(file -> file.toString().contains(retried.substring(transfer.length())))
+                    .findFirst()
+                    .orElseThrow();
+        }
+        var order = (ObjectNode) JsonMapper.shared().readTree(onFile);
+        Files.writeString(
+                onFile,
+                order.put("transaction", flipped(order.get("transaction"), 3)).toString());
+        granary.run(retried).wasBadInput("nothing was sent");
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -20,6 +21,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A gateway whose ledger never answers: all that it must get right by itself. */
 class GatewayTest extends SilentLedgerFixture {
@@ -102,6 +105,29 @@ class GatewayTest extends SilentLedgerFixture {
         String transfer = TRANSFER.replace("}", ", \"memo\": \"\\ud800\"}");
 
         assertThat(code(send(signed("/v1/transfers?wait=1", transfer)))).isEqualTo("bad-request");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            /v1/transfers      | {"from": 0, "amount": NaN}                           | near "amount": that is not how JSON
+            /v1/transfers      | {"from": 0, "to": 1, "to": 2}                        | near "to": a field is given twice
+            /v1/transfers      | {"from": 0} {}                                       | something follows the end
+            /v1/transfers      | {"from": 0, "memo": "café au lait"}                  | near "memo": it is not UTF-8 text
+            /v1/transfers      | {"to": [[[[[[[[[[[[[[[[[[                            | nested too deeply
+            /v1/transfers      | {"from": 0, "to": 1, "amount": "5", "id": "7"}       | "id" is wrong
+            /v1/transfers      | {"from": 0, "to": 1, "amount": "5", "asset": "euro"} | "asset" is wrong
+            /v1/transfers/bulk | {"transfers": [{}, {"from": 0, "to": 1               | near "transfers[1].to": it ends too early
+            /v1/operations     | {"operations": [{"type": "release-hold", "hold": ""}]} | "hold" is wrong
+            /v1/transactions   | {"transaction": "!"}                                 | 'transaction' must be base64
+            /v1/drafts/explain | {"draft": {"format": "granary-draft-1", "body": ""}} | "body" is wrong
+            """)
+    void aMistakeIsToldWithItsFieldAndNotInTheParsersWords(String path, String body, String words) {
+        var answer =
+                send(signed(path, "").POST(HttpRequest.BodyPublishers.ofString(body, StandardCharsets.ISO_8859_1)));
+
+        assertThat(Json.tree(answer.body()).get("detail").stringValue())
+                .contains(words)
+                .doesNotContain("`");
     }
 
     @Test

@@ -5,6 +5,7 @@ import granary.client.Answer;
 import granary.client.GranaryClient;
 import granary.client.trade.Dossier;
 import granary.client.trade.TradeException;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
@@ -15,7 +16,9 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.SetupException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -65,6 +68,19 @@ public final class Visit implements AutoCloseable {
         return ledger.genesis().nodes().stream().noneMatch(ledger::mayBeRunning)
                 ? "The ledger is not running; ./granary up resumes it."
                 : "./granary status shows whether each layer has its quorum.";
+    }
+
+    /** Makes every check that would stop this transaction from leaving: of its bytes, and of the member's key. */
+    public void prepareToSend(Transaction transaction) {
+        try {
+            verifier.batches()
+                    .transactions(List.of(transaction.bytes()))
+                    .getFirst()
+                    .orThrow();
+        } catch (MalformedException e) {
+            throw new SetupException(e.getMessage() + ", so nothing was sent", e);
+        }
+        var _ = firstToAsk();
     }
 
     /** The caller remembers the height, because it must report the outcome even if that fails. */

@@ -131,7 +131,7 @@ final class PaymentCsv {
         long from = account(cells, "from");
         long to = account(cells, "to");
         MalformedException.require(from != to, "an account cannot pay itself");
-        AssetId asset = AssetId.parse(cells.get(columns.indexOf("asset")));
+        AssetId asset = MalformedException.naming("asset", () -> AssetId.parse(cells.get(columns.indexOf("asset"))));
         int scale = scales.applyAsInt(asset);
         long amount = Amounts.parse(cells.get(columns.indexOf("amount")), scale);
         byte[] memo = (columns.contains(MEMO) ? cells.get(columns.indexOf(MEMO)) : "").getBytes(StandardCharsets.UTF_8);

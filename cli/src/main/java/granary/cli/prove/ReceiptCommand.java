@@ -9,6 +9,7 @@ import granary.cli.terminal.TimeoutOption;
 import granary.cli.terminal.WholeFile;
 import granary.client.file.PaymentFile;
 import granary.client.trade.Amounts;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Timing;
 import granary.protocol.state.Entry;
 import granary.protocol.statement.AccountStatement;
@@ -64,7 +65,7 @@ public final class ReceiptCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        TransactionId id = TransactionId.parse(givenId);
+        TransactionId id = MalformedException.naming("--id", () -> TransactionId.parse(givenId));
         Deadline deadline = timeout.deadline();
         try (Ledger ledger = Ledger.open(common.dir());
                 var visit = new Visit(ledger, ledger.memberFor(account))) {

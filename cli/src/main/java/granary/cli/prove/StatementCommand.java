@@ -76,7 +76,8 @@ public final class StatementCommand implements Callable<Integer> {
             } else if (csv || common.json()) {
                 common.printVerbatim(csv ? file.toCsv() : file.toJson(ledger.genesis()));
             } else {
-                common.printVerbatim(summary(file.statement()) + "\n\n" + table(file.statement()) + "\n");
+                common.printVerbatim(
+                        summary(file.statement()) + "\n\n" + table(file.statement(), ledger.genesis()) + "\n");
             }
             return ExitCode.DONE;
         }
@@ -125,12 +126,13 @@ public final class StatementCommand implements Callable<Integer> {
                 summary(file.statement()) + "\nThe statement and its proof are in " + path + ".");
     }
 
-    private static Table table(AccountStatement statement) {
+    private static Table table(AccountStatement statement, Genesis genesis) {
         int scale = statement.scale();
         var table = new Table()
                 .setRight(3, 4, 5)
                 .row("Time (UTC)", "Kind", "With", "Amount", "Balance", "Held", "Transaction");
-        boundary(table, "opening", statement.fromMillis(), statement.opening(), scale);
+        long opensMillis = Math.min(Math.max(statement.fromMillis(), genesis.createdMillis()), statement.toMillis());
+        boundary(table, "opening", opensMillis, statement.opening(), scale);
         for (Entry entry : statement.entries()) {
             table.row(
                     EntryRows.time(entry.timeMillis()),

@@ -9,6 +9,7 @@ import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.WholeFile;
 import granary.client.Answer;
 import granary.client.file.ReceiptFile;
+import granary.protocol.genesis.Timing;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
@@ -30,8 +31,9 @@ import tools.jackson.databind.node.ObjectNode;
 record Delivery(
         CommonOptions common, Ledger ledger, @Nullable Path receiptFile, String retry) {
     int send(Order order, Visit visit, Deadline deadline) {
-        // Said first, so that whoever interrupts this command can still learn the outcome.
-        common.progress("Sending transaction " + order.transaction().key().id());
+        visit.prepareToSend(order.transaction());
+        // Said before it is sent, so that whoever interrupts this command can still learn the outcome.
+        common.progress(announcement(order.transaction().key().id()));
         Answer answer = visit.submit(order.transaction(), deadline.remaining());
         ObjectNode json = fields(answer.key().id(), answer.toString());
         var lines = new ArrayList<>(List.of(answer + ": " + explain(answer)));
@@ -58,6 +60,17 @@ record Delivery(
                 fields(id, "unknown"),
                 "unknown: the ledger did not answer in time. To go on, %s%n%s".formatted(retry, Visit.advice(ledger)));
         return ExitCode.UNKNOWN;
+    }
+
+    /** Only the ledger's time counts, so a transaction whose window seems shut is offered all the same. */
+    private String announcement(TransactionId id) {
+        Timing timing = ledger.genesis().timing();
+        long nowMillis = System.currentTimeMillis();
+        if (id.closesMillis(timing) < nowMillis) {
+            return "Asking what became of transaction " + id + ", whose window has closed";
+        }
+        return (id.opensMillis(timing) > nowMillis ? "Waiting for the window of transaction " : "Sending transaction ")
+                + id;
     }
 
     /** Height and position stay null unless it was saved. */

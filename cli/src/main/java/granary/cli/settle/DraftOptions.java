@@ -9,7 +9,9 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
+import granary.runtime.SetupException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +41,12 @@ final class DraftOptions {
     }
 
     Bytes memo() {
-        return Bytes.wrap(memo.getBytes(StandardCharsets.UTF_8));
+        byte[] bytes = memo.getBytes(StandardCharsets.UTF_8);
+        if (bytes.length > Transaction.MAX_BYTES) {
+            throw new SetupException(
+                    "--memo is too long: a whole transaction has at most " + Transaction.MAX_BYTES + " bytes");
+        }
+        return Bytes.wrap(bytes);
     }
 
     TransactionId newId(Genesis genesis) {

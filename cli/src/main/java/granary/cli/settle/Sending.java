@@ -11,6 +11,7 @@ import granary.client.trade.Dossier;
 import granary.client.trade.Draft;
 import granary.client.trade.OperationJson;
 import granary.client.trade.TradeException;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Signer;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.SetupException;
@@ -149,7 +150,10 @@ final class Sending {
         if (givenId != null && drafting.liesAhead()) {
             throw new SetupException("an id holds its own time, so give either --id or --at");
         }
-        return givenId == null ? drafting.newId(ledger.genesis()) : TransactionId.parse(givenId);
+        String text = givenId;
+        return text == null
+                ? drafting.newId(ledger.genesis())
+                : MalformedException.naming("--id", () -> TransactionId.parse(text));
     }
 
     private void requireSendable(TransactionId id, Ledger ledger) {

@@ -90,6 +90,9 @@ public final class TransferCommand implements Callable<Integer> {
         try {
             return Long.parseLong(amount);
         } catch (NumberFormatException e) {
+            if (amount.matches("[+-]?[0-9]+")) {
+                throw new SetupException("--amount is too large: the most is " + Long.MAX_VALUE + " minor units", e);
+            }
             throw new SetupException(
                     "--amount %s is not a whole number of minor units. For a decimal amount, give --asset too"
                             .formatted(SafeText.quoted(amount)),

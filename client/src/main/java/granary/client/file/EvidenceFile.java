@@ -1,6 +1,5 @@
 package granary.client.file;
 
-import granary.protocol.codec.Reader;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.verify.Verifier;
@@ -18,7 +17,7 @@ public record EvidenceFile(Evidence evidence) {
                 FORMAT,
                 verifier.genesis(),
                 proof -> {
-                    Evidence claimed = Reader.decode(ProofJson.bytes(proof, "evidence"), Evidence::read);
+                    Evidence claimed = ProofJson.decode(proof, "evidence", Evidence::read);
                     return new EvidenceFile(verifier.evidence(claimed).orThrow().value());
                 },
                 EvidenceFile::toJson);

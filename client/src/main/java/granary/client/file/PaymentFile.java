@@ -63,8 +63,7 @@ public record PaymentFile(List<EntryProof> entries, AccountProof account, Option
                 json,
                 FORMAT,
                 verifier.genesis(),
-                proof -> Reader.decode(ProofJson.bytes(proof, "payment"), PaymentFile::read)
-                        .verify(verifier),
+                proof -> ProofJson.decode(proof, "payment", PaymentFile::read).verify(verifier),
                 PaymentFile::toJson);
     }
 

@@ -1,6 +1,8 @@
 package granary.client.file;
 
+import granary.protocol.codec.JsonMistakes;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
 import granary.protocol.genesis.Genesis;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
@@ -90,8 +92,13 @@ final class ProofJson {
             MalformedException.require(parsed.isObject(), "it is not a JSON object");
             return parsed;
         } catch (JacksonException e) {
-            throw new MalformedException("it is not JSON: " + e.getOriginalMessage());
+            throw new MalformedException("it is not JSON: " + JsonMistakes.describe(e));
         }
+    }
+
+    static <T> T decode(JsonNode proof, String name, Function<Reader, T> read) {
+        byte[] bytes = bytes(proof, name);
+        return MalformedException.naming("proof." + name, () -> Reader.decode(bytes, read));
     }
 
     static byte[] bytes(JsonNode proof, String name) {

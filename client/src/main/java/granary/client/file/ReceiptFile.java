@@ -2,7 +2,6 @@ package granary.client.file;
 
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
-import granary.protocol.codec.Reader;
 import granary.protocol.crypto.Signatures;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.state.Outcome;
@@ -78,11 +77,11 @@ public record ReceiptFile(Transaction transaction, OutcomeProof proof) {
     private static ReceiptFile fromProof(JsonNode proof) {
         Transaction transaction = Transaction.parse(Bytes.wrap(ProofJson.bytes(proof, "transaction")));
         var receipt = new Receipt(
-                Reader.decode(ProofJson.bytes(proof, "result"), ProvenResult::read),
-                Reader.decode(ProofJson.bytes(proof, "block"), ProvenBlock::read),
-                Reader.decode(ProofJson.bytes(proof, "seal"), Seal::read));
+                ProofJson.decode(proof, "result", ProvenResult::read),
+                ProofJson.decode(proof, "block", ProvenBlock::read),
+                ProofJson.decode(proof, "seal", Seal::read));
         Optional<Signatures> displacement = proof.has("displacement")
-                ? Optional.of(Reader.decode(ProofJson.bytes(proof, "displacement"), Signatures::read))
+                ? Optional.of(ProofJson.decode(proof, "displacement", Signatures::read))
                 : Optional.empty();
         return new ReceiptFile(transaction, new OutcomeProof(receipt, displacement));
     }

@@ -1,7 +1,6 @@
 package granary.client.file;
 
 import granary.protocol.codec.MalformedException;
-import granary.protocol.codec.Reader;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.statement.AccountStatement;
 import granary.protocol.verify.Verifier;
@@ -36,7 +35,7 @@ public record StatementFile(AccountStatement statement) {
                 text,
                 FORMAT,
                 verifier.genesis(),
-                proof -> verified(Reader.decode(ProofJson.bytes(proof, "statement"), AccountStatement::read), verifier),
+                proof -> verified(ProofJson.decode(proof, "statement", AccountStatement::read), verifier),
                 StatementFile::toJson);
     }
 

@@ -9,12 +9,16 @@ import java.util.regex.Pattern;
 /** Between decimal text and minor units. Nothing is ever rounded. */
 public final class Amounts {
     private static final Pattern DECIMAL = Pattern.compile("[0-9]{1,30}(\\.[0-9]{1,30})?");
+    private static final Pattern OVERLONG = Pattern.compile("[1-9][0-9]{30,}(\\.[0-9]+)?");
 
     private Amounts() {}
 
     /** Takes only digits and one point, since a comma means one thing in Kansas and another in Picardy. */
     public static long parse(String text, int scale) {
         if (!DECIMAL.matcher(text).matches()) {
+            if (OVERLONG.matcher(text).matches()) {
+                throw tooLarge(SafeText.quoted(text), scale);
+            }
             throw Reason.BAD_AMOUNT.because(SafeText.quoted(text) + " is not an amount: write it like 1250 or 12.50");
         }
         var amount = new BigDecimal(text);
@@ -27,8 +31,7 @@ public final class Amounts {
             throw Reason.BAD_AMOUNT.because("an amount must be above 0");
         }
         if (minorUnits.bitLength() >= Long.SIZE) {
-            throw Reason.BAD_AMOUNT.because(
-                    text + " is more than the largest amount, " + format(Long.MAX_VALUE, scale));
+            throw tooLarge(text, scale);
         }
         return minorUnits.longValueExact();
     }
@@ -45,5 +48,9 @@ public final class Amounts {
     /** The same for a sum, which may not fit in 64 bits. */
     public static String grouped(BigInteger minorUnits, int scale) {
         return String.format(Locale.ROOT, "%,." + scale + "f", new BigDecimal(minorUnits, scale));
+    }
+
+    private static TradeException tooLarge(String text, int scale) {
+        return Reason.BAD_AMOUNT.because(text + " is more than the largest amount, " + format(Long.MAX_VALUE, scale));
     }
 }

@@ -65,7 +65,7 @@ final class DraftFile {
     private static Draft check(Fields in, Verifier verifier) {
         Genesis genesis = verifier.genesis();
         MalformedException.require(in.text("format").equals(FORMAT), "its format is not " + FORMAT);
-        Body body = Reader.decode(Fields.bytes(in.get("body"), "body"), Body::read);
+        Body body = Fields.decoded(in.get("body"), "body", Body::read);
         MalformedException.require(
                 in.text("network").equals(genesis.network().toString())
                         && body.networkTag() == Body.networkTag(genesis),
@@ -86,7 +86,7 @@ final class DraftFile {
         for (JsonNode item : items) {
             var in = new Fields(item);
             PublicKey key = Fields.key(in.get("key"), "key");
-            Signature signature = Signature.of(Fields.bytes(in.get("signature"), "signature"));
+            Signature signature = Fields.decoded(in.get("signature"), "signature", Signature::read);
             in.requireAllRead();
             MalformedException.require(
                     body.signers().contains(key) && signatures.put(key, signature) == null,
@@ -103,7 +103,7 @@ final class DraftFile {
     private static <T> List<T> proofs(List<JsonNode> items, Function<Reader, T> read, Function<T, Verdict<T>> verify) {
         MalformedException.require(items.size() <= MAX_PROOFS, "it has more proofs than a transaction can need");
         return items.stream()
-                .map(item -> Reader.decode(Fields.bytes(item, "proofs"), read))
+                .map(item -> Fields.decoded(item, "proofs", read))
                 .map(proof -> verify.apply(proof).orThrow().value())
                 .toList();
     }

@@ -1,6 +1,9 @@
 package granary.client.trade;
 
 import granary.client.trade.TradeException.Reason;
+import granary.protocol.codec.JsonMistakes;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.codec.Reader;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.transaction.Origins;
 import java.util.Base64;
@@ -8,6 +11,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
@@ -36,9 +40,7 @@ final class Fields {
         try {
             return JSON.readTree(json);
         } catch (JacksonException e) {
-            String line =
-                    e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
-            throw Reason.MALFORMED.because("broken JSON" + line + ": " + SafeText.of(e.getOriginalMessage()));
+            throw Reason.MALFORMED.because("broken JSON " + SafeText.of(JsonMistakes.describe(e)));
         }
     }
 
@@ -56,6 +58,10 @@ final class Fields {
 
     String text(String name) {
         return text(get(name), name);
+    }
+
+    <T> T parsed(String name, Function<String, T> parse) {
+        return MalformedException.naming(name, () -> parse.apply(text(name)));
     }
 
     long account(String name) {
@@ -90,6 +96,10 @@ final class Fields {
         } catch (IllegalArgumentException _) {
             throw Reason.MALFORMED.because("\"" + name + "\" must be base64");
         }
+    }
+
+    static <T> T decoded(JsonNode value, String name, Function<Reader, T> read) {
+        return MalformedException.naming(name, () -> Reader.decode(bytes(value, name), read));
     }
 
     private long number(String name, long highest) {

@@ -124,21 +124,21 @@ public final class OperationJson {
     }
 
     private static AssetId asset(Fields in) {
-        return AssetId.parse(in.text("asset"));
+        return in.parsed("asset", AssetId::parse);
     }
 
     private static HoldId hold(Fields in) {
-        return HoldId.parse(in.text("hold"));
+        return in.parsed("hold", HoldId::parse);
     }
 
     private static Goods goods(Fields in) {
         return in.has("currency")
-                ? new Goods.Currency(in.text("currency"), in.small("scale"))
+                ? new Goods.Currency(in.parsed("currency", Goods::requireName), in.small("scale"))
                 : new Goods.Grain(
-                        in.text("commodity"),
-                        in.text("grade"),
+                        in.parsed("commodity", Goods::requireName),
+                        in.parsed("grade", Goods::requireName),
                         in.small("crop_year"),
-                        in.text("measure"),
+                        in.parsed("measure", Goods::requireName),
                         in.small("scale"));
     }
 

@@ -58,6 +58,8 @@ class OperationJsonTest {
             MALFORMED       | does not belong    | 'from':1001,'to':1002,'amount':'1','asset':'USD@0','fee':'1'
             MALFORMED       | broken JSON        | 'from':1001,'to':1002,'amount':'1','amount':'9','asset':'USD@0'
             MALFORMED       | broken JSON        | 'from':1001,
+            MALFORMED       | [0].amount         | 'from':1001,'to':1002,'amount':NaN
+            MALFORMED       | is wrong: an asset | 'from':1001,'to':1002,'amount':'1','asset':'dollars'
             MALFORMED       | pay itself         | 'from':1001,'to':1001,'amount':'1','asset':'USD@0'
             """)
     void aMistakeIsNamed(Reason reason, String words, String fields) {

@@ -98,9 +98,10 @@ public record HistoryRoutes(Services services, Scales scales) implements Routes 
     private void statement(Call call) throws InterruptedException {
         long number = call.pathNumber("number");
         call.grant().requireAccount(number);
-        long fromMillis =
-                call.query("from").map(time -> Call.millis("from", time)).orElse(0L);
         long toMillis = call.query("to").map(time -> Call.millis("to", time)).orElse(Long.MAX_VALUE);
+        long beginningMillis = Math.min(services.genesis().createdMillis(), toMillis - 1);
+        long fromMillis =
+                call.query("from").map(time -> Call.millis("from", time)).orElse(beginningMillis);
         boolean csv = call.choice("format", "json", "csv").equals("csv");
         if (fromMillis < 0 || fromMillis >= toMillis || fromMillis > System.currentTimeMillis()) {
             throw Problem.BAD_REQUEST.because("'from' must lie after 1970, before 'to', and not in the future");

@@ -15,9 +15,8 @@ record Labels(TransactionId id, Bytes memo) {
 
     static Labels of(Fields fields, Genesis genesis) {
         long nowMillis = System.currentTimeMillis();
-        TransactionId id = fields.optionalText("id")
-                .map(TransactionId::parse)
-                .orElseGet(() -> TransactionId.at(nowMillis, RANDOM));
+        TransactionId id =
+                fields.optional("id", TransactionId::parse).orElseGet(() -> TransactionId.at(nowMillis, RANDOM));
         if (id.opensMillis(genesis.timing()) > nowMillis) {
             throw Problem.BAD_REQUEST.because("the id's time lies ahead; use a draft for a transaction that must wait");
         }

@@ -111,7 +111,7 @@ public record StateRoutes(Services services, Scales scales) implements Routes {
     }
 
     private void asset(Call call) throws InterruptedException {
-        AssetId id = AssetId.parse(call.path("id"));
+        AssetId id = call.path("id", AssetId::parse);
         RecordReading<Asset> reading =
                 services.reads().fresh(call, left -> services.client().asset(id, left), RecordReading::height);
         Asset asset = found(reading, "asset " + id);
@@ -122,7 +122,7 @@ public record StateRoutes(Services services, Scales scales) implements Routes {
     }
 
     private void hold(Call call) throws InterruptedException {
-        HoldId id = HoldId.parse(call.path("id"));
+        HoldId id = call.path("id", HoldId::parse);
         RecordReading<Hold> reading =
                 services.reads().fresh(call, left -> services.client().hold(id, left), RecordReading::height);
         Hold hold = found(reading, "hold " + id);

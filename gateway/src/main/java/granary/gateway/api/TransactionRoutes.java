@@ -60,7 +60,7 @@ public record TransactionRoutes(Services services) implements Routes {
         try {
             return new TransactionKey(
                     Long.parseLong(call.path("origin")),
-                    TransactionId.parse(call.path("id")),
+                    call.path("id", TransactionId::parse),
                     Hash.at(Call.hex32("bodyHash", call.path("bodyHash")), 0));
         } catch (NumberFormatException e) {
             throw Problem.BAD_REQUEST.because("'origin' must be a whole number");
@@ -77,8 +77,10 @@ public record TransactionRoutes(Services services) implements Routes {
                     .getFirst()
                     .orThrow()
                     .value();
-        } catch (MalformedException | IllegalArgumentException e) {
-            throw Problem.BAD_TRANSACTION.because(String.valueOf(e.getMessage()));
+        } catch (MalformedException e) {
+            throw Problem.BAD_TRANSACTION.because("'transaction' cannot be used: " + e.getMessage());
+        } catch (IllegalArgumentException _) {
+            throw Problem.BAD_TRANSACTION.because("'transaction' must be base64");
         }
     }
 }

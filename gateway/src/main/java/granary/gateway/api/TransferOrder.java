@@ -26,7 +26,7 @@ record TransferOrder(long from, long to, String amount, Optional<AssetId> asset,
                 from,
                 fields.number("to", Origins.ACCOUNT_LIMIT),
                 fields.text("amount"),
-                fields.optionalText("asset").map(AssetId::parse),
+                fields.optional("asset", AssetId::parse),
                 Labels.of(fields, genesis));
     }
 

@@ -2,6 +2,7 @@ package granary.gateway.http;
 
 import granary.client.Answer;
 import granary.gateway.access.Grant;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -99,6 +101,10 @@ public final class Call {
         return context.pathParam(name);
     }
 
+    public <T> T path(String name, Function<String, T> parse) {
+        return MalformedException.naming(name, () -> parse.apply(path(name)));
+    }
+
     public long pathNumber(String name) {
         return number(name, path(name));
     }
@@ -145,7 +151,8 @@ public final class Call {
 
     public static long number(String name, String text) {
         if (!NUMBER.matcher(text).matches()) {
-            throw Problem.BAD_REQUEST.because("'" + name + "' must be a whole number that is not negative");
+            throw Problem.BAD_REQUEST.because(
+                    "'" + name + "' must be a whole number of at most 18 digits, with no sign");
         }
         return Long.parseLong(text);
     }

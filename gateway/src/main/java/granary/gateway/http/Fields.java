@@ -1,7 +1,9 @@
 package granary.gateway.http;
 
+import granary.protocol.codec.MalformedException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
@@ -42,6 +44,10 @@ public final class Fields {
 
     public Optional<String> optionalText(String name) {
         return has(name) ? Optional.of(text(name)) : Optional.empty();
+    }
+
+    public <T> Optional<T> optional(String name, Function<String, T> parse) {
+        return MalformedException.naming(name, () -> optionalText(name).map(parse));
     }
 
     public long number(String name, long limit) {

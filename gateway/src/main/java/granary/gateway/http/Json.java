@@ -1,6 +1,7 @@
 package granary.gateway.http;
 
 import granary.protocol.codec.Encodable;
+import granary.protocol.codec.JsonMistakes;
 import java.time.Instant;
 import java.util.Base64;
 import tools.jackson.core.JacksonException;
@@ -69,10 +70,7 @@ public final class Json {
             }
             return json;
         } catch (JacksonException e) {
-            String why =
-                    String.valueOf(e.getOriginalMessage()).replaceFirst(" \\((start marker|for \\w+ starting).*", "");
-            throw Problem.BAD_JSON.because(
-                    e.getLocation() == null ? why : why + " (" + e.getLocation().offsetDescription() + ")");
+            throw Problem.BAD_JSON.because(JsonMistakes.describe(e));
         }
     }
 }

@@ -4,7 +4,9 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.PublicKey;
 import granary.runtime.SetupException;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,8 +41,9 @@ final class AccountList {
     private static Description.Account account(String line, PublicKey membersOwn) {
         String[] fields = line.strip().split(",", -1);
         MalformedException.require(
-                fields.length == 2 && fields[0].matches("\\d{1,18}"),
+                fields.length == 2 && fields[0].matches("\\d+"),
                 "write a whole number of minor units, a comma, and a public key or nothing");
+        MalformedException.require(fields[0].length() <= 18, "the balance is too large: it may have 18 digits");
         return new Description.Account(
                 fields[1].isEmpty() ? membersOwn : PublicFiles.key(fields[1]), Long.parseLong(fields[0]));
     }
@@ -48,6 +51,10 @@ final class AccountList {
     private static List<String> linesOf(Path file) {
         try {
             return Files.readAllLines(file);
+        } catch (NoSuchFileException e) {
+            throw new SetupException("there is no file " + file, e);
+        } catch (CharacterCodingException e) {
+            throw new SetupException(file + " is not UTF-8 text. Save it as \"CSV UTF-8\"", e);
         } catch (IOException e) {
             throw new SetupException("cannot read " + file + ": " + e, e);
         }

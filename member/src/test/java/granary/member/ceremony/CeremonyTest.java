@@ -11,6 +11,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.SignedGenesis;
 import granary.runtime.SetupException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -127,7 +128,13 @@ class CeremonyTest {
     }
 
     @Test
-    void badInputMakesNoKeysAndKeysAreNeverOverwritten() {
+    void badInputMakesNoKeysAndKeysAreNeverOverwritten() throws IOException {
+        Path latin1 = Files.writeString(root.resolve("latin1.csv"), "balance,key\n5,é\n", StandardCharsets.ISO_8859_1);
+        assertThatThrownBy(() ->
+                        MemberFolder.create(root.resolve("Farm"), "harvest", "Farm", List.of(), Optional.of(latin1)))
+                .hasMessageContaining("is not UTF-8 text");
+        assertThatThrownBy(() -> member("harvest", "Farm", "balance,key\n" + "9".repeat(20) + ",\n"))
+                .hasMessageContaining("too large");
         assertThatThrownBy(() -> member("harvest", "Farm", "balance,key\n5,\n1,000\n"))
                 .hasMessageContaining("line 3");
         assertThatThrownBy(() -> member("harvest", "Farm\u001b[2K", "balance,key\n"))

@@ -1,5 +1,7 @@
 package granary.protocol.codec;
 
+import java.util.function.Supplier;
+
 /** Bytes or values that no honest party produces. Whoever reads a peer's input catches this and blames the peer. */
 public final class MalformedException extends RuntimeException {
     private static final long serialVersionUID = 1L;
@@ -7,6 +9,15 @@ public final class MalformedException extends RuntimeException {
     public MalformedException(String problem) {
         // No stack trace: a peer can cause these as fast as it can send.
         super(problem, null, false, false);
+    }
+
+    /** Reads one field of what a person wrote, so that a complaint names that field. */
+    public static <T> T naming(String field, Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (MalformedException e) {
+            throw new MalformedException("\"" + field + "\" is wrong: " + e.getMessage());
+        }
     }
 
     public static void require(boolean condition, String problem) {

@@ -1,6 +1,7 @@
 package granary.protocol.genesis;
 
 import granary.protocol.codec.Bytes;
+import granary.protocol.codec.JsonMistakes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.codec.Reader;
 import granary.protocol.crypto.Domain;
@@ -103,10 +104,7 @@ public final class GenesisFile {
                     ? SignedGenesis.byNobody(genesis)
                     : new SignedGenesis(genesis, signatures(JSON.treeToValue(signatures, SignatureEntry[].class)));
         } catch (JacksonException e) {
-            throw new MalformedException(
-                    e.getCause() instanceof MalformedException cause
-                            ? String.valueOf(cause.getMessage())
-                            : e.getOriginalMessage());
+            throw new MalformedException(JsonMistakes.describe(e));
         }
     }
 

@@ -20,6 +20,12 @@ public sealed interface Goods extends Encodable {
         };
     }
 
+    /** Returns the text if it can name a currency, a commodity, a grade or a measure. */
+    static String requireName(String text) {
+        Names.requireWords(text);
+        return text;
+    }
+
     private static void requireScale(int scale) {
         MalformedException.require(scale >= 0 && scale <= MAX_SCALE, "a scale is 0 to 9 decimal places");
     }

@@ -33,7 +33,7 @@ export function table(name, columns, rows) {
   const body = rows.map((row) =>
     h(
       'tr',
-      columns.map(([, show, kind]) => cell('td', kind, show(row))),
+      columns.map(([title, show, kind]) => cell('td', kind, { 'data-title': title }, show(row))),
     ),
   );
   return h('div.scroller', h('table', { 'aria-label': name }, h('thead', h('tr', head)), h('tbody', body)));

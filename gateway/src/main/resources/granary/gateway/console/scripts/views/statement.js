@@ -35,14 +35,14 @@ export function statementCard(account, signal) {
   );
 }
 
-/** The newest lines, between the opening and closing balances. */
-export function statementTable({ entries, opening, closing, scale, fromMillis, toMillis }) {
+/** The newest lines, between the opening and closing balances. Nothing had a balance before genesis. */
+export function statementTable({ entries, opening, closing, scale, fromMillis, toMillis }, genesis) {
   const sum = (value) => amount(value, scale);
   const change = (value) => (value > 0n ? `+${sum(value)}` : value < 0n && sum(value));
   const edge = (words, timeMillis, { balance, held }) => ({ words, timeMillis, balance, held });
   const hidden = entries.length - MOST_LINES;
   const rows = [
-    edge('Opening balance', fromMillis, opening),
+    edge('Opening balance', Math.min(Math.max(fromMillis, genesis.createdMillis), toMillis), opening),
     hidden > 0 &&
       edge(
         `After ${count(hidden, 'earlier entry', 'earlier entries')}`,
@@ -60,20 +60,22 @@ export function statementTable({ entries, opening, closing, scale, fromMillis, t
     ['On hold', (row) => sum(row.held), 'number'],
     ['Proof', (row) => row.transaction && h('a', { href: journeyPath(row.transaction) }, 'Journey'), 'number'],
   ];
-  return table('Statement', columns, rows.filter(Boolean));
+  return h('div.statement', table('Statement', columns, rows.filter(Boolean)));
 }
 
 async function content(account, fromMillis, toMillis, signal) {
   if (toMillis <= fromMillis) return notice('No such period', 'The last day is before the first.');
   const { genesis, client } = await ledger();
-  const { value: statement, proof } = await client.statement(BigInt(account), { fromMillis, toMillis }, { signal });
+  if (toMillis <= genesis.createdMillis) return notice('No such period', 'The ledger began after the last day.');
+  const period = { fromMillis: Math.max(fromMillis, genesis.createdMillis), toMillis };
+  const { value: statement, proof } = await client.statement(BigInt(account), period, { signal });
   const download = (format) =>
     button(`Download ${format.toUpperCase()}`, () =>
       save(`statement-${account}.${format}`, writeStatementFile(genesis, proof, format)),
     );
   const tally = ` ${count(statement.entries.length, 'entry', 'entries')} in this period, and provably no other.`;
   return [
-    statementTable(statement),
+    statementTable(statement, genesis),
     h(
       'div.pager',
       h('span', badge('good', 'Verified in this browser'), tally),

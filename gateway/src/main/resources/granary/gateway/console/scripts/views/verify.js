@@ -75,7 +75,8 @@ function trust({ name, members }) {
 async function judge(genesis, file) {
   if (file.size > MAX_FILE_BYTES) return unchecked(file, 'It is too large for a browser. Use the command line.');
   const text = await file.text();
-  if (/^row,|"granary-statement-/.test(text)) return show(file, verifyStatementFile(genesis, text), statement);
+  if (/^row,|"granary-statement-/.test(text))
+    return show(file, verifyStatementFile(genesis, text), (proven) => statement(proven, genesis));
   if (text.includes('"granary-payment-')) return show(file, verifyPaymentFile(genesis, text), payment);
   if (/"granary-(draft|evidence)-/.test(text))
     return unchecked(file, 'This page checks receipts and statements. Use the command line for drafts and evidence.');
@@ -169,7 +170,7 @@ function onward(key) {
   return h('div.pager', h('code', key.id), h('a.button', { href: journeyPath(key) }, 'Follow its journey'));
 }
 
-function statement(proven) {
+function statement(proven, genesis) {
   const { account } = proven;
   const words = h(
     'p',
@@ -179,5 +180,5 @@ function statement(proven) {
     assetLink(account.asset),
     '.',
   );
-  return ['A genuine and complete statement', words, statementTable(proven)];
+  return ['A genuine and complete statement', words, statementTable(proven, genesis)];
 }
