@@ -11,6 +11,8 @@ import granary.testbed.sim.chaos.Sweep;
 import granary.testbed.sim.chaos.Watchdog;
 import granary.testbed.sim.load.LoadPlan;
 import granary.testbed.sim.load.LoadRun;
+import granary.testbed.sim.search.AttackSearch;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -63,7 +65,8 @@ public final class SimCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         if (load != null) {
-            return measure(load.plan(seed == null ? 1 : seed));
+            LoadPlan plan = load.plan(seed == null ? 1 : seed);
+            return load.searchSeconds == null ? measure(plan) : search(plan, load.searchSeconds, load.out);
         }
         if (seed == null) {
             throw new SetupException("give --seed, or --load");
@@ -94,6 +97,18 @@ public final class SimCommand implements Callable<Integer> {
         var output = new SimLoadOutput(run.run());
         common.print(output.json(), output.forPeople());
         return ExitCode.DONE;
+    }
+
+    private int search(LoadPlan plan, int seconds, @Nullable Path out) {
+        if (out == null || threads < 1 || !plan.faults().isEmpty()) {
+            throw new SetupException("--search needs --out and at least one thread, and takes no --faults");
+        }
+        long endNanos = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
+        var output = new SimSearchOutput(out);
+        new AttackSearch(plan)
+                .run(threads, () -> System.nanoTime() - endNanos > 0, outcome -> common.progress(output.keep(outcome)));
+        common.print(output.json(), output.forPeople());
+        return output.anyFailed() ? ExitCode.REFUSED : ExitCode.DONE;
     }
 
     private RunReport run(long runSeed) {

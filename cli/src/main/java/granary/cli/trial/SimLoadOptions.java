@@ -71,6 +71,18 @@ final class SimLoadOptions {
     @Option(names = "--power-loss", description = "A kill loses what was not synced, and closes no connection.")
     boolean powerLoss;
 
+    @Option(
+            names = "--search",
+            paramLabel = "SECONDS",
+            description =
+                    "Search this long, by the wall clock, for the attack that makes an honest member wait longest.")
+    @Nullable
+    Integer searchSeconds;
+
+    @Option(names = "--out", paramLabel = "DIR", description = "Where --search keeps each attack and its report.")
+    @Nullable
+    Path out;
+
     LoadPlan plan(long seed) {
         LinkConditions link = LinkConditions.parse(links);
         try {

@@ -15,6 +15,7 @@ import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads a faults file, and checks it against the sizes of the layers. Its lines may come in any order. */
@@ -39,6 +40,14 @@ public final class FaultFile {
         });
         faults.sort(Comparator.comparingLong(PlannedFault::atMillis));
         return List.copyOf(faults);
+    }
+
+    /** The text that {@link #read} turns into these faults. */
+    public static String format(List<PlannedFault> faults) {
+        return faults.stream()
+                .map(fault -> fault.atMillis() + "," + fault.action().word() + "," + fault.target() + ","
+                        + fault.durationMillis() + "\n")
+                .collect(Collectors.joining("", String.join(",", COLUMNS) + "\n", ""));
     }
 
     private static Target target(CsvInput.Line line, ToIntFunction<Layer> sizeOf) {

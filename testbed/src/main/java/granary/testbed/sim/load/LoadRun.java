@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,7 +42,9 @@ public final class LoadRun {
     /** The nodes start, the load begins, and time 0 comes, in that order. */
     private static final long LOAD_AT_MILLIS = 3000;
 
-    private static final long ZERO_AT_MILLIS = 8000;
+    public static final long ZERO_AT_MILLIS = 8000;
+
+    private static final long STEP_MILLIS = 250;
 
     /** Syncs take 1 to 4 ms, and a link comes up within the longest wait of the runtime's dialler. */
     private static final Weather WEATHER = new Weather(200, 0, 4_000, 0, 0, 0, 800);
@@ -52,6 +56,7 @@ public final class LoadRun {
     private final List<MemberLoad> members;
     private final SimFaults faults;
     private final Set<Integer> leftOut = new TreeSet<>();
+    private BooleanSupplier abandoned = () -> false;
 
     public LoadRun(LoadPlan plan) {
         this.plan = plan;
@@ -99,11 +104,17 @@ public final class LoadRun {
         leftOut.add(member);
     }
 
+    /** Asks after every simulated quarter of a second, and throws {@link CancellationException} if the answer is yes. */
+    public LoadReport runUnless(BooleanSupplier abandoned) {
+        this.abandoned = abandoned;
+        return run();
+    }
+
     public LoadReport run() {
         world.nodes().forEach(SimNode::start);
         world.runFor(LOAD_AT_MILLIS);
         members.forEach(member -> member.start(ZERO_AT_MILLIS * 1000));
-        world.runFor(ZERO_AT_MILLIS - LOAD_AT_MILLIS);
+        runFor(ZERO_AT_MILLIS - LOAD_AT_MILLIS);
 
         List<SimProcess> processes = List.copyOf(world.processes());
         var countedBefore = processes.stream()
@@ -112,7 +123,7 @@ public final class LoadRun {
         var busyBefore = byLayer(process -> process.host().busyMicros());
         var sentBefore = byLayer(process -> process.host().sentBytes());
         faults.start();
-        world.runFor(plan.seconds() * 1000L);
+        runFor(plan.seconds() * 1000L);
 
         var usage = new TreeMap<String, LoadReport.LayerUsage>();
         var sent = byLayer(process -> process.host().sentBytes());
@@ -138,9 +149,18 @@ public final class LoadRun {
         return report(usage, counters);
     }
 
+    private void runFor(long millis) {
+        for (long left = millis; left > 0; left -= STEP_MILLIS) {
+            if (abandoned.getAsBoolean()) {
+                throw new CancellationException();
+            }
+            world.runFor(Math.min(left, STEP_MILLIS));
+        }
+    }
+
     private void drain() {
         for (int second = 0; second < plan.drainSeconds() && !honestMembersAreIdle(); second++) {
-            world.runFor(1000);
+            runFor(1000);
         }
     }
 

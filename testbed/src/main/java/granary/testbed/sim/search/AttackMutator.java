@@ -1,0 +1,159 @@
+package granary.testbed.sim.search;
+
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.testbed.bench.fault.Action;
+import granary.testbed.bench.fault.LinkFault;
+import granary.testbed.bench.fault.Lying;
+import granary.testbed.bench.fault.Mishap;
+import granary.testbed.liar.Lie;
+import granary.testbed.liar.Tactic;
+import granary.testbed.sim.cost.Hardware;
+import granary.testbed.sim.load.LoadPlan;
+import granary.testbed.sim.load.LoadRun;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** Draws attacks and changes them a little, knowing genesis, the leaders' order and whom each client turns to. */
+final class AttackMutator {
+    private static final List<Mishap> MISHAPS = List.of(Mishap.KILL, Mishap.PAUSE, Mishap.ISOLATE);
+    private static final long FOR_EVER_MILLIS = 1_000_000_000;
+
+    /** A client goes back to its disperser when nothing has been late for this long. */
+    private static final long CALM_MILLIS = 30_000;
+
+    private final Genesis genesis;
+    private final RandomGenerator random;
+    private final long loadMillis;
+
+    /** Slowing a link that is shared would strike honest nodes too, and so exceed the limits. */
+    private final boolean ownLinks;
+
+    AttackMutator(Genesis genesis, LoadPlan plan, RandomGenerator random) {
+        this.genesis = genesis;
+        this.random = random;
+        loadMillis = plan.seconds() * 1000L;
+        ownLinks = !(plan.hardware().sharing() instanceof Hardware.Sharing.Machines);
+    }
+
+    /** Every party does something, since an attack on one layer may prepare the ground for one on another. */
+    Attack draw() {
+        var attack = new Attack(Map.of(), List.of());
+        for (Party party : Party.values()) {
+            attack = attack.seated(party, seats(party)).with(move(party));
+        }
+        return attack.with(move(Party.STORAGE));
+    }
+
+    /** A run is dear, so a mutant may differ in up to three ways. */
+    Attack mutate(Attack parent, Attack mate) {
+        Attack attack = parent;
+        for (int changes = random.nextInt(1, 4); changes > 0; changes--) {
+            attack = changeOnce(attack, mate);
+        }
+        return attack;
+    }
+
+    private Attack changeOnce(Attack attack, Attack mate) {
+        Party party = pick(List.of(Party.values()));
+        if (attack.moves().isEmpty()) {
+            return attack.with(move(party));
+        }
+        Move move = pick(attack.moves());
+        Attack rest = attack.without(move);
+        return switch (random.nextInt(10)) {
+            case 0 -> attack.seated(Party.ORDERING, seats(Party.ORDERING));
+            case 1 -> attack.seated(party, seats(party));
+            case 2 -> attack.crossedWith(mate, party);
+            case 3 -> attack.with(move(party));
+            case 4 -> rest;
+            case 5 -> rest.with(move.doing(action(move.party())));
+            case 6 -> rest.with(shared(move));
+            case 7 -> rest.with(move.in(rhythm()));
+            default -> rest.with(move.doing(retuned(move)));
+        };
+    }
+
+    private List<Integer> seats(Party party) {
+        int size = party.size(genesis);
+        int count = party.mostFaulty(genesis);
+        if (party == Party.ORDERING) {
+            return leadersInARow(count);
+        }
+        // Sparing a disperser keeps its members on the shortcut, where they meet other lies than in their own lanes.
+        int first = party == Party.STORAGE && random.nextBoolean() ? 0 : random.nextInt(size);
+        return IntStream.range(first, first + count)
+                .mapToObj(seat -> seat % size)
+                .toList();
+    }
+
+    /** The leaders of consecutive views, at about a time when the load is on. A view takes a tick or more. */
+    private List<Integer> leadersInARow(int count) {
+        int size = genesis.ordering().size();
+        long view = (LoadRun.ZERO_AT_MILLIS + random.nextLong(loadMillis))
+                / genesis.timing().tickMillis();
+        var leaders = new ArrayList<Integer>();
+        for (; leaders.size() < count; view++) {
+            NodeId leader = genesis.leadersOfLap(view / size).get((int) (view % size));
+            leaders.add(leader.index());
+        }
+        return leaders;
+    }
+
+    private Move move(Party party) {
+        var move = new Move(party, action(party), 0, party.mostFaulty(genesis), rhythm());
+        return random.nextInt(5) == 0 ? shared(move) : move;
+    }
+
+    /** All of the seats, or those on one side of a cut, which leaves the others free for another move. */
+    private Move shared(Move move) {
+        int count = move.party().mostFaulty(genesis);
+        int cut = random.nextInt(count);
+        return random.nextBoolean() ? move.by(0, cut + 1) : move.by(cut, count);
+    }
+
+    private Action action(Party party) {
+        if (party != Party.MEMBERS && random.nextInt(7) == 0) {
+            return ownLinks && random.nextBoolean()
+                    ? new LinkFault.Delay(random.nextLong(1, genesis.timing().receiptDeadlineMillis()))
+                    : pick(MISHAPS);
+        }
+        List<Lie> lies = party.lies();
+        return new Lying(Tactic.draw(pick(lies), random));
+    }
+
+    /** The same lie in another variant, or a little later or harder, which finds the edge of a deadline. */
+    private Action retuned(Move move) {
+        return switch (move.action()) {
+            case Lying(Tactic tactic)
+            when random.nextInt(3) == 0 ->
+                new Lying(Tactic.draw(tactic.lie(), random).at(tactic.percent()));
+            case Lying(Tactic tactic) -> new Lying(tactic.at(Math.clamp(nudged(tactic.percent()), 1, 400)));
+            case LinkFault.Delay(long millis) -> new LinkFault.Delay(nudged(millis));
+            default -> action(move.party());
+        };
+    }
+
+    private long nudged(long figure) {
+        return Math.max(1, figure * random.nextInt(70, 151) / 100);
+    }
+
+    /** At time 0 the clients are on their shortcuts, as they are after a calm. A long run can also wait one out. */
+    private Move.Rhythm rhythm() {
+        long deadline = genesis.timing().receiptDeadlineMillis();
+        long start = random.nextBoolean() ? 0 : random.nextLong(loadMillis * 2 / 3);
+        long on = random.nextLong(deadline / 2, 4 * deadline);
+        return switch (random.nextInt(loadMillis > CALM_MILLIS ? 6 : 5)) {
+            case 4 -> new Move.Rhythm(start, on, random.nextLong(deadline / 2, 3 * deadline));
+            case 5 -> new Move.Rhythm(start, on, CALM_MILLIS + random.nextLong(3 * deadline));
+            default -> new Move.Rhythm(start, FOR_EVER_MILLIS, 0);
+        };
+    }
+
+    private <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}
