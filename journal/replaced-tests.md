@@ -312,3 +312,10 @@ kept its faults, load, seed and limits. Times are simulated milliseconds.
 | `savingResumesSoonAfterAnOutage…`, all saved in 10,000 | 4,500, with outages of 2 and 70 s too, a limit on bytes, and 500 afterwards | Stricter |
 | `noTransferWaitsTwoSeconds…`; `ShortLifetimeTest`; `ClocksSetBackTest` | The first counts bytes, not copies. The others must now settle in 1,200 and 2,200 | As strict, or stricter |
 | `ChoiceTest.membersShareFourDispersers…` | Nothing | Genesis names the disperser |
+
+## Tests whose constants the lanes overtook
+
+| Old test | New test | Why, and how strict |
+|---|---|---|
+| `UnreadableDataIT`, which wrote 2 as an unknown format | The same, with the number after the release's own format | As strict. Format 2 is now the release's own |
+| `CostlyRequestsTest`: under 12 items of evidence of 2 MiB; a block of 6,000 results in one batch | Under 24 MiB in items of 512 KiB; the same block in six batches | The same bytes and limits. A batch is now at most 512 KiB |

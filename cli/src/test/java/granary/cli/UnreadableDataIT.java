@@ -7,6 +7,7 @@ import granary.protocol.codec.Writer;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Disk;
+import granary.protocol.port.FirstRecord;
 import granary.protocol.port.Writes;
 import granary.runtime.NodeProcess;
 import granary.runtime.disk.DataFolder;
@@ -32,6 +33,7 @@ class UnreadableDataIT {
     private static final int FIRST_RECORD_TAG = 0;
     private static final int FINAL_BLOCKS_TAG = 7;
     private static final int JOURNAL_FORMAT_TAG = 'v';
+    private static final int FUTURE_FORMAT = FirstRecord.FORMAT + 1;
 
     @TempDir
     Path dir;
@@ -55,7 +57,9 @@ class UnreadableDataIT {
                                 "--genesis=" + network.genesisFile(),
                                 "--key=" + data.resolveSibling("key"),
                                 "--data=" + data))
-                        .contains("this release cannot read its data", ofFormat ? "format 2" : "cannot be decoded");
+                        .contains(
+                                "this release cannot read its data",
+                                ofFormat ? "is in format " + FUTURE_FORMAT : "cannot be decoded");
                 assertThat(data.toFile().list()).noneMatch(name -> name.startsWith("damaged"));
                 assertThat(granary.offline("inspect %s", node)
                                 .json(ExitCode.REFUSED)
@@ -76,7 +80,7 @@ class UnreadableDataIT {
             new LocalGateway(dir).kill();
             var _ = spoilLastRecord(dir.resolve("gateway/journal"), JOURNAL_FORMAT_TAG);
             assertThat(runUntilItStops("gateway", "run", "--dir", dir.toString()))
-                    .contains("format 2");
+                    .contains("format " + FUTURE_FORMAT);
         } finally {
             granary.offline("down").done();
         }
@@ -96,14 +100,17 @@ class UnreadableDataIT {
         assertThat(network.awaitReady(nodes, PATIENCE)).isEmpty();
     }
 
-    /** Puts the number 2 in place of the table's last record, and returns the write that undoes that. */
+    /** Puts the number of a future format in place of the table's last record, and returns the write that undoes that. */
     private static Writes spoilLastRecord(Path data, int tag) {
         Disk.Entry last;
         try (DataFolder folder = DataFolder.hold(data, Layer.ORDERING);
                 Store store = folder.openToRead()) {
             last = store.last(new byte[] {(byte) tag}, new byte[] {(byte) (tag + 1)});
         }
-        write(data, new Writes().put(last.key().array(), new Writer().i32(2).toArray()));
+        write(
+                data,
+                new Writes()
+                        .put(last.key().array(), new Writer().i32(FUTURE_FORMAT).toArray()));
         return new Writes().put(last.key().array(), last.value().array());
     }
 

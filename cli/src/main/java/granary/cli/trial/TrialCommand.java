@@ -82,9 +82,7 @@ public final class TrialCommand implements Callable<Integer> {
         var nodes = new LinkedHashMap<String, List<String>>();
         hosts.forEach(host -> nodes.put(host.name(), words(trial.nodesOf(host))));
         List<String> dispersers = words(genesis.dispersers());
-        common.print(
-                new TreeMap<>(Map.of("hosts", nodes, "preferred_dispersers", dispersers)),
-                forPeople(nodes, dispersers));
+        common.print(new TreeMap<>(Map.of("hosts", nodes, "dispersers", dispersers)), forPeople(nodes, dispersers));
         return ExitCode.DONE;
     }
 

@@ -90,7 +90,8 @@ public final class Bench {
                 share,
                 options.transactionBytes(),
                 programme.links(),
-                PlannedFault.lyingMembersAmong(programme.faults()),
+                PlannedFault.lyingMembersAmong(
+                        director.map(Director::repertoire).orElse(programme.faults())),
                 switchboard);
     }
 

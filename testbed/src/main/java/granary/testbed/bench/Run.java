@@ -14,7 +14,6 @@ import granary.testbed.bench.drive.WarmUp;
 import granary.testbed.bench.drive.Witness;
 import granary.testbed.bench.fault.ExecutedFault;
 import granary.testbed.bench.fault.FaultSchedule;
-import granary.testbed.bench.fault.PlannedFault;
 import granary.testbed.bench.fault.Switchboard;
 import granary.testbed.bench.load.Load;
 import granary.testbed.bench.load.Share;
@@ -82,8 +81,7 @@ final class Run {
         this.members = members;
         this.progress = progress;
         log = new TransferLog(programme.load());
-        Set<Integer> liars = PlannedFault.lyingMembersAmong(programme.faults());
-        meter = new Meter(network, () -> members.figures(liars));
+        meter = new Meter(network, members::figures);
         saboteur = new Saboteur(venue, members, meter, switchboard, programme.links());
     }
 

@@ -20,7 +20,6 @@ import granary.testbed.liar.Lie;
 import granary.testbed.local.NetworkPlan;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -68,13 +67,13 @@ final class Catalogue {
     }
 
     /**
-     * A void batch suspends its lane for longer than a part lasts. So that lie comes last, and on a network whose dispersers
-     * have told none: a member with neither lane would not get its own share of the load saved.
+     * No member cuts void batches here. The holders would refuse its lane for longer than an id's window, so its own share of
+     * the load could go unanswered, and a part passes only if every transfer is answered.
      */
     private static List<Scenario> liesOfMembers() {
         var liars = new Target.MemberRange(NetworkPlan.MEMBERS - LYING_MEMBERS, NetworkPlan.MEMBERS - 1);
         return Lie.OF_MEMBERS.stream()
-                .sorted(Comparator.comparing(lie -> lie == Lie.BAD_ENCODING))
+                .filter(lie -> lie != Lie.BAD_ENCODING)
                 .map(lie -> Scenario.survivable("member-" + lie.title(), new Blow(new Lying(lie), liars)))
                 .toList();
     }

@@ -43,6 +43,7 @@ public final class Members implements AutoCloseable {
     private final ForkJoinPool signingThreads;
     private final KeyRing keys;
     private final Share share;
+    private final Set<Integer> liars;
     private final List<GranaryClient> clients = new ArrayList<>();
     private final List<FaultedMember> faulted = new ArrayList<>();
     private final List<SigningQueue> queues = new ArrayList<>();
@@ -57,6 +58,7 @@ public final class Members implements AutoCloseable {
             Switchboard switchboard) {
         this.network = network;
         this.share = share;
+        this.liars = Set.copyOf(liars);
         int cores = Runtime.getRuntime().availableProcessors();
         int threads = network.hosted().isEmpty() ? Math.max(2, cores * 3 / 4) : Math.clamp(cores / 4, 2, 8);
         runtime = new ClientRuntime(threads);
@@ -95,7 +97,7 @@ public final class Members implements AutoCloseable {
     }
 
     /** The figures of all clients, added up. What the liars have dispersed is left out. */
-    public Map<String, Long> figures(Set<Integer> liars) {
+    public Map<String, Long> figures() {
         var sums = new TreeMap<String, Long>();
         for (int member : share.members()) {
             client(member).figures().forEach((name, value) -> {
