@@ -35,6 +35,7 @@ import java.util.stream.Stream;
 final class Catalogue {
     private static final List<Role> LAYERS = List.of(DISPERSER, ORDERING, EXECUTION);
     private static final int WIPE_WAVES = 4;
+    private static final int LYING_MEMBERS = (NetworkPlan.MEMBERS - 1) / 3;
 
     private final NetworkPlan.Size size;
 
@@ -48,6 +49,7 @@ final class Catalogue {
                 new Part("disks", alone(WIPE, ROLLBACK)),
                 new Part("crashes", crashes()),
                 new Part("lies", lies()),
+                new Part("members", liesOfMembers()),
                 new Part("storms", storms()),
                 new Part(
                         "wipe-all",
@@ -62,6 +64,18 @@ final class Catalogue {
 
     private List<Scenario> lies() {
         return Arrays.stream(Lie.values()).map(this::alone).toList();
+    }
+
+    /**
+     * No member cuts void batches here. The holders would refuse its lane for longer than an id's window, so its own share of
+     * the load could go unanswered, and a part passes only if every transfer is answered.
+     */
+    private static List<Scenario> liesOfMembers() {
+        var liars = new Target.MemberRange(NetworkPlan.MEMBERS - LYING_MEMBERS, NetworkPlan.MEMBERS - 1);
+        return Lie.OF_MEMBERS.stream()
+                .filter(lie -> lie != Lie.BAD_ENCODING)
+                .map(lie -> Scenario.survivable("member-" + lie.title(), new Blow(new Lying(lie), liars)))
+                .toList();
     }
 
     private List<Scenario> crashes() {
