@@ -84,11 +84,16 @@ final class Voter {
                 && !guard.hasCast(Choice.NULLIFY, round.view)
                 && tree.chain().knowsLiveBatches()
                 && tip instanceof Ancestry.Known known
-                && alarm.hasCome(pace.dueFromUs(known))) {
+                && (needsDescendant(known) || alarm.hasCome(pace.dueFromUs(known)))) {
             Block block = builder.next(known, round.view);
             tree.pending().hold(block);
             castIn(round, Vote.toNotarize(round.view, block.digest()));
         }
+    }
+
+    /** A block whose view was also nullified can become final only through a later one. */
+    private boolean needsDescendant(Ancestry.Known tip) {
+        return !tip.batches().isEmpty() && tree.certificates().isNullified(tip.parent().view());
     }
 
     /** Also after we have nullified the view, so that a timer that was too short costs as little as it can. */
