@@ -77,6 +77,9 @@ class GatewayTokensIT extends GatewayFixture {
 
         debtor.operate(release).problem("not-granted");
         debtor.operate(post.formatted(hold, "1")).problem("not-granted");
+        // After a transfer of the debtor's own, the transaction's origin no longer gives it away.
+        debtor.operate(move(20, 23, "1", "UNIT"), release).problem("not-granted");
+        debtor.operate(move(20, 23, "1", "UNIT"), post.formatted(hold, "1")).problem("not-granted");
         lender.operate(release).problem("not-granted");
         lender.operate(post.formatted(hold, "51")).problem("not-granted");
         lender.operate(post.formatted(hold, "50")).ok();
