@@ -170,14 +170,6 @@ final class Simplex {
             host.monitor().blame(sender, Fault.BAD_PROPOSAL);
             return;
         }
-        host.monitor()
-                .time(
-                        "proposal",
-                        Math.clamp(
-                                host.clock().wallMillis()
-                                        - proposal.block().header().timeMillis(),
-                                0,
-                                10_000));
         rounds.near(proposal.vote().statement().view())
                 .ifPresent(round -> admission.onProposal(sender, round, proposal));
         onCast(sender, proposal.vote());
@@ -299,7 +291,6 @@ final class Simplex {
             guard.pruneThrough(view);
             pool.prune();
             for (Block block : tree.chain().recent().above(settledHeight)) {
-                host.monitor().count("block_bytes", block.bytes());
                 pressure.onFinal(block);
                 builder.onFinal(block);
             }
