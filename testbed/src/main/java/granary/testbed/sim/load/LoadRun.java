@@ -40,7 +40,7 @@ public final class LoadRun {
     private static final long OPENING_BALANCE = 1_000_000_000_000L;
 
     /** The nodes start, the load begins, and time 0 comes, in that order. */
-    private static final long LOAD_AT_MILLIS = 3000;
+    public static final long LOAD_AT_MILLIS = 3000;
 
     public static final long ZERO_AT_MILLIS = 8000;
 

@@ -90,10 +90,10 @@ final class AttackMutator {
                 .toList();
     }
 
-    /** The leaders of consecutive views, at about a time when the load is on. A view takes a tick or more. */
+    /** The leaders of consecutive views, at about a time when the load is on. A view then takes a tick or more. */
     private List<Integer> leadersInARow(int count) {
         int size = genesis.ordering().size();
-        long view = (LoadRun.ZERO_AT_MILLIS + random.nextLong(loadMillis))
+        long view = (LoadRun.ZERO_AT_MILLIS - LoadRun.LOAD_AT_MILLIS + random.nextLong(loadMillis))
                 / genesis.timing().tickMillis();
         var leaders = new ArrayList<Integer>();
         for (; leaders.size() < count; view++) {
