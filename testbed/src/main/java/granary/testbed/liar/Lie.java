@@ -69,7 +69,7 @@ public enum Lie {
 
     public List<Variant> variants() {
         return switch (this) {
-            case WITHHOLD -> List.of(Variant.SILENT, Variant.LATE_REFUSAL, Variant.SOME_ORDERERS);
+            case WITHHOLD -> List.of(Variant.SILENT, Variant.LATE_REFUSAL, Variant.LATE_PIECES, Variant.SOME_ORDERERS);
             case CORRUPT -> List.of(Variant.BAD_PIECES, Variant.BAD_SIGNATURES);
             case SIGN_WITHOUT_STORING -> List.of(Variant.SINGLY, Variant.PADDED);
             case DISPERSER_WITHHOLD ->
@@ -79,6 +79,7 @@ public enum Lie {
                         Variant.DAWDLE,
                         Variant.DROP,
                         Variant.PART,
+                        Variant.LATE_PIECES,
                         Variant.SOME_ORDERERS);
             case BAD_ENCODING ->
                 List.of(

@@ -7,6 +7,7 @@ public enum Variant {
     // A holder's.
     SILENT,
     LATE_REFUSAL,
+    LATE_PIECES,
     SOME_ORDERERS,
     BAD_PIECES,
     BAD_SIGNATURES,
