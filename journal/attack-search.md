@@ -1,0 +1,67 @@
+# Searching for the worst attack
+
+## The problem
+
+The lanes are meant to keep an honest member's worst p99 under 2 s, whatever a third of each layer does. Attacks that are
+written by hand try one lie at a time, and mostly the lies that the protocol's author had in mind.
+
+## The search
+
+`sim --load ... --search SECONDS` ([how to run it](../docs/testing.md)) draws attacks and mutates the six worst so far. An attack
+holds 20 storage nodes, 10 orderers, 4 executors and 14 members. Its orderers are the leaders of ten consecutive views. Each of its
+moves has a lie with a variant and a percentage, or a crash, a pause, an isolation or a delay. It also has a share of the seats, and
+a rhythm of on and off. A run of five seconds with `--weight 8` takes about 30 s of a core.
+
+Such a run begins with every client on its shortcut, as after the client's 30 s of calm. A run of over 30 s also draws rhythms that
+wait out the calm, but none was searched. A short run understates an attack whose backlog grows, so lengthen the worst ones.
+A real network has another genesis, and so another order of leaders: there the same orderers do not lead in a row.
+
+## What it found
+
+The first search had 150 s on five threads. Of its 23 attacks, 15 made a member wait over 2 s, and the worst 6.2 s. We took those apart
+with a trace of each view, and wrote further attacks from what it showed. Every figure here is simulated, from one run with seed 1 of
+the protocol as it was before any of the changes below, at 15,000 a second with `--links 40:500 --sites 3 --loss 0.1 --weight 8
+--drain 8`. The load lasted 5 s unless said. The changes were tried in a scratch copy. No attack was run on real processes.
+
+Worst p99 in seconds. Each column with a change has change A too.
+
+| In [`scripts/faults`](../scripts/faults) | As it was | 28 KB | 250 ms | 43 KB, 200 ms, and C |
+|---|---:|---:|---:|---:|
+| `forged-and-void.csv` | 3.4 | 1.3 | 1.2 | 1.3 |
+| `forged-void-and-stall.csv` | 5.8 | 1.5 | 1.8 | 1.7 |
+| `bare-quorum-and-burst.csv` | 5.8 | 1.9 | 3.2 | 2.4 |
+| `flood-and-stall.csv` | 6.0 | 5.5 | 3.8 | 2.1 |
+| `stretched-deadline.csv`, 15 s | 8.0, with A alone | | | 2.4 |
+| `ten-leaders-in-a-row.csv` | 3.6 | | | 2.2 |
+| The same ten, with `stall/timeout` | 3.0 | | | 2.9 |
+| `late-pieces.csv` | 1.0 | | | |
+
+On one machine, `flood-and-stall.csv` gave 2.3 s and the ten leaders 1.6 s.
+
+**A. Voters refused honest blocks.** The builder's first pass drew on the spare, and its second then added reserved batches, beyond the
+weight that voters allow a block which draws on the spare. Fourteen flooding members alone left six views without a vote. Once a block
+has drawn on the spare, the spare's room must bound all of it. That took this attack from 2.3 s to 1.3 s, and those views to none.
+
+**B. A full certificate misses the deadline.** It has 90 KB, and a leader's connections have carried only votes since its last turn. So it
+needs three flights of slow start, and 105 to 150 ms of the deadline's 150. Each next leader proposes as much again, and ten or more
+views fail in a row. With ten orderers dead or abstaining, the slowest honest voter decides. Forged acknowledgements add about 85 ms
+before the leader proposes, since it checks them and builds again. The sizes in the table are what a leader fills, beyond its first batch.
+
+**C. In a backlog, batches stop sharing signatures.** The builder takes each lane's oldest batch, and those are from different ticks. Each
+then brings 40 signatures of its own, so 90 KB orders about 30 batches, and the backlog never clears. The change is to add, after each
+batch, every waiting batch that now costs at most 400 bytes. It must still be made to charge those to their lanes' usage.
+
+**D. Liars keep the deadline stretched.** When ten leaders let their turns run out, the eleventh slowest turn is the slowest honest one.
+One slow honest view in a lap then stretches the deadline for all ten, to between 330 and 400 ms for as long as the attack lasts.
+
+**E. Ten bad leaders in a row cost about 2 s by themselves.** Each silent one costs its deadline and a delay, 175 ms. No change above helps,
+and a longer deadline makes it dearer. The bound has to name the length of the run.
+
+**F. Holders that serve ever later are never doubted,** because the fetcher's patience follows its answers. Twenty of them gave 1.0 s and
+sent members into their own lanes, where twenty silent ones gave 0.5 s. Patience could be a fixed number of delay bounds.
+
+## Wrong guesses
+
+- A smaller certificate looked like the whole cure in runs of 5 s. Over 15 s of `stretched-deadline.csv`, 43 KB gave 7.4 s, and 8.2 s with
+  a deadline of 200 ms. With 14 KB, `flood-and-stall.csv` left transfers unsaved. Change C without a smaller certificate gave 5.0 s.
+- Taking the median turn for the deadline made no difference while the backlog lasted: 7.4 s with 43 KB.
