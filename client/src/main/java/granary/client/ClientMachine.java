@@ -7,6 +7,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage.LaneSuspended;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
@@ -187,10 +188,10 @@ public final class ClientMachine implements Machine {
     }
 
     private void fromHolder(NodeId holder, Message message) {
-        if (message instanceof PiecesWanted wanted) {
-            sending.onWanted(holder, wanted);
-        } else {
-            links.caught(holder, Fault.UNEXPECTED_MESSAGE);
+        switch (message) {
+            case PiecesWanted wanted -> sending.onWanted(holder, wanted);
+            case LaneSuspended _ -> sending.onSuspended(holder);
+            default -> links.caught(holder, Fault.UNEXPECTED_MESSAGE);
         }
     }
 

@@ -199,7 +199,7 @@ final class Outbox implements Docket<Pending> {
                 parcel.overdueMillis = nowMillis + receiptDeadlineMillis;
                 parcel.late = true;
                 lateMillis = nowMillis;
-                sending.sendInOwnLane(parcel);
+                sending.onOverdue(parcel);
                 watching.onOverdue(parcel);
             }
         }

@@ -11,6 +11,7 @@ import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -86,6 +87,11 @@ final class Sending implements Disperser.Owner {
     private final Optional<NodeId> shared;
     private final Disperser own;
     private final BiConsumer<Pending, Fault> invalid;
+    private final long lifetimeMillis;
+    private final int storageFaults;
+
+    /** By holder: until when its word counts that the member's lane is suspended. */
+    private final long[] suspendedUntilMillis;
 
     Sending(
             Verifier verifier,
@@ -100,16 +106,39 @@ final class Sending implements Disperser.Owner {
         this.links = links;
         this.ledger = ledger;
         this.invalid = invalid;
+        lifetimeMillis = verifier.genesis().timing().batchLifetimeMillis();
+        storageFaults = verifier.genesis().storage().faults();
+        suspendedUntilMillis = new long[verifier.genesis().storage().size()];
+        Arrays.fill(suspendedUntilMillis, Long.MIN_VALUE);
         shared = verifier.genesis().disperserOf(member);
         own = new Disperser(new MemberId(member), memberKey, verifier, host, TICKS_PER_BATCH, this);
     }
 
     void send(Parcel parcel, boolean byShortcut) {
-        shared.filter(disperser -> byShortcut && links.isUsable(disperser))
+        shared.filter(disperser -> (byShortcut || isSuspended()) && links.isUsable(disperser))
                 .ifPresentOrElse(disperser -> submit(parcel, disperser), () -> sendInOwnLane(parcel));
     }
 
-    void sendInOwnLane(Parcel parcel) {
+    /** The copy in a suspended lane is what keeps the holders saying so. */
+    void onOverdue(Parcel parcel) {
+        sendInOwnLane(parcel);
+        shared.filter(_ -> isSuspended()).ifPresent(disperser -> submit(parcel, disperser));
+    }
+
+    void onSuspended(NodeId holder) {
+        suspendedUntilMillis[holder.index()] = host.clock().steadyMillis() + lifetimeMillis;
+    }
+
+    /** A member that has signed a void batch has only the shortcut for a while. One of more than f holders is honest. */
+    private boolean isSuspended() {
+        long nowMillis = host.clock().steadyMillis();
+        return Arrays.stream(suspendedUntilMillis)
+                        .filter(until -> until > nowMillis)
+                        .count()
+                > storageFaults;
+    }
+
+    private void sendInOwnLane(Parcel parcel) {
         if (!parcel.inOwnLane) {
             parcel.inOwnLane = true;
             host.monitor().count("client.in_own_lane", parcel.openCount());

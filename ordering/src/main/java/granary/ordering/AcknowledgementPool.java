@@ -10,6 +10,7 @@ import granary.protocol.genesis.Principal;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -33,6 +34,9 @@ final class AcknowledgementPool {
 
     /** No honest holder takes a batch that expires later than this after the chain's time and one lifetime. */
     private static final long MAX_LEAD_MILLIS = 30_000;
+
+    /** For how long a holder that has forged its own signature is not listened to. */
+    private static final int IGNORED_LIFETIMES = 4;
 
     /** A batch, and who has acknowledged it. Times are steady. */
     static final class Entry {
@@ -68,10 +72,14 @@ final class AcknowledgementPool {
     /** For each lane, how many of its batches each holder has here. */
     private final Map<Principal, int[]> counts = new HashMap<>();
 
+    private final long[] ignoredUntilMillis;
+
     AcknowledgementPool(Genesis genesis, Host host, Chain chain) {
         this.genesis = genesis;
         this.host = host;
         this.chain = chain;
+        ignoredUntilMillis = new long[genesis.storage().size()];
+        Arrays.fill(ignoredUntilMillis, Long.MIN_VALUE);
         genesis.lanes()
                 .forEach(lane -> counts.put(lane, new int[genesis.storage().size()]));
     }
@@ -79,6 +87,9 @@ final class AcknowledgementPool {
     /** Says whether a block may now be due sooner. */
     boolean add(Acknowledgement acknowledgement) {
         long nowMillis = host.clock().steadyMillis();
+        if (nowMillis < ignoredUntilMillis[acknowledgement.holder()]) {
+            return false;
+        }
         var named = new ArrayList<Entry>();
         for (SignedHeader signed : acknowledgement.batches()) {
             Entry known = entries.get(signed);
@@ -133,8 +144,10 @@ final class AcknowledgementPool {
                 .toList();
     }
 
-    /** Forgets all that a holder has said, since some of it was forged. */
+    /** Forgets all that a holder has said, since some of it was forged. Each forgery costs a leader part of its deadline. */
     void forget(int holder) {
+        ignoredUntilMillis[holder] = host.clock().steadyMillis()
+                + IGNORED_LIFETIMES * genesis.timing().batchLifetimeMillis();
         for (Entry entry : List.copyOf(entries.values())) {
             if (entry.parts.removeIf(part -> part.holder() == holder)) {
                 entry.holders.clear(holder);

@@ -110,7 +110,7 @@ final class Admission {
             reject(round, Fault.OVERDRAWN);
             return false;
         }
-        return (!budget.drewOnSpare() || pressure.allowsSpare(block, ancestry))
+        return pressure.allowsSpare(budget.spareWeight(), ancestry)
                 && timeHasCome(block.header().timeMillis());
     }
 

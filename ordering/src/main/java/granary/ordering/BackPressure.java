@@ -65,8 +65,8 @@ final class BackPressure {
      * Whether a voter lets a block draw on the spare. Once those five honest executors' reports have come here too, it
      * lets every honest leader's block pass, whatever the faulty executors told either of them.
      */
-    boolean allowsSpare(Block block, Ancestry.Known ancestry) {
-        return block.weight() <= SPARE_WINDOW - queuedFor(executors.quorum(), ancestry);
+    boolean allowsSpare(int spareWeight, Ancestry.Known ancestry) {
+        return spareWeight == 0 || spareWeight <= SPARE_WINDOW - queuedFor(executors.quorum(), ancestry);
     }
 
     private int queuedFor(int rank, Ancestry.Known tip) {

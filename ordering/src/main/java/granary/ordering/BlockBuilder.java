@@ -1,12 +1,9 @@
 package granary.ordering;
 
 import granary.protocol.certificate.Acknowledgement;
-import granary.protocol.certificate.AvailabilityCertificate;
-import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertificateBuilder;
 import granary.protocol.certificate.CertificateBuilder.Part;
 import granary.protocol.chain.Block;
-import granary.protocol.chain.BlockBudget;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
@@ -17,33 +14,13 @@ import granary.protocol.verify.Fault;
 import granary.protocol.verify.Forgers;
 import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verifier;
-import java.util.ArrayDeque;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 
-/**
- * Chooses what a leader proposes. Batches within their members' reservations come first, and then those that draw on the
- * spare. In both passes the lane that has had least lately goes next, so a scarce spare is shared equally among those that
- * wait for it.
- *
- * <p>Room in the certificate is scarce too, since liars can make a batch need acknowledgements that are full of junk. So
- * both passes are made in rounds. In the first each lane may take only its share of that room, and each round doubles that.
- */
+/** Makes the block that a leader proposes, from a {@link BatchSelection} whose signatures it has checked. */
 final class BlockBuilder {
-    /** A lane's certified batches that are not in the block yet, oldest first. */
-    private static final class Waiting {
-        final Deque<AcknowledgementPool.Entry> batches = new ArrayDeque<>();
-        long usage;
-        int certificateBytes;
-    }
-
     private final Verifier verifier;
     private final Host host;
     private final AcknowledgementPool pool;
@@ -83,65 +60,19 @@ final class BlockBuilder {
         long timeMillis = Math.max(host.clock().wallMillis(), tip.parent().timeMillis() + 1);
         while (true) {
             var budget = tip.budgetAt(timeMillis, verifier.genesis().capacity());
-            var certificate = new CertificateBuilder(verifier.genesis().storage());
-            Collection<Waiting> lanes = waitingFor(tip, timeMillis);
-            int reservedRoom = pressure.reservedRoom(tip);
-            int spareRoom = pressure.spareRoom(tip);
-            int maxBytes = AvailabilityCertificate.maxBytes(verifier.genesis().storage());
-            for (int shareBytes = certificate.shareOf(lanes.size()); shareBytes < 2 * maxBytes; shareBytes *= 2) {
-                fill(
-                        lanes,
-                        certificate,
-                        shareBytes,
-                        budget,
-                        batch -> budget.reserves(batch) && budget.weight() + batch.weight() <= reservedRoom);
-                fill(
-                        lanes,
-                        certificate,
-                        shareBytes,
-                        budget,
-                        batch -> budget.allows(batch) && budget.weight() + batch.weight() <= spareRoom);
-            }
+            List<AcknowledgementPool.Entry> certified = pool.certified(tip.batches()).stream()
+                    .filter(entry -> entry.header().mayBeOrderedAt(timeMillis))
+                    .toList();
+            CertificateBuilder certificate = new BatchSelection(
+                            verifier.genesis().storage(),
+                            budget,
+                            certified,
+                            usage,
+                            pressure.reservedRoom(tip),
+                            pressure.spareRoom(tip))
+                    .select();
             if (allAreTrue(certificate.parts())) {
                 return Block.after(tip.parent(), view, timeMillis, certificate.build(), budget.closing());
-            }
-        }
-    }
-
-    private Collection<Waiting> waitingFor(Ancestry.Known tip, long timeMillis) {
-        var byLane = new LinkedHashMap<Principal, Waiting>();
-        for (AcknowledgementPool.Entry entry : pool.certified(tip.batches())) {
-            if (entry.header().mayBeOrderedAt(timeMillis)) {
-                byLane.computeIfAbsent(entry.header().disperser(), _ -> new Waiting())
-                        .batches
-                        .add(entry);
-            }
-        }
-        byLane.forEach((lane, waiting) -> waiting.usage = usage.getOrDefault(lane, 0L));
-        return byLane.values();
-    }
-
-    /** A lane's turns end with its first batch that does not fit. */
-    private static void fill(
-            Collection<Waiting> lanes,
-            CertificateBuilder certificate,
-            int shareBytes,
-            BlockBudget budget,
-            Predicate<BatchHeader> fits) {
-        var turns = new PriorityQueue<Waiting>(Comparator.comparingLong(lane -> lane.usage));
-        turns.addAll(lanes);
-        while (!turns.isEmpty()) {
-            Waiting lane = turns.remove();
-            AcknowledgementPool.Entry next = lane.batches.peek();
-            int bytesBefore = certificate.bytes();
-            if (next != null
-                    && fits.test(next.header())
-                    && certificate.add(next.signed, next.parts, shareBytes - lane.certificateBytes)) {
-                lane.certificateBytes += certificate.bytes() - bytesBefore;
-                budget.charge(next.header());
-                lane.usage += next.header().weight();
-                lane.batches.remove();
-                turns.add(lane);
             }
         }
     }

@@ -12,6 +12,7 @@ import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -64,6 +65,10 @@ final class Acknowledger {
     private void signIfAllowed() {
         unsigned.removeIf(signed -> !shelf.isHeld(BatchKey.of(signed.header())));
         if (standing.maySign()) {
+            // Holders that have the same batches then divide them alike, in whatever order those came.
+            unsigned.sort(Comparator.comparingLong(
+                            (SignedHeader signed) -> signed.header().cutMillis())
+                    .thenComparing(signed -> signed.header().root()));
             while (!unsigned.isEmpty()) {
                 sign(takeOneOfEachLane());
             }

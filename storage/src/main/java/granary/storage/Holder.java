@@ -4,9 +4,11 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.dispersal.Tick;
+import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.StorageMessage.Forwarded;
+import granary.protocol.message.StorageMessage.LaneSuspended;
 import granary.protocol.message.StorageMessage.PiecesOffered;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.message.StorageMessage.Store;
@@ -64,6 +66,10 @@ final class Holder {
     }
 
     void onOffer(Peer sender, PiecesOffered offer) {
+        if (sender instanceof ClientId && quotas.isSuspended(sender.principal())) {
+            host.network().send(sender, new LaneSuspended());
+            return;
+        }
         var wanted = new ArrayList<Hash>();
         for (BatchHeader header : offer.batches()) {
             BatchKey key = BatchKey.of(header);

@@ -92,6 +92,10 @@ final class LaneQuotas {
         }
     }
 
+    boolean isSuspended(Principal lane) {
+        return genesis.hasLane(lane) && clock.steadyMillis() < of(lane).suspendedUntilMillis;
+    }
+
     boolean counts(BatchKey key, BatchHeader header) {
         return of(header.disperser()).unordered.containsKey(key);
     }

@@ -17,12 +17,12 @@ import java.util.List;
  */
 public record Acknowledgement(List<SignedHeader> batches, int holder, Signature signature) implements Encodable {
     /** This bounds what the other batches in an acknowledgement can add to the certificate of one. */
-    public static final int MAX_BATCHES = 64;
+    public static final int MAX_BATCHES = 32;
 
     public Acknowledgement {
         batches = List.copyOf(batches);
         MalformedException.require(
-                !batches.isEmpty() && batches.size() <= MAX_BATCHES, "an acknowledgement names 1 to 64 batches");
+                !batches.isEmpty() && batches.size() <= MAX_BATCHES, "an acknowledgement names 1 to 32 batches");
     }
 
     /** What a holder signs. */

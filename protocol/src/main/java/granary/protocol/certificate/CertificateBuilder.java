@@ -100,6 +100,12 @@ public final class CertificateBuilder {
         return true;
     }
 
+    /** Whether an acknowledgement that is in the certificate names the batch. */
+    public boolean mentions(Hash batch) {
+        Name name = names.get(batch);
+        return name != null && name.inTable;
+    }
+
     /** The length of the encoding so far. */
     public int bytes() {
         return bytes;

@@ -27,7 +27,7 @@ public final class BlockBudget {
     private final long[] deficits;
     private long spareDeficit;
     private int weight;
-    private boolean drewOnSpare;
+    private long drawnFromSpare;
 
     /** @param elapsedMillis from the parent's time to this block's */
     public BlockBudget(Capacity capacity, Reservations parent, long elapsedMillis) {
@@ -70,7 +70,7 @@ public final class BlockBudget {
             deficits[member] += 1000L * batch.weight() - fromSpare;
         }
         spareDeficit += fromSpare;
-        drewOnSpare = drewOnSpare || fromSpare > 0;
+        drawnFromSpare += fromSpare;
         weight += batch.weight();
     }
 
@@ -89,8 +89,9 @@ public final class BlockBudget {
         return weight;
     }
 
-    public boolean drewOnSpare() {
-        return drewOnSpare;
+    /** The part of the weight that no reservation covered, rounded up. */
+    public int spareWeight() {
+        return Math.toIntExact(Math.ceilDiv(drawnFromSpare, 1000));
     }
 
     public Reservations closing() {

@@ -32,6 +32,9 @@ public sealed interface StorageMessage extends Message {
         }
     }
 
+    /** The answer to an offer from a lane that is suspended for a void batch. A member then relies on its disperser. */
+    record LaneSuspended() implements StorageMessage {}
+
     /** Storage node to every orderer, once a tick: these pieces are on disk. */
     record Acknowledged(Acknowledgement acknowledgement) implements StorageMessage {}
 

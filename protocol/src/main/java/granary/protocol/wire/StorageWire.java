@@ -14,6 +14,7 @@ import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.Healing;
+import granary.protocol.message.StorageMessage.LaneSuspended;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesOffered;
@@ -40,6 +41,7 @@ final class StorageWire {
             case PieceRequest(var batch, var expiryMillis) ->
                 out.setPieceRequest(
                         Storage.PieceRequest.newBuilder().setBatch(pack(batch)).setExpiryMillis(expiryMillis));
+            case LaneSuspended() -> out.setLaneSuspended(Storage.LaneSuspended.getDefaultInstance());
             case Healing() -> out.setHealing(Storage.Healing.getDefaultInstance());
             case Pieces(var batch, var pieces) ->
                 out.setPieces(Storage.Pieces.newBuilder().setBatch(pack(batch)).addAllPieces(packAll(pieces)));
@@ -62,6 +64,7 @@ final class StorageWire {
                 new PieceRequest(
                         unpack(in.getPieceRequest().getBatch(), Hash::read),
                         in.getPieceRequest().getExpiryMillis());
+            case LANE_SUSPENDED -> new LaneSuspended();
             case HEALING -> new Healing();
             case PIECES ->
                 new Pieces(

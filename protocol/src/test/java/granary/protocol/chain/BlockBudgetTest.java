@@ -70,7 +70,7 @@ class BlockBudgetTest {
                 BatchHeader batch = batch(new MemberId(0), weight);
                 assertThat(budget.reserves(batch)).isTrue();
                 assertThat(budget.chargeAll(List.of(batch))).isTrue();
-                assertThat(budget.drewOnSpare()).isFalse();
+                assertThat(budget.spareWeight()).isZero();
                 earned -= 1000L * weight;
             }
             grab(budget, capacity, 1, random);
@@ -89,7 +89,7 @@ class BlockBudgetTest {
 
         budget.chargeAll(List.of(batch, batch(SHARED, 1)));
         assertThat(budget.closing()).isEqualTo(new Reservations(716_000, List.of(2_000_000)));
-        assertThat(budget.drewOnSpare()).isTrue();
+        assertThat(budget.spareWeight()).isPositive();
     }
 
     @Test

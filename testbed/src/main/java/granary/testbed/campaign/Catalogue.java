@@ -73,7 +73,6 @@ final class Catalogue {
     private static List<Scenario> liesOfMembers() {
         var liars = new Target.MemberRange(NetworkPlan.MEMBERS - LYING_MEMBERS, NetworkPlan.MEMBERS - 1);
         return Lie.OF_MEMBERS.stream()
-                .filter(lie -> lie != Lie.BAD_ENCODING)
                 .map(lie -> Scenario.survivable("member-" + lie.title(), new Blow(new Lying(lie), liars)))
                 .toList();
     }
