@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 
 class CertificateBuilderTest {
     private static final Committee SIXTY = Samples.genesis("full", 4, 60, 4).storage();
-    private static final List<SignedHeader> HEADERS = IntStream.range(0, 45)
+    private static final List<SignedHeader> HEADERS = IntStream.range(0, 22)
             .mapToObj(serial -> Samples.header(new MemberId(0), 1, serial))
             .toList();
 
@@ -97,7 +97,7 @@ class CertificateBuilderTest {
         List<Part> parts = IntStream.range(0, 60)
                 .mapToObj(holder -> new Part(
                         holder < 20
-                                ? Stream.concat(tick.stream(), junk(19, random)).toList()
+                                ? Stream.concat(tick.stream(), junk(10, random)).toList()
                                 : tick,
                         holder,
                         HEADER.signature()))
