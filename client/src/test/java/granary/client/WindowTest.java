@@ -51,6 +51,21 @@ class WindowTest implements Clock {
         assertThat(longestWaitMillis).isLessThan(3500);
     }
 
+    /** A window never shrinks below its reservation, so all of those together, 126,000 transfers, wait inside the ledger. */
+    @ParameterizedTest
+    @ValueSource(ints = {20_000, 50_000})
+    void aLedgerThatIsSlowerThanItsGenesisSaysHoldsAQueueThatStopsGrowing(int rate) {
+        found(Capacity.STANDARD_PER_SECOND);
+        Arrays.fill(offeredPerSecond, 1500);
+        offeredPerSecond[0] = 14_000;
+        run(30, rate);
+
+        run(30, rate);
+
+        assertThat(Arrays.stream(saved).sum()).isGreaterThan(30L * rate * 99 / 100);
+        assertThat(longestWaitMillis).isLessThan(126_000L * 1000 / rate + 1500);
+    }
+
     @Test
     void oneMemberMayUseAllThatTheOthersLeaveAsSoonAsAnOverloadIsOver() {
         found(50_000);

@@ -93,7 +93,8 @@ final class Voter {
 
     /** A block whose view was also nullified can become final only through a later one. */
     private boolean needsDescendant(Ancestry.Known tip) {
-        return !tip.batches().isEmpty() && tree.certificates().isNullified(tip.parent().view());
+        return !tip.batches().isEmpty()
+                && tree.certificates().isNullified(tip.parent().view());
     }
 
     /** Also after we have nullified the view, so that a timer that was too short costs as little as it can. */

@@ -18,12 +18,15 @@ import granary.protocol.verify.Fault;
 import granary.testbed.sim.Envelope;
 import granary.testbed.sim.Links;
 import granary.testbed.sim.Observer;
+import granary.testbed.sim.Puppet;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.Size;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.World;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -209,6 +212,57 @@ class CatchUpTest {
         assertThat(learner.monitor().figure("snapshot.adopted")).isEqualTo(1);
         assertThat(client.receiptFrom(learner, crowd.getLast()).position()).isEqualTo(Block.MAX_WEIGHT - 1);
         assertThat(client.receiptFrom(learner, more.getLast()).position()).isEqualTo(more.size() - 1);
+    }
+
+    @Test
+    void answerThatIsTooLongForOnePartIsSentWholeInSeveral() {
+        var expected = new ByteArrayOutputStream();
+        var heights = new ArrayList<Long>();
+        for (int block = 0; block < 2; block++) {
+            RanBlock ran = layer.order(
+                    Stream.generate(() -> layer.transfer(3, 4, 1)).limit(10_000).toArray(Transaction[]::new));
+            expected.writeBytes(ran.results().bytes().array());
+            heights.add(ran.height());
+        }
+        world.runFor(3000);
+        learner.crash();
+        Puppet asker = world.puppet(learner.id());
+        world.runFor(100);
+
+        asker.send(
+                layer.executor(0).id(),
+                new ExecutionMessage.ChunkRequest(1, new Wanted.Results(heights.getFirst(), heights.getLast())));
+        world.runFor(3000);
+
+        List<ExecutionMessage.Chunk> parts = asker.received(ExecutionMessage.Chunk.class);
+        assertThat(parts).map(ExecutionMessage.Chunk::part).containsExactly(0, 1);
+        assertThat(parts).allMatch(part -> part.parts() == 2);
+        var joined = new ByteArrayOutputStream();
+        parts.forEach(part -> joined.writeBytes(part.bytes().array()));
+        assertThat(joined.toByteArray()).isEqualTo(expected.toByteArray());
+    }
+
+    @Test
+    void learnerJoinsAnswersWhosePartsComeInTheWrongOrder() {
+        runUnderLoad(10_000);
+        world.links().rewrite(envelope -> {
+            if (!(envelope.message() instanceof ExecutionMessage.Chunk whole) || whole.parts() != 1) {
+                return envelope.message();
+            }
+            byte[] bytes = whole.bytes().array();
+            Bytes head = Bytes.wrap(Arrays.copyOfRange(bytes, 0, bytes.length / 2));
+            Bytes tail = Bytes.wrap(Arrays.copyOfRange(bytes, bytes.length / 2, bytes.length));
+            var first = new ExecutionMessage.Chunk(whole.request(), 0, 2, head);
+            world.after(10, () -> world.links().inject(new Envelope(envelope.from(), envelope.to(), first)));
+            return new ExecutionMessage.Chunk(whole.request(), 1, 2, tail);
+        });
+
+        learner.wipe();
+        layer.awaitReady();
+
+        assertThat(learner.monitor().figure("snapshot.adopted")).isEqualTo(1);
+        assertThat(learner.monitor().blames()).isEmpty();
+        assertThat(client.receiptFrom(learner, ancient).height()).isEqualTo(ancientHeight);
     }
 
     @Test

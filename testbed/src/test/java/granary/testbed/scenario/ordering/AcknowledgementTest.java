@@ -135,6 +135,32 @@ class AcknowledgementTest {
         assertThat(cluster.waitsOver(2000).getLast()).isLessThan(125);
     }
 
+    /**
+     * Nine lanes have such batches. Lying members also scatter junk among the honest holders, so that no two of those sign
+     * the same list, and an honest batch needs a little more than its lane's first share of the room.
+     */
+    @Test
+    void honestBatchThatNeedsMoreThanItsShareStillComesBeforeTheCostliest() {
+        Principal honest = new MemberId(0);
+        List<Principal> lying = cluster.world.genesis().lanes().stream()
+                .filter(lane -> !lane.equals(honest))
+                .limit(9)
+                .toList();
+        cluster.every(
+                100,
+                () -> lying.forEach(lane -> {
+                    SignedHeader costly = cluster.batches.next(lane, 16);
+                    IntStream.range(0, 20).forEach(holder -> tell(orderers, holder, List.of(costly)));
+                    liars().forEach(liar -> tell(orderers, liar, padded(costly, 60)));
+                }));
+        cluster.every(100, () -> {
+            SignedHeader batch = cluster.offer(cluster.batches.next(honest, 500), List.of());
+            IntStream.range(0, FIRST_LIAR).forEach(holder -> tell(orderers, holder, padded(batch, 7)));
+        });
+
+        assertThat(cluster.waitsOver(1000).getLast()).isLessThan(125);
+    }
+
     private List<SignedHeader> padded(SignedHeader batch, int junk) {
         return Stream.concat(Stream.of(batch), cluster.batches.several(junk, NodeId.storage(59), 16).stream())
                 .toList();

@@ -73,16 +73,16 @@ class BadLeaderTest {
         assertThat(deadlines.getMax()).isEqualTo(DEADLINE_MILLIS);
     }
 
-    /** What has waited then fills four blocks. */
+    /** What has waited then fills four blocks, but the oldest batches are in the first. */
     @Test
-    void tenLeadersInARowThatNeverProposeKeepThePeakLoadWaitingThreeTicksMore() {
+    void tenLeadersInARowThatNeverProposeCostNoMoreAtThePeakLoad() {
         var full = new Cluster(1, 31);
         full.startLoad();
         full.world.runFor(1000);
 
         new Lies(full, full.nextLeaders(10)).neverPropose();
 
-        assertThat(full.waitsOver(2000).getLast()).isLessThan(boundMillis(10) + 300);
+        assertThat(full.waitsOver(2000).getLast()).isLessThan(boundMillis(10));
     }
 
     /**

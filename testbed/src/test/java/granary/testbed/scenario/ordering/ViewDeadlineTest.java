@@ -2,12 +2,17 @@ package granary.testbed.scenario.ordering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.chain.Block;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.message.OrderingMessage;
+import granary.protocol.message.OrderingMessage.Proposal;
+import granary.testbed.sim.Envelope;
 import granary.testbed.sim.Links;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.Weather;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +38,33 @@ class ViewDeadlineTest {
         cluster.world.runUntil(() -> cluster.view() > view + 2 + 7, 5000);
 
         assertThat(deadlines()).containsOnly(150L);
+    }
+
+    /** Following the failed views alone would add only a quarter for every eleven of them. */
+    @Test
+    void itDoublesWhileEveryViewFails() {
+        var full = new Cluster(1, 31);
+
+        full.world.links().drop(envelope -> isDelayed(full, envelope, _ -> true, 1500));
+
+        assertThat(full.awaitProgress()).isLessThan(6000);
+    }
+
+    /** Every leader's block would hold the same backlog, and be as slow, until eleven had failed and the deadline grew. */
+    @Test
+    void blockThatIsTooLargeToMeetItDoesNotStallTheChain() {
+        var full = new Cluster(1, 31);
+        full.world
+                .links()
+                .drop(envelope ->
+                        isDelayed(full, envelope, block -> block.batches().size() > 20, 400));
+        full.every(100, () -> full.offer(full.batches.next(new MemberId(0), 16)));
+        full.world.runFor(1000);
+
+        full.batches.several(40, new MemberId(1), 16).forEach(full::offer);
+
+        assertThat(full.waitsOver(2000).getLast()).isLessThan(1000);
+        assertThat(full.failedViews()).as("the large block missed its deadline").isPositive();
     }
 
     @Test
@@ -67,6 +99,14 @@ class ViewDeadlineTest {
         cluster.world.runFor(40_000);
 
         assertThat(deadlines.getMax()).isEqualTo(150);
+    }
+
+    private static boolean isDelayed(Cluster cluster, Envelope envelope, Predicate<Block> isSlow, long millis) {
+        boolean delayed = envelope.message() instanceof Proposal proposal && isSlow.test(proposal.block());
+        if (delayed) {
+            cluster.world.after(millis, () -> cluster.world.links().inject(envelope));
+        }
+        return delayed;
     }
 
     private List<Long> deadlines() {
