@@ -51,11 +51,7 @@ means that something the storm waited for never came. Seeds shift with any chang
 | absence-without-the-window | none in 20 | `CatchUpTest.nodeWithoutOlderResultsIsNotReadyAndSignsNoAbsenceForThem` |
 | checkpoint-not-atomic | seed 1, an honest node stopped itself | `CatchUpTest.restartAfterAPowerCutReplaysOnlyWhatFollowedTheCheckpoint` |
 | fenced-again-by-an-old-vote | none in 20 | `StartCheckTest.liarCannotFenceANodeAgainWithAVoteFromBeforeItsLastFence` |
-| holders-ignore-lag | none in 20 | `FloodingTest.holdersEnforceBackPressureOnADisperserThatIgnoresIt` |
-| minority-stops-admission | none in 20 | `FloodingTest.aMinorityOfExecutorsSlowsAdmissionButCannotStopIt` |
-| no-floor-for-dispersers | seed 20, an honest node stopped itself | `FloodingTest.onlyAQuorumOfExecutorsCanCutADisperserDownToOneBatchASecond` |
 | no-notarize-after-timeout | none in 20 | `SimplexPitfallsTest.nodeMayStillNotarizeAViewThatItTimedOut` |
-| ranking-has-no-claim | none in 20 | `SharedBudgetTest.twentyFloodersTakeNothingFromThePreferredAndStayNearTheTotal` |
 | full-batch-waits | none in 20 | `FloodingTest.aFullBatchIsSignedAlthoughSmallOnesHaveSpentTheBatchRate` |
 
 ## Against assets and holds (10 storms each, while storms had only transfers)
@@ -79,12 +75,6 @@ means that something the storm waited for never came. Seeds shift with any chang
 | index-takes-unchecked-slices | none in 20 | `KeeperRecoveryTest.afterASnapshotItServesWhatItHasAndFillsInTheRestPastALyingTeacher` |
 | keeper-serves-across-hole | seed 1, `FairBlame` | `KeeperRecoveryTest.afterASnapshotItServesWhatItHasAndFillsInTheRestPastALyingTeacher` |
 | statement-hashes-unchecked | none in 20 | `FalseKeepersTest.isCaughtInAFeedAndInAStatementAndTheTruthStillArrives` |
-
-## Against the room that operations take (1 storm each)
-
-| Bug | First storm that fails | Named tests that fail |
-|---|---|---|
-| parcel-forgets-its-zeros | none in 1 | `GreedyMemberTest.transactionsOfManyOperationsPayForThemInBytesAndRun` |
 
 ## Against a bad release (5 storms)
 
@@ -192,6 +182,33 @@ These replace the earlier rows of the same names. `expired-batch-is-no-strike`, 
 | void-batch-goes-unpunished | `FloodingTest.fiveReportsOfAVoidBatchSuspendItsLaneForTwentyLifetimesAndFourDoNot` |
 | window-always-open | `FailOverTest.backlogWaitsInTheClient` |
 
+## Against the executors' supply, catching up and the last fixes to ordering (no storms)
+
+| Bug | Named tests that fail |
+|---|---|
+| answer-loses-its-last-part | `CatchUpTest.answerThatIsTooLongForOnePartIsSentWholeInSeveral` |
+| certificate-room-unshared | `AcknowledgementTest.batchesWithCostlyCertificatesDoNotCrowdOutHonestOnes` |
+| checkpoint-keeps-removed-records | `KeptRegisterTest.snapshotReplacesAnOlderRegisterAndKeepsNothingThatWasRemovedSince` |
+| deadline-never-doubled | `ViewDeadlineTest.itDoublesWhileEveryViewFails` |
+| executor-trusts-the-certificate | `BatchChecksTest.checkOfAForwardedBatchDoesNotStandInForItsCertificate` |
+| follower-ignores-signs | `SilentSourcesTest.peersAttestationsBringTheBlockWithinAFewDelayBounds`, `SilentSourcesTest.forwardedPiecesBringItAlthoughEveryExecutorIsKeptWaiting` |
+| forwarded-header-unchecked | `BatchChecksTest.voidBatchUnderAForgedHeaderConvictsNobody` |
+| head-start-without-bound | `BatchChecksTest.laneWhoseBatchesAreNeverOrderedUsesUpOnlyItsOwnHeadStart` |
+| late-block-never-notarized | `ViewDeadlineTest.blockThatIsTooLargeToMeetItDoesNotStallTheChain` |
+| lookup-ahead-of-its-seal | `KeptRegisterTest.everyLookupUnderLoadIsProvenAtTheHeightOfItsSeal` |
+| never-asks-a-peer-that-is-ahead | `SimplexPitfallsTest.nodeThatSeesAVoteFromALaterViewAsksTheVoterForTheCertificate` |
+| parts-joined-as-they-come | `CatchUpTest.learnerJoinsAnswersWhosePartsComeInTheWrongOrder` |
+| ready-before-history-synced | `DiskLossTest.wipedNodeThatLosesPowerAsItSaysReadyStillHasItsHistory` |
+| share-never-doubled | `AcknowledgementTest.honestBatchThatNeedsMoreThanItsShareStillComesBeforeTheCostliest` |
+| voter-trusts-the-leaders-budget | `HoardTest.norCanALeaderThatProposesTheHoardWhateverTheBudgetSays` |
+| watch-dropped-while-loading | `ClientLimitsTest.watchThatArrivesWhileTheLedgerIsLoadingIsAnswered` |
+
+## All of them again, under lanes (no storms)
+
+All 134 were planted, and each failed at least one of its named tests. With no bug planted, all of those tests pass. Four had gone
+stale and now look for the new lines: `holder-counted-twice`, `junk-acknowledgements-preferred`, `liars-make-a-block-due` and
+`pool-unbounded`. The storms were not run again, so the seeds in the tables above are mostly from before the lanes.
+
 ## What it showed
 
 - `full-batch-waits` had survived storage's own tests, and survived the first test written for it. That test spent the
@@ -200,4 +217,4 @@ These replace the earlier rows of the same names. `expired-batch-is-no-strike`, 
   aimed: 100 of them did not notice a missing fence, a skipped view or a seal without its finalization. For those the
   named tests are the guard, and a clean sweep says little.
 - The three `quorum-short` bugs change the thresholds that the checkers read too. `GenesisTest` pins them as plain numbers.
-- With no bug planted, the named tests of both tables pass.
+- With no bug planted, the named tests of every table pass.

@@ -160,7 +160,7 @@ Judged by reading, by somebody who wrote none of them. No test was run for this.
 The target used to follow the ranking in genesis, and clients fall back on nodes far down that ranking. So `disperser:0-18`, in
 `scripts/faults` and in the campaign, spared every node that clients turn to first. It now means the dispersers in use and then
 their fall-backs, in the clients' order. The number of victims, the times and the limits are unchanged, and the victims are worse
-for clients. `FaultFileTest` pins the order. Nobody but its author has read this change yet.
+for clients. `FaultFileTest` pins the order. [A second reading](#a-second-reading-of-the-changes-since-62980ae) is below.
 
 ## Records that change behind the checksums
 
@@ -177,12 +177,12 @@ empties the disk, as an operator would, and makes all its old assertions. Seeds,
 
 In the last two, the stop and the recovery each have the deadline that they used to share.
 `NodeHostTest.damageSetsTheDataAsideAndOnlyTwoCopiesAreKept` made its damage by decoding a short record, and now throws what the
-store throws. Its assertions are unchanged. **Nobody else has checked these five yet.**
+store throws. Its assertions are unchanged. [A second reading](#a-second-reading-of-the-changes-since-62980ae) is below.
 
 ## Tests that follow the signed displacement
 
 [The fix](bugs/verifiers.md) changed a message and a rule, so these changed with it. No limit, timing, load or seed did.
-Nobody but their author has yet read these changes.
+[A second reading](#a-second-reading-of-the-changes-since-62980ae) is below.
 
 | Test | Change |
 |---|---|
@@ -198,11 +198,11 @@ The network page's banner already has those words. So the test could restore the
 that page then loaded with no failure to retry. This cause was found by reading, and the failure was not reproduced.
 
 The test now also waits for the blocks page's own "This could not be shown" while the gateway is cut off. Every earlier step and
-limit stays. Nobody but its author has read this change yet.
+limit stays. [A second reading](#a-second-reading-of-the-changes-since-62980ae) is below.
 
 ## The executors' tests under lanes
 
-Seeds, loads and deadlines are unchanged unless the row says otherwise. **Nobody else has checked these yet.**
+Seeds, loads and deadlines are unchanged unless the row says otherwise. [A second reading](#a-second-reading-of-the-changes-since-62980ae) is below.
 
 | Test | What changed, and why |
 |---|---|
@@ -218,7 +218,7 @@ Seeds, loads and deadlines are unchanged unless the row says otherwise. **Nobody
 ## The liars' and the simulator's tests under lanes
 
 Seeds, loads and deadlines are unchanged. The storms now draw two more lies, lying members, and a variant and a percentage
-for each lie, so every seed tells another story than before. **Nobody else has checked these yet.**
+for each lie, so every seed tells another story than before. [A second reading](#a-second-reading-of-the-changes-since-62980ae) is below.
 
 | Test | What changed, and why |
 |---|---|
@@ -237,7 +237,7 @@ for each lie, so every seed tells another story than before. **Nobody else has c
 
 The ordering scenarios now offer a batch as a quorum's acknowledgements, in four members' lanes. The rate is still forty batches a
 second, each of the weight of half a megabyte. Seeds are unchanged. Puppet executors now report after every block with batches, as
-real ones do at that load. A test that is not listed here changed only in how it builds its blocks. **Nobody else has checked these yet.**
+real ones do at that load. A test that is not listed here changed only in how it builds its blocks. [A second reading](#a-second-reading-of-the-changes-since-62980ae) is below.
 
 **These limits are looser, because the design no longer keeps an opinion of a leader.** Each bad leader costs one deadline, every
 time. With *k* of them in a row the limit is 150 + 160*k* ms, and it now holds from the first moment, where most of the old tests
@@ -246,7 +246,7 @@ first gave the voters 3 or 10 s to learn.
 | Was | Its limit | Is | Its limit |
 |---|---:|---|---:|
 | `leadersThatVoteButNeverProposeSoonCostLittle` | 350 | `twoLeadersThatStallCostOneDeadlineEachFromTheFirstMoment`, with five more ways to stall | 470 |
-| `tenLeadersInARowThatVoteButNeverProposeCostLittleEvenTheFirstTime` | 1,500 | `tenLeadersInARowThatNeverProposeKeepThePeakLoadWaitingThreeTicksMore`, since the backlog fills four blocks | 2,050 |
+| `tenLeadersInARowThatVoteButNeverProposeCostLittleEvenTheFirstTime` | 1,500 | `tenLeadersInARowThatNeverProposeCostNoMoreAtThePeakLoad`, whose limit was at first 2,050 | 1,750 |
 | | | `tenLeadersInARowThatStallCostOneDeadlineEachAndCannotStretchIt`, at a quarter of that load | 1,750 |
 | `leadersThatAreSlowButJustInTimeDoNotKeepTheWaitHigh`, 50, 100 and 350 ms late | 350 | `slowLeadersCostNoMoreThanTheirDelayOrTheDeadline` | 350, 350, 470 |
 | `leadersThatDawdleEveryOtherTurnAreNotForgivenEachTime` | 250 at p95 | `leadersThatDawdleEveryOtherTurnGainNothingByIt` | 470 at most |
@@ -278,12 +278,12 @@ first gave the voters 3 or 10 s to learn.
 demanded that a new connection from the flooder's own address be served while 100 others were still being accepted. No gateway can tell that one from the
 flood before it has read its request. The test now sends it once the flood has been accepted. It also demands, as it did not before, that a silent connection from another
 address outlives the flood, and that exactly six of the flooder's remain. A newcomer during a live flood is checked at the real limit of 4,096, by `scripts/gateway-crowd`.
-**Nobody else has checked this yet.**
+[A second reading](#a-second-reading-of-the-changes-since-62980ae) is below.
 
 
 ## Storage's and the client's tests, after the change to lanes
 
-These were ported by somebody who did not write the new protocol. **Nobody else has checked them yet.** A test that is not listed
+These were ported by somebody who did not write the new protocol. [A second reading](#a-second-reading-of-the-changes-since-62980ae) is below. A test that is not listed
 kept its faults, load, seed and limits. Times are simulated milliseconds.
 
 | Was | Is | Strictness |
@@ -319,3 +319,57 @@ kept its faults, load, seed and limits. Times are simulated milliseconds.
 |---|---|---|
 | `UnreadableDataIT`, which wrote 2 as an unknown format | The same, with the number after the release's own format | As strict. Format 2 is now the release's own |
 | `CostlyRequestsTest`: under 12 items of evidence of 2 MiB; a block of 6,000 results in one batch | Under 24 MiB in items of 512 KiB; the same block in six batches | The same bytes and limits. A batch is now at most 512 KiB |
+
+## A second reading of the changes since 62980ae
+
+The reader wrote none of the changes, and judged each from its diff. Times are simulated milliseconds.
+
+### Strictness that was restored
+
+| Change | Verdict | What was done |
+|---|---|---|
+| Ten silent leaders at the peak load, 1,500 to 2,050 | **Too loose.** The 300 for the backlog had no ground, since the oldest batches go into the first block. The wait is 1,595 | The limit is 1,750, as at a quarter of the load |
+| `WindowTest`, served in turn | **It lost two things.** Its model now does the sharing, so its check of fairness says little about the system. And its ledger is always as fast as genesis says, where the old one's rate was unknown to the client | `OverloadTest` asks the old 1.25 of real clients on the real layers: the greedy member gets 1.05 times the least share. A new case of `WindowTest` has the slower ledger; see below |
+| `CatchUpTest`, an answer in several parts | **Coverage was lost,** while the code that splits and joins answers remains | One new test asks a teacher for 20,000 results, and one gives a learner every answer in two parts, the last first. Each has a planted bug |
+
+### Where the new design really is worse
+
+- **A ledger that is slower than its genesis says keeps a long queue.** A window never shrinks below its member's reservation. With the
+  standard 70,000 a second in genesis and a ledger that does 20,000, the longest wait inside the ledger is **7,200**. The old window kept it
+  under 3,500 at any rate. At 50,000 it is 3,240. These are the model's figures, without the second copies that clients send after 700.
+  The new case only pins that the queue stops growing. The old limit holds only if genesis states a capacity that the machines have.
+- **Bad leaders cost a deadline every time,** where the old orderers learned to skip them. Two in a row keep a batch waiting 391 to 433, against
+  an old limit of 350 once they were known. Ten keep it 1,465 to 1,641, against an old limit of 1,500 for silent ones. Slow restarted leaders
+  (200 to 470) and dawdlers (250 at p95, to 470) are the same cost. In return the limits hold from the first moment, for six ways to stall.
+  Ten in a row leave only about 350 of a two-second wait for storage, execution and the client.
+- **The tick costs a quiet ledger time.** That is the 30 to 160 for a lone transfer's dispersal, the 40 to 60 on an idle chain, and 1,600 to 1,625 for a postdated batch.
+- **An orderer's pool is larger:** 64 places for each holder and lane, not one share for each disperser. 214 is that rule for three holders,
+  with 22 for the honest load. The honest wait's limit is unchanged.
+- **A small ledger's id window is larger.** `GreedyMemberTest`'s 28,000 for 10,500 is mostly the spare's fixed depth of 16,384. It is now the
+  bound that voters enforce, with no margin added, and `flood-never-paced` still fails it.
+- **A client that was paused, or whose ledger stalls, sends one needless copy** of what it had out.
+
+### Sound as they are
+
+| Change | Why |
+|---|---|
+| `halfThatMissedTheNotarization…`, 150 | The old test had no limit here, and counted failed collectors. An uncommitted draft is said to have had 50, which is below the 75 after which a vote is repeated. 150 is one deadline |
+| The bridge test's light load | Back-pressure now stops the old load before a bridge is needed. It still demands a bridge, its size, and the whole chain |
+| `keepersWithDifferentHolesFillEachOthers` | The old test destroyed the only copy of entries that can be recomputed. All three keepers must still have holes, and end whole |
+| `Siege.everyMemberPays` | A refusal for want of funds was the right answer. Every member must still settle, and read the exact balance |
+| `everyKindOfBadBatchIsCertifiedAndVoid` | It waits for more batches and demands one more kind, within the same deadline |
+| `HoardTest`'s forger | The change makes the attack reach the budget. `voter-trusts-the-leaders-budget` fails it |
+| `EveryLieTest` | Nothing is left to catch a censor or a slow leader. `LawfulLiesTest` shows that the lies take effect, and `BadLeaderTest` limits their cost |
+| `LawfulLiesTest`'s count of recipients, **changed in 41e0391 without a record** | It counted the first sending of a block only, and now counts all who were ever sent it. The number demanded is the same, so a later sending to others now fails it |
+| The four tests of records that change behind the checksums | A node that wipes itself on such a record could destroy every copy after a bad release. Each now also demands that the disk is kept |
+| The console's silent gateway | It only adds a condition. The race was not reproduced by this reader either |
+| The gateway's flood of connections | The first version was never committed, so only its account could be read. The present one is strict, but sends no newcomer during the flood |
+| `UnreadableDataIT` | The format must be one that the release does not know. The assertions are the same |
+| The victims of `disperser:0-18` | They are now all nine dispersers and ten other holders, so no member is spared |
+| `FailOverTest`, `WaitUnderFaultsTest`, `WholeLedgerTest`, `ShortLifetimeTest`, `HoldingTest`, `ExpiryTest`, `RecoveryTest`, `VoteExchangeTest`, `SimplexPitfallsTest`, `ThreeDangersTest`, and the simulator's changed checkers | As strict or stricter, apart from the needless copy above |
+| `DispersalTest`, `IntakeTest`, `FloodingTest` | The looser waits (30 and 100 to 160, 130 to 170) are the tick. Flooders get 256 batches signed, not 180, and the other lanes' limits are the same |
+| `BatchChecksTest`, `BadProposalTest`, `WrongClocksTest`, `CostlyRequestsTest`, `OwnVoteTest`, `OrderingTakenOverTest`, `StorageTakenOverTest` | As strict or stricter |
+
+`throttled-dispersers.csv` and `delay-ramp.csv` strike four and two of the nine dispersers. When there were four, throttling four struck every member.
+
+**Not read a second time:** TypeScript's tests of verdicts, and tests that are new since 62980ae and replace none.
