@@ -63,7 +63,7 @@ public final class CertificateBuilder {
     private final List<Listing> groups = new ArrayList<>();
 
     // A leader offers the same parts for batch after batch, within its deadline, so each is looked into only once.
-    private final Map<Part, Listing> listingOfPart = new IdentityHashMap<>();
+    private final IdentityHashMap<Part, Listing> listingOfPart = new IdentityHashMap<>();
     private final Map<List<Hash>, Listing> listings = new HashMap<>();
     private final Map<Hash, Name> names = new HashMap<>();
     private int pricings;
