@@ -2,6 +2,7 @@ package granary.ordering;
 
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OrderingMessage;
+import granary.protocol.message.OrderingMessage.BlockRequest;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
@@ -21,6 +22,9 @@ import java.util.Optional;
  */
 final class Backfill {
     private static final int MAX_ASKED_AT_ONCE = 8;
+
+    /** Nearly half of those who notarized a block may be liars who hide it, and the next view cannot do without it. */
+    private static final int FIRST_ASKED_FOR_BLOCK = 4;
 
     /** History comes a megabyte at a time, so few are asked and they get longer. */
     private static final int MAX_ASKED_FOR_HISTORY = 2;
@@ -97,7 +101,8 @@ final class Backfill {
         // The likely holders may be the liars, so every other attempt goes to anybody, and to twice as many.
         boolean history = request instanceof HistoryRequest;
         boolean toAnybody = likelyHolders.isEmpty() || attempts.made % 2 == 1;
-        int count = Math.min(1 << Math.min(attempts.made, 8), history ? MAX_ASKED_FOR_HISTORY : MAX_ASKED_AT_ONCE);
+        int first = request instanceof BlockRequest ? FIRST_ASKED_FOR_BLOCK : 1;
+        int count = Math.min(first << Math.min(attempts.made, 8), history ? MAX_ASKED_FOR_HISTORY : MAX_ASKED_AT_ONCE);
         List<NodeId> asked = draw(toAnybody ? peers : likelyHolders, count);
         if (history) {
             asked.forEach(peer -> owesHistory.set(peer.index()));

@@ -1,6 +1,5 @@
 package granary.ordering;
 
-import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertificateBuilder;
 import granary.protocol.chain.BlockBudget;
@@ -48,6 +47,7 @@ final class BatchSelection {
      */
     BatchSelection(
             Committee storage,
+            int maxBytes,
             BlockBudget budget,
             List<AcknowledgementPool.Entry> certified,
             Map<Principal, Long> usage,
@@ -57,7 +57,7 @@ final class BatchSelection {
         this.spareRoom = spareRoom;
         this.budget = budget;
         certificate = new CertificateBuilder(storage);
-        maxBytes = AvailabilityCertificate.maxBytes(storage);
+        this.maxBytes = maxBytes;
         var byLane = new LinkedHashMap<Principal, Waiting>();
         certified.forEach(entry -> byLane.computeIfAbsent(entry.header().disperser(), _ -> new Waiting())
                 .batches
@@ -70,7 +70,9 @@ final class BatchSelection {
 
     /** Charges the budget for what it takes. */
     CertificateBuilder select() {
-        for (int shareBytes = certificate.shareOf(lanes.size()); shareBytes < 2 * maxBytes; shareBytes *= 2) {
+        for (int shareBytes = Math.min(maxBytes, certificate.shareOf(lanes.size()));
+                shareBytes < 2 * maxBytes;
+                shareBytes *= 2) {
             pass(shareBytes, this::fitsReservation);
             pass(shareBytes, this::fitsSpare);
         }
@@ -118,7 +120,7 @@ final class BatchSelection {
 
     private boolean take(Waiting lane, AcknowledgementPool.Entry entry, int allowedBytes) {
         int bytesBefore = certificate.bytes();
-        boolean added = certificate.add(entry.signed, entry.parts, allowedBytes);
+        boolean added = certificate.add(entry.signed, entry.parts, Math.min(allowedBytes, maxBytes - bytesBefore));
         if (added) {
             budget.charge(entry.header());
             lane.certificateBytes += certificate.bytes() - bytesBefore;

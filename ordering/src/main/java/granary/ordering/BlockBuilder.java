@@ -1,6 +1,7 @@
 package granary.ordering;
 
 import granary.protocol.certificate.Acknowledgement;
+import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.CertificateBuilder;
 import granary.protocol.certificate.CertificateBuilder.Part;
 import granary.protocol.chain.Block;
@@ -55,8 +56,13 @@ final class BlockBuilder {
         return "batches_ordered.shared";
     }
 
-    /** Each try that fails is rid of a forger, so there are at most f + 1. */
-    Block next(Ancestry.Known tip, long view) {
+    /**
+     * Each try that fails is rid of a forger, so there are at most f + 1.
+     *
+     * @param small whether the block is to take a third of the room at most, so as to be sure of its deadline
+     */
+    Block next(Ancestry.Known tip, long view, boolean small) {
+        int maxBytes = AvailabilityCertificate.maxBytes(verifier.genesis().storage()) / (small ? 3 : 1);
         long timeMillis = Math.max(host.clock().wallMillis(), tip.parent().timeMillis() + 1);
         while (true) {
             var budget = tip.budgetAt(timeMillis, verifier.genesis().capacity());
@@ -65,6 +71,7 @@ final class BlockBuilder {
                     .toList();
             CertificateBuilder certificate = new BatchSelection(
                             verifier.genesis().storage(),
+                            maxBytes,
                             budget,
                             certified,
                             usage,

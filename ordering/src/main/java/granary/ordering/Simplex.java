@@ -307,7 +307,7 @@ final class Simplex {
             if (round.leader.equals(identity.self())) {
                 backfill.wantFromAll(request, likelyHoldersOfTheTip());
             } else {
-                backfill.want(request, List.of());
+                backfill.want(request, likelyHoldersOfTheTip());
             }
         }
         refill.askForWhatIsMissing();

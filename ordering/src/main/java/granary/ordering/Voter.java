@@ -85,13 +85,13 @@ final class Voter {
                 && tree.chain().knowsLiveBatches()
                 && tip instanceof Ancestry.Known known
                 && (needsDescendant(known) || alarm.hasCome(pace.dueFromUs(known)))) {
-            Block block = builder.next(known, round.view);
+            Block block = builder.next(known, round.view, needsDescendant(known));
             tree.pending().hold(block);
             castIn(round, Vote.toNotarize(round.view, block.digest()));
         }
     }
 
-    /** A block whose view was also nullified can become final only through a later one. */
+    /** A block whose view was also nullified can become final only through a later one, which is due at once. */
     private boolean needsDescendant(Ancestry.Known tip) {
         return !tip.batches().isEmpty()
                 && tree.certificates().isNullified(tip.parent().view());

@@ -16,13 +16,16 @@ import java.util.List;
  * this order. The headers travel with it because orderers have no other source for them.
  */
 public record Acknowledgement(List<SignedHeader> batches, int holder, Signature signature) implements Encodable {
-    /** This bounds what the other batches in an acknowledgement can add to the certificate of one. */
-    public static final int MAX_BATCHES = 32;
+    /**
+     * This bounds what the other batches in an acknowledgement can add to the certificate of one, and so the size of every
+     * block: under 40 kB with 60 holders, which an idle TCP connection delivers in two flights. Two serve 54 lanes.
+     */
+    public static final int MAX_BATCHES = 27;
 
     public Acknowledgement {
         batches = List.copyOf(batches);
         MalformedException.require(
-                !batches.isEmpty() && batches.size() <= MAX_BATCHES, "an acknowledgement names 1 to 32 batches");
+                !batches.isEmpty() && batches.size() <= MAX_BATCHES, "an acknowledgement names 1 to 27 batches");
     }
 
     /** What a holder signs. */

@@ -97,7 +97,7 @@ class CertificateBuilderTest {
         List<Part> parts = IntStream.range(0, 60)
                 .mapToObj(holder -> new Part(
                         holder < 20
-                                ? Stream.concat(tick.stream(), junk(10, random)).toList()
+                                ? Stream.concat(tick.stream(), junk(5, random)).toList()
                                 : tick,
                         holder,
                         HEADER.signature()))
