@@ -373,3 +373,9 @@ The reader wrote none of the changes, and judged each from its diff. Times are s
 `throttled-dispersers.csv` and `delay-ramp.csv` strike four and two of the nine dispersers. When there were four, throttling four struck every member.
 
 **Not read a second time:** TypeScript's tests of verdicts, and tests that are new since 62980ae and replace none.
+
+## Padding that follows the smaller acknowledgement
+
+An acknowledgement no longer holds 64 batches, so four tests of `AcknowledgementTest` could not build theirs. Their padding now follows
+`Acknowledgement.MAX_BATCHES`, and the endless junk comes every 40 ms, so that there is no less of it. The limits are unchanged, and
+each test still fails under its planted bug. **Nobody else has checked this yet.**

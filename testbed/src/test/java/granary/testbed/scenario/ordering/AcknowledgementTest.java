@@ -32,7 +32,10 @@ class AcknowledgementTest {
         List<Principal> lanes = new ArrayList<>(cluster.world.genesis().lanes());
         int places = 64 * lanes.size();
         lanes.add(NodeId.storage(59));
-        cluster.every(100, () -> lanes.forEach(lane -> tell(orderers, 59, cluster.batches.several(64, lane, 16))));
+        cluster.every(
+                40,
+                () -> lanes.forEach(
+                        lane -> tell(orderers, 59, cluster.batches.several(Acknowledgement.MAX_BATCHES, lane, 16))));
         cluster.startLoad();
 
         assertThat(cluster.waitsOver(3000).getLast()).isLessThan(125);
@@ -86,7 +89,7 @@ class AcknowledgementTest {
     void acknowledgementsPaddedWithJunkAreLeftOutWhenHonestOnesWillDo() {
         for (int round = 0; round < 8; round++) {
             SignedHeader batch = cluster.batches.next(0);
-            liars().forEach(liar -> tell(orderers, liar, padded(batch, 63)));
+            liars().forEach(liar -> tell(orderers, liar, padded(batch, Acknowledgement.MAX_BATCHES - 1)));
             cluster.world.runFor(5);
 
             assertThat(cluster.awaitOrdered(cluster.offer(batch))).isLessThan(125);
@@ -127,7 +130,7 @@ class AcknowledgementTest {
                 () -> IntStream.of(2, 3, 4).forEach(member -> {
                     SignedHeader costly = cluster.batches.next(new MemberId(member), 16);
                     IntStream.range(0, 20).forEach(holder -> tell(orderers, holder, List.of(costly)));
-                    liars().forEach(liar -> tell(orderers, liar, padded(costly, 60)));
+                    liars().forEach(liar -> tell(orderers, liar, padded(costly, Acknowledgement.MAX_BATCHES - 3)));
                 }));
         Principal lane = inASharedLane ? NodeId.storage(0) : new MemberId(0);
         cluster.every(100, () -> cluster.offer(cluster.batches.next(lane, 500)));
@@ -151,11 +154,11 @@ class AcknowledgementTest {
                 () -> lying.forEach(lane -> {
                     SignedHeader costly = cluster.batches.next(lane, 16);
                     IntStream.range(0, 20).forEach(holder -> tell(orderers, holder, List.of(costly)));
-                    liars().forEach(liar -> tell(orderers, liar, padded(costly, 60)));
+                    liars().forEach(liar -> tell(orderers, liar, padded(costly, Acknowledgement.MAX_BATCHES - 3)));
                 }));
         cluster.every(100, () -> {
             SignedHeader batch = cluster.offer(cluster.batches.next(honest, 500), List.of());
-            IntStream.range(0, FIRST_LIAR).forEach(holder -> tell(orderers, holder, padded(batch, 7)));
+            IntStream.range(0, FIRST_LIAR).forEach(holder -> tell(orderers, holder, padded(batch, 3)));
         });
 
         assertThat(cluster.waitsOver(1000).getLast()).isLessThan(125);
