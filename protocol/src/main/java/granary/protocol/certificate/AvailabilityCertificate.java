@@ -75,11 +75,14 @@ public record AvailabilityCertificate(List<SignedHeader> batches, List<Hash> oth
                 in.each(in.u16(), SignedHeader::read), in.each(in.u16(), Hash::read), in.each(in.u16(), Group::read));
     }
 
-    /** Room for any one batch, even if the acknowledgements of its quorum are all full and have nothing else in common. */
+    /**
+     * Room for any one batch, even if the acknowledgements of its quorum are all full and have nothing else in common. A
+     * small committee gets as much as the standard one, since it has as many batches to order.
+     */
     public static int maxBytes(Committee storage) {
         int names = Acknowledgement.MAX_BATCHES;
         int acknowledgement = Group.bytesBeforeSignatures(names) + SIGNATURE_BYTES + names * Hash.BYTES;
-        return EMPTY_BYTES + HEADER_BYTES + Math.max(storage.quorum(), 16) * acknowledgement;
+        return EMPTY_BYTES + HEADER_BYTES + Math.max(storage.quorum(), 40) * acknowledgement;
     }
 
     /** The length of the encoding. */

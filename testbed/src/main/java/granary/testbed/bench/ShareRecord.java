@@ -67,10 +67,15 @@ record ShareRecord(
                 measured.usage(),
                 measured.signatures(),
                 measured.meanSigningMillis(),
-                run.end(),
+                withoutFaults(run.end()),
                 witness.sealedRoots(),
                 offsets,
                 witness.violations());
+    }
+
+    /** A share knows only the faults that it applied itself, so the merge is told of them all. */
+    private static RunRecord.End withoutFaults(RunRecord.End end) {
+        return new RunRecord.End(List.of(), end.notReady(), end.balances(), end.roots(), end.usage(), end.sideLoad());
     }
 
     static Path transfersIn(Path folder) {
