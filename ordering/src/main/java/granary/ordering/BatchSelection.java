@@ -99,7 +99,7 @@ final class BatchSelection {
             } else {
                 lane.batches.remove();
                 if (certificate.bytes() - bytesBefore > ALL_BUT_CERTIFIED_BYTES) {
-                    takeWhatSharesTheSignatures();
+                    takeWhatSharesTheSignatures(shareBytes);
                 }
             }
         }
@@ -107,14 +107,15 @@ final class BatchSelection {
 
     /**
      * In a backlog the lanes' oldest batches are of different ticks. If each were taken alone, the same acknowledgements
-     * would have to go into block after block, and the backlog would never clear. Only reserved batches jump their
+     * would have to go into block after block, and the backlog would never clear. A batch that lacks
+     * a few of them is taken too, out of its lane's share, since it would later need a whole quorum for itself. Only reserved batches jump their
      * queues in this way, so that the spare is still shared in turns.
      */
-    private void takeWhatSharesTheSignatures() {
+    private void takeWhatSharesTheSignatures(int shareBytes) {
         for (Waiting lane : lanes) {
             lane.batches.removeIf(entry -> certificate.mentions(entry.id)
                     && fitsReservation(entry.header())
-                    && take(lane, entry, ALL_BUT_CERTIFIED_BYTES));
+                    && take(lane, entry, Math.max(ALL_BUT_CERTIFIED_BYTES, shareBytes / 2 - lane.certificateBytes)));
         }
     }
 
