@@ -12,6 +12,7 @@ import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.port.Identity;
 import granary.protocol.verify.Fault;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +31,12 @@ final class SharedDisperser implements Disperser.Owner {
         @Override
         public boolean isWanted() {
             return clock.steadyMillis() < untilMillis;
+        }
+
+        /** Its bytes no longer count against the member, so a valid transaction beside it must not keep them alive. */
+        @Override
+        public void refused(int index, Fault fault) {
+            transactions.set(index, Bytes.EMPTY);
         }
 
         /** Two submissions are never the same one, and comparing their transactions would be dear. */
@@ -72,7 +79,8 @@ final class SharedDisperser implements Disperser.Owner {
         } else {
             long untilMillis =
                     host.clock().steadyMillis() + identity.genesis().timing().receiptDeadlineMillis();
-            disperser.submit(new Handed(client.member(), submit.transactions(), untilMillis, host.clock()));
+            disperser.submit(
+                    new Handed(client.member(), new ArrayList<>(submit.transactions()), untilMillis, host.clock()));
         }
     }
 

@@ -18,6 +18,7 @@ import granary.testbed.sim.Links;
 import granary.testbed.sim.Puppet;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.TestGenesis;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -55,6 +56,24 @@ class DispersalTest {
         assertThat(layer.chain.certificates()).isEmpty();
         assertThat(layer.node(0).monitor().figure("blamed." + Fault.UNEXPECTED_MESSAGE))
                 .isEqualTo(1);
+    }
+
+    @Test
+    void aValidTransactionDoesNotKeepTheInvalidOnesBesideItInMemory() {
+        var layer = new StorageLayer(StorageLayer.SMALL);
+        WeakReference<Bytes> malformed = submitBesideATransfer(layer, 3 << 20);
+
+        layer.world.runFor(layer.world.genesis().timing().receiptDeadlineMillis() / 2);
+        System.gc();
+
+        assertThat(layer.certifiedTransactions()).hasSize(1);
+        assertThat(malformed.refersTo(null)).isTrue();
+    }
+
+    private static WeakReference<Bytes> submitBesideATransfer(StorageLayer layer, int malformedBytes) {
+        Bytes malformed = Bytes.wrap(new byte[malformedBytes]);
+        layer.submit(0, List.of(layer.transfer(), malformed));
+        return new WeakReference<>(malformed);
     }
 
     @Test
