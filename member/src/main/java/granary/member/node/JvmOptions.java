@@ -122,10 +122,11 @@ public final class JvmOptions {
                         "-Xms72m",
                         "-Xmn32m",
                         "-XX:SurvivorRatio=4",
-                        "-Xmx208m",
+                        // What liars can make the node hold at full size: see journal/all-bounds.md.
+                        layer == Layer.ORDERING ? "-Xmx512m" : "-Xmx384m",
                         // Gives back what the compilers used while the node warmed up.
                         "-XX:TrimNativeHeapInterval=15000",
-                        "-XX:MaxDirectMemorySize=64m");
+                        "-XX:MaxDirectMemorySize=256m");
             case EXECUTION ->
                 List.of(
                         "-XX:ParallelGCThreads="
