@@ -59,3 +59,10 @@ and the restart could undo an unsynced deletion. They now force a sync first.
 - **Cause:** a check that ended just before the tick's timer had the batch cut, and the timer then allowed another.
 - **Fix:** the timer brings the next cut forward only if it is less than half a period away.
 - **Found by:** `DispersalTest.underLoadItCutsTenBatchesASecondWhateverTheSizeOfTransactions`.
+
+## A disperser kept refused transactions in memory
+
+- **Symptom:** 167 MiB live in a heap of 208, after one second of submissions that each had one transfer and 4 MiB of junk.
+- **Cause:** checked bytes no longer count against a member, but the valid transaction kept its whole submission alive.
+- **Fix:** a refused transaction is let go at once.
+- **Found by:** reading, and then [the trial of all bounds](../all-bounds.md).

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 final class GreedyRequests implements Machine {
     /** Long, because a burst repeats transactions, and so takes capacity from the filling of the id window. */
     private static final long SUBMIT_PERIOD_MILLIS = 60_000;
+
     private static final long SUBMIT_BURST_MILLIS = 1000;
     private static final Bytes MALFORMED = Bytes.wrap(new byte[Network.MAX_MESSAGE_BYTES - 4096]);
 

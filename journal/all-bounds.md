@@ -1,0 +1,76 @@
+# All the bounds at once
+
+**Problem.** Each bound on a node's memory had been tested alone, mostly in the simulator. Nobody had filled them together against real
+heaps. The `flood` lie repeats its junk, and so does not even fill the id window.
+
+## The trial
+
+`scripts/fill-bounds` takes about seven minutes, and is not part of CI. It runs 4/4/4 real processes with the standard timing, 2 million
+accounts and the index. Each executor has exactly the heap that `HeapRequirement` gives. It fails if an honest node dies, or if one of the
+honest members' 50 payments and 50 reads a second has no answer in a minute.
+
+- **Fourteen members** keep their lanes full of new ids of the widest kind, and each opens 100,000 accounts with eight keys. Every 40 s they
+  release hoards of up to 44 full batches each. They ask without end for watches, old receipts, reads, lookups, feeds, roots, records, evidence,
+  blocks and pieces. Each has twelve more connections that never read, and they fill their dispersers' queues in bursts.
+- **One node of each layer lies.** The storage node floods, hoards and cuts void batches, the orderer is a slow leader, and the executor
+  does nothing but ask for snapshots and old results.
+
+At the standard capacity, on 20 busy cores, the executors ran only 35,000 a second while the register filled and 51,000 afterwards. Their main
+thread, which also proves the reads, was 88% busy. So the trial uses a capacity of 40,000, with the heap that follows from it. **The standard
+window of 21.5 million ids has not been filled on a running network.** `HeapCost` [measured it alone](id-window.md#the-heap-follows-from-genesis).
+
+In a run of 350 s no honest node died, and all 35,000 honest calls were answered. Payments waited 234 ms at the median, 983 at p99 and 1,741
+at most. Reads waited 5, 452 and 1,731.
+
+| | Most that a full collection left, MiB | Limit | What was reached |
+|---|---:|---:|---|
+| Execution | 2,036 | 6,488 | 10.85 million ids, of the 12.3 million that the chain allows; 1.4 million records; 95 MiB unsent, and links closed for it |
+| Storage | 107 | 384 | 54 MiB unsent |
+| Ordering | 42 | 512 | 3,955 batches in the pool; 16 MiB unsent |
+
+Executors and orderers had a full collection only at the end, while the attack went on, and orderers perhaps one more. No collection of any kind
+left more than 3,124 MiB in an executor. Bursts of repeated transactions and the honest members' thin batches take some of the capacity. An
+earlier run of 430 s, with three times as many bursts, reached 9.98 million ids and passed too; its longest waits were 2.2 s for a payment and 4.3 s for a read.
+
+The register cannot be fuller, since the heap allows for 45 hostile members and there are 14. Watches, reads and dispersers' queues were
+refused at their quotas, and holders deferred pieces. No gauge shows whether the queues for feeds, evidence and learners were full. The links of
+storage nodes and orderers did not reach their limit. A member that overfills its links to the holders can no longer fill its lane.
+
+## What was wrong
+
+**A disperser kept refused transactions.** A submission's bytes stop counting against its member once they are checked, but one valid
+transaction kept the whole submission alive for a receipt deadline. So 4 MiB of junk beside one transfer was limited only by the speed of the link.
+One burst of a second left 167 MiB live in a heap of 208. A refused transaction is now let go at once, which
+`DispersalTest.aValidTransactionDoesNotKeepTheInvalidOnesBesideItInMemory` guards.
+
+**Heaps of 208 MiB were too small at full size.** The small network cannot show this, since these bounds grow with the committees.
+
+An orderer keeps all the ids of an acknowledgement for as long as one of its batches has a place in the pool, because the signature covers
+them all. We had counted the places, and not the ids. We filled a real `AcknowledgementPool` for 60 holders and 54 lanes, with every place
+held by an acknowledgement of its own:
+
+| Batches in an acknowledgement | 20 lying holders: 69,120 places | And 23 lanes that send each honest holder other batches: 128,000 places |
+|---:|---:|---:|
+| 64 | 259 MiB | 451 MiB |
+| 32 | 149 MiB | 276 MiB |
+
+The last column is more than can happen, since it lets no two honest holders name the same batch. The links add up to 100 MiB. One pass over the
+fullest pool, which follows each final block, took 22 to 33 ms in code that was not yet warm.
+
+A storage node's worst case is arithmetic, and was not measured:
+
+| Part | MiB |
+|---|---:|
+| Links | 100 |
+| Pieces of 23 lying lanes that come in one tick, and their copies in the write | 76 |
+| The cache and healing | 24 |
+| A disperser's queues, with one more submission and one that is partly checked for each of five members | 88 |
+| A disperser's 32 batches under way, plain and coded | 64 |
+| **Together** | **352** |
+
+On a shared machine an orderer may now take 512 MiB and a storage node 384. Alone, each has always had 1 GB. Direct memory went from 64 MiB to the
+256 that a node has alone, since the links may hold 96 in writes that nobody reads.
+
+We did not tighten the pool. Any smaller budget for a holder's ids could be used up in an honest holder by lying lanes, and its acknowledgements
+of honest batches would then be lost. Nor did we give 1 GB on a shared machine too: the serial collector lets garbage fill the whole
+heap before it collects the old generation, so a node that is busy for long enough is resident at its limit.
