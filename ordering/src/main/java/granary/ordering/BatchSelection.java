@@ -1,5 +1,6 @@
 package granary.ordering;
 
+import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertificateBuilder;
 import granary.protocol.chain.BlockBudget;
@@ -12,8 +13,8 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * Chooses the batches of one block. Those within their members' reservations come first, and then those that draw on the
@@ -21,36 +22,44 @@ import java.util.function.Predicate;
  * wait for it.
  *
  * <p>Room in the certificate is scarce too, since liars can make a batch need acknowledgements that are full of junk. So
- * both passes are made in rounds. In the first each lane may take only its share of that room, and each round doubles that.
+ * the reserved pass counts the room that a lane has had as well as its weight. Both passes are made in rounds. In the first a
+ * lane may take only what an honest batch can need, and each round doubles that.
  */
 final class BatchSelection {
-    /** A batch that adds no more than this to the certificate is all but certified by the acknowledgements in it. */
-    private static final int ALL_BUT_CERTIFIED_BYTES = 400;
+    /** A batch that adds no more than this to the certificate has most of its acknowledgements in there already. */
+    private static final int MOSTLY_CERTIFIED_BYTES = 1500;
+
+    /** A quorum of acknowledgements that all differ, and name every lane's batch of a tick, takes about this part of the room. */
+    private static final int FIRST_SHARE_DIVISOR = 3;
 
     /** A lane's certified batches that are not in the block yet, oldest first. */
     private static final class Waiting {
         final Deque<AcknowledgementPool.Entry> batches = new ArrayDeque<>();
-        long usage;
+        long weight;
+        long earlierCertificateBytes;
         int certificateBytes;
+
+        /** A block holds about two bytes of certificate for each unit of weight. */
+        long weightAndRoom() {
+            return weight + (earlierCertificateBytes + certificateBytes) / 2;
+        }
     }
 
     private final BlockBudget budget;
     private final CertificateBuilder certificate;
     private final int maxBytes;
+    private final int firstShareBytes;
     private final List<Waiting> lanes;
     private final int reservedRoom;
     private final int spareRoom;
 
-    /**
-     * @param usage the weight that each lane has had ordered lately
-     * @param reservedRoom like {@code spareRoom}, what {@link BackPressure} leaves
-     */
+    /** The two rooms are the weights that {@link BackPressure} leaves. */
     BatchSelection(
             Committee storage,
             int maxBytes,
             BlockBudget budget,
             List<AcknowledgementPool.Entry> certified,
-            Map<Principal, Long> usage,
+            LaneUsage usage,
             int reservedRoom,
             int spareRoom) {
         this.reservedRoom = reservedRoom;
@@ -58,23 +67,25 @@ final class BatchSelection {
         this.budget = budget;
         certificate = new CertificateBuilder(storage);
         this.maxBytes = maxBytes;
+        firstShareBytes = AvailabilityCertificate.maxBytes(storage) / FIRST_SHARE_DIVISOR;
         var byLane = new LinkedHashMap<Principal, Waiting>();
         certified.forEach(entry -> byLane.computeIfAbsent(entry.header().disperser(), _ -> new Waiting())
                 .batches
                 .add(entry));
-        byLane.forEach((lane, waiting) -> waiting.usage = usage.getOrDefault(lane, 0L));
+        byLane.forEach((lane, waiting) -> {
+            waiting.weight = usage.weightOf(lane);
+            waiting.earlierCertificateBytes = usage.certificateBytesOf(lane);
+        });
         lanes = byLane.values().stream()
-                .sorted(Comparator.comparingLong(lane -> lane.usage))
+                .sorted(Comparator.comparingLong(Waiting::weightAndRoom))
                 .toList();
     }
 
     /** Charges the budget for what it takes. */
     CertificateBuilder select() {
-        for (int shareBytes = Math.min(maxBytes, certificate.shareOf(lanes.size()));
-                shareBytes < 2 * maxBytes;
-                shareBytes *= 2) {
-            pass(shareBytes, this::fitsReservation);
-            pass(shareBytes, this::fitsSpare);
+        for (int shareBytes = firstShareBytes; shareBytes < 2 * maxBytes; shareBytes *= 2) {
+            pass(shareBytes, this::fitsReservation, Waiting::weightAndRoom);
+            pass(shareBytes, this::fitsSpare, lane -> lane.weight);
         }
         return certificate;
     }
@@ -88,18 +99,18 @@ final class BatchSelection {
     }
 
     /** A lane's turns end with its first batch that does not fit. */
-    private void pass(int shareBytes, Predicate<BatchHeader> fits) {
+    private void pass(int shareBytes, Predicate<BatchHeader> fits, ToLongFunction<Waiting> usage) {
         var turns = new ArrayList<>(lanes);
         while (!turns.isEmpty()) {
-            Waiting lane = Collections.min(turns, Comparator.comparingLong(waiting -> waiting.usage));
+            Waiting lane = Collections.min(turns, Comparator.comparingLong(usage));
             AcknowledgementPool.Entry next = lane.batches.peek();
             int bytesBefore = certificate.bytes();
             if (next == null || !fits.test(next.header()) || !take(lane, next, shareBytes - lane.certificateBytes)) {
                 turns.remove(lane);
             } else {
                 lane.batches.remove();
-                if (certificate.bytes() - bytesBefore > ALL_BUT_CERTIFIED_BYTES) {
-                    takeWhatSharesTheSignatures(shareBytes);
+                if (certificate.bytes() - bytesBefore > MOSTLY_CERTIFIED_BYTES) {
+                    takeWhatSharesTheSignatures();
                 }
             }
         }
@@ -107,15 +118,14 @@ final class BatchSelection {
 
     /**
      * In a backlog the lanes' oldest batches are of different ticks. If each were taken alone, the same acknowledgements
-     * would have to go into block after block, and the backlog would never clear. A batch that lacks
-     * a few of them is taken too, out of its lane's share, since it would later need a whole quorum for itself. Only reserved batches jump their
-     * queues in this way, so that the spare is still shared in turns.
+     * would have to go into block after block, and the backlog would never clear. Only reserved batches
+     * jump their queues in this way, so that the spare is still shared in turns.
      */
-    private void takeWhatSharesTheSignatures(int shareBytes) {
+    private void takeWhatSharesTheSignatures() {
         for (Waiting lane : lanes) {
             lane.batches.removeIf(entry -> certificate.mentions(entry.id)
                     && fitsReservation(entry.header())
-                    && take(lane, entry, Math.max(ALL_BUT_CERTIFIED_BYTES, shareBytes / 2 - lane.certificateBytes)));
+                    && take(lane, entry, MOSTLY_CERTIFIED_BYTES));
         }
     }
 
@@ -125,7 +135,7 @@ final class BatchSelection {
         if (added) {
             budget.charge(entry.header());
             lane.certificateBytes += certificate.bytes() - bytesBefore;
-            lane.usage += entry.header().weight();
+            lane.weight += entry.header().weight();
         }
         return added;
     }

@@ -15,9 +15,7 @@ import granary.protocol.verify.Fault;
 import granary.protocol.verify.Forgers;
 import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verifier;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeSet;
 
 /** Makes the block that a leader proposes, from a {@link BatchSelection} whose signatures it has checked. */
@@ -27,9 +25,7 @@ final class BlockBuilder {
     private final AcknowledgementPool pool;
     private final BackPressure pressure;
     private final Forgers forgers = new Forgers();
-
-    /** The weight that each lane has had ordered, less an eighth for every block since. */
-    private final Map<Principal, Long> usage = new LinkedHashMap<>();
+    private final LaneUsage usage = new LaneUsage();
 
     BlockBuilder(Verifier verifier, Host host, AcknowledgementPool pool, BackPressure pressure) {
         this.verifier = verifier;
@@ -39,11 +35,8 @@ final class BlockBuilder {
     }
 
     void onFinal(Block block) {
-        if (!block.isEmpty()) {
-            usage.replaceAll((_, weight) -> weight * 7 / 8);
-            block.batches().forEach(batch -> usage.merge(batch.disperser(), (long) batch.weight(), Long::sum));
-            block.batches().forEach(batch -> host.monitor().count(figureOf(batch.disperser()), 1));
-        }
+        usage.onFinal(block);
+        block.batches().forEach(batch -> host.monitor().count(figureOf(batch.disperser()), 1));
     }
 
     /** A member that has a disperser uses its own lane only when it has left the shortcut. */

@@ -111,15 +111,6 @@ public final class CertificateBuilder {
         return bytes;
     }
 
-    /** An equal part of the room for each of so many lanes, and at least enough for a quorum that all signed the same. */
-    public int shareOf(int lanes) {
-        int names = Acknowledgement.MAX_BATCHES;
-        int oneGroup = Group.bytesBeforeSignatures(names)
-                + names * Hash.BYTES
-                + quorum * AvailabilityCertificate.SIGNATURE_BYTES;
-        return Math.max(maxBytes / Math.max(1, lanes), AvailabilityCertificate.HEADER_BYTES + oneGroup);
-    }
-
     /** The acknowledgements that are in the certificate so far. */
     public List<Part> parts() {
         return List.copyOf(parts);
