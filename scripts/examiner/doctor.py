@@ -104,6 +104,15 @@ def nothing_is_saved_until_the_end(record):
     record.transfers.saved_us[:] = record.run.end_us
 
 
+@caught_by("wait-is-bounded")
+def an_honest_member_waits_five_seconds(record):
+    rows, record.is_timely = record.transfers, True
+    at = next(at for at in lone(record) if rows.payer[at] % record.run.members == 5)
+    # Any other wait that is too long would hide a check that overlooked this one.
+    rows.saved_us[:] = rows.due_us
+    rows.due_us[at], rows.saved_us[at] = -5_000_000, 0
+
+
 @caught_by("trade-one-outcome")
 def a_watcher_is_told_another_outcome(record):
     seen = set()

@@ -46,7 +46,10 @@ def cell_value(name, cell):
 
 
 class Record:
-    def __init__(self, folder):
+    def __init__(self, folder, is_timely):
+        self.is_timely = is_timely
+        report = folder / "campaign.json"
+        self.scenarios = json.loads(report.read_text())["parts"][0]["scenarios"] if report.exists() else None
         self.run = Fields(**json.loads((folder / "run.json").read_text()))
         self.side = Fields(**json.loads((folder / "side-load.json").read_text()))
         self.transfers = columns(folder / "transfers.csv")

@@ -9,7 +9,8 @@ from .record import BAD_AMOUNT, CONFLICT, EXPIRED, NO_ACCOUNT, NO_FUNDS, NO_ORIG
 FRESH_MICROS = 30_000_000
 # A signal takes a moment to stop a process, and what it had sent still arrives.
 GRACE_MICROS = 2_000_000
-JUNK = ("lie:flood", "lie:bad-encoding", "lie:withhold")
+# The junk of `bad-encoding` is in void batches, which have no results.
+JUNK = ("lie:flood", "lie:hoard", "lie:withhold")
 
 
 def judge(record, findings):
@@ -65,7 +66,7 @@ def judge_places(record, ran, findings):
         place(rows.height[ran], rows.position[ran]), place(column(trades, "height"), column(trades, "position"))
     ])
     findings.demand_all("one-to-a-place", starts(places), "height", places >> 24)
-    # A result that no client holds leaves a gap among its block's positions. Only a lying disperser's junk may.
+    # A result that no client holds leaves a gap among its block's positions. Only a lying lane's junk may.
     follows = (places & 0xFFFFFF == 0) | (np.diff(places, prepend=-1) <= 1)
     heights, at = np.unique(rows.height[ran], return_index=True)
     saved = rows.saved_us[ran][at]
@@ -157,22 +158,26 @@ def judge_roots(record, findings):
     findings.figures["heights, and fewest honest signers of one"] = len(signers), min(signers.values())
 
 
-def judge_outages(record, ran, first_sent, findings):
-    rows, sizes = record.transfers, record.run.committees
+def has_quorums(record, faults):
+    sizes = record.run.committees
     needed = {
         "storage": sizes["storage"] - sizes["storage"] // 3,
         "ordering": sizes["ordering"] - (sizes["ordering"] - 1) // 3,
         "execution": sizes["execution"] // 3 + 1,
     }
+    away = {node for fault in faults if not fault["action"].startswith("lie:") for node in fault["nodes"]}
+    left = Counter(sizes) - Counter(node.split(":")[0] for node in away)
+    return all(left[layer] >= needed[layer] for layer in needed)
+
+
+def judge_outages(record, ran, first_sent, findings):
+    rows, faults = record.transfers, record.run.faults
     saved = rows.saved_us[ran]
-    faults = record.run.faults
     for fault in faults:
         since, until = fault["struck_us"], fault["released_us"]
         meanwhile = [other for other in faults if other["struck_us"] < until and since < other["released_us"]]
-        away = {node for other in meanwhile if not other["action"].startswith("lie:") for node in other["nodes"]}
-        left = Counter(sizes) - Counter(node.split(":")[0] for node in away)
         name = f"{fault['action']} {fault['target']} at {since}"
-        if any(left[layer] < needed[layer] for layer in needed) and until - since > GRACE_MICROS:
+        if not has_quorums(record, meanwhile) and until - since > GRACE_MICROS:
             since, until = max(other["struck_us"] for other in meanwhile), min(other["released_us"] for other in meanwhile)
             sent = (first_sent > since + GRACE_MICROS) & (first_sent < until)
             findings.demand_all("no-quorum-no-save", saved[sent] >= until, f"{name}: id", rows.id[ran][sent])
