@@ -379,3 +379,8 @@ The reader wrote none of the changes, and judged each from its diff. Times are s
 An acknowledgement no longer holds 64 batches, so four tests of `AcknowledgementTest` could not build theirs. Their padding now follows
 `Acknowledgement.MAX_BATCHES`, and the endless junk comes every 40 ms, so that there is no less of it. The limits are unchanged, and
 each test still fails under its planted bug. **Nobody else has checked this yet.**
+
+## The examination's excuses for junk, with lanes
+
+*nothing-unasked* excuses results that no client sent while a lane cuts junk. It now excuses `hoard`, which is new and whose junk runs. It no
+longer excuses `bad-encoding`, whose junk is in void batches. *wait-is-bounded* is new, and fails on its own forgery. **Nobody else has checked this yet.**
