@@ -137,10 +137,13 @@ final class AcknowledgementPool {
         return oldest(vouched, inTip).mapToLong(entry -> entry.vouchedMillis).findFirst();
     }
 
-    /** The batches that a quorum has named and that are not in the tip, oldest first. */
+    /**
+     * The batches that a quorum has named and that are not in the tip, oldest first. The chain is asked again, since a gap
+     * in it may have been filled since the last {@link #prune}.
+     */
     List<Entry> certified(Set<Hash> inTip) {
         return oldest(vouched, inTip)
-                .filter(entry -> entry.parts.size() >= genesis.storage().quorum())
+                .filter(entry -> entry.parts.size() >= genesis.storage().quorum() && !chain.hasOrdered(entry.id))
                 .toList();
     }
 

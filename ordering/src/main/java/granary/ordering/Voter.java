@@ -24,6 +24,9 @@ final class Voter {
     private final Outbox outbox;
     private final BlockBuilder builder;
 
+    /** The view that the disk was in when this life began. */
+    private final long startView;
+
     Voter(
             NodeId self,
             Alarm alarm,
@@ -45,6 +48,7 @@ final class Voter {
         this.backfill = backfill;
         this.outbox = outbox;
         this.builder = builder;
+        startView = tree.certificates().currentView();
     }
 
     /** @param justNullified the rounds since the highest notarized block, which have ended */
@@ -117,9 +121,12 @@ final class Voter {
     /**
      * A block may miss its deadline only because it holds a long backlog. The next leader's would hold the same and more,
      * so it is notarized all the same. A later leader then builds on it with a small block, which makes both final.
+     *
+     * <p>Peers show a starting node only its highest vote of each kind, so the loss of a late vote can go unnoticed. Such a
+     * vote was in a view that the disk had already left, and so this life casts none there.
      */
     private void notarizeLate(Round round) {
-        if (guard.maySignIn(round.view) && !guard.hasCast(Choice.NOTARIZE, round.view)) {
+        if (round.view >= startView && guard.maySignIn(round.view) && !guard.hasCast(Choice.NOTARIZE, round.view)) {
             notarizeIfValid(round);
         }
     }

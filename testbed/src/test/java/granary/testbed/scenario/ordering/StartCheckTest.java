@@ -139,6 +139,28 @@ class StartCheckTest {
         assertThat(stage.votesIn(1)).containsExactly(notarize(one));
     }
 
+    /** Peers keep only a node's highest vote of each kind, so they cannot show a late one in an earlier view. */
+    @Test
+    void rollbackPastALateVoteDoesNotLetASecondBlockOfThatViewBeNotarized() {
+        Block two = stage.block(stage.first, 2);
+        stage.show(Vote.toNullify(1));
+        stage.propose(two);
+        SimDisk.Copy backup = stage.node.disk().copy();
+        stage.propose(one);
+        stage.leaveStartChecksToTheTest();
+        stage.node.rollBack(backup);
+        stage.settle();
+        for (int peer = 1; peer <= 3; peer++) {
+            stage.answerStartCheck(
+                    peer, true, List.of(), List.of(stage.node.identity().signed(notarize(two))));
+        }
+
+        stage.propose(stage.block(stage.first, 1));
+
+        assertThat(stage.node.isReady()).isTrue();
+        assertThat(stage.votesIn(1)).containsExactlyInAnyOrder(Vote.toNullify(1), notarize(one));
+    }
+
     @Test
     void catchingUpDuringTheCheckDoesNotHideARollback() {
         SimDisk.Copy backup = stage.node.disk().copy();
