@@ -378,7 +378,18 @@ The reader wrote none of the changes, and judged each from its diff. Times are s
 
 An acknowledgement no longer holds 64 batches, so four tests of `AcknowledgementTest` could not build theirs. Their padding now follows
 `Acknowledgement.MAX_BATCHES`, and the endless junk comes every 40 ms, so that there is no less of it. The limits are unchanged, and
-each test still fails under its planted bug. **Nobody else has checked this yet.**
+each test still fails under its planted bug.
+
+Somebody who wrote neither change has read both, and planted the bugs again.
+
+| Change | Verdict |
+|---|---|
+| `AcknowledgementTest`'s padding (f0498a1) | As strict. The junk is 675 names a second for each lane, and was 640. Two costly batches still leave no room for a third. No limit or seed changed, and all four tests failed under their plants |
+| `CertificateBuilderTest`: 22 headers and 5 junk ids, in place of 45 and 19 (19e8e86, 7231d2a) | As strict. The liars' acknowledgements are still exactly full, and 22 batches still overflow a certificate. It fails if junk is preferred, and if the size is not capped |
+
+A later change (caa2c76) raised a lane's first share to a third of the room. The honest batch of `honestBatchThatNeedsMoreThanItsShare…` now fits
+in that, so the test passed under `share-never-doubled`. It stays as it is. The plant now names a new test,
+`honestBatchThatMissesTheFirstRound…`, which fails under it.
 
 ## The examination's excuses for junk, with lanes
 

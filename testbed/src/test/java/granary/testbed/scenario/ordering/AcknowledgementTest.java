@@ -164,6 +164,24 @@ class AcknowledgementTest {
         assertThat(cluster.waitsOver(1000).getLast()).isLessThan(125);
     }
 
+    /** The honest batch needs two fifths of the room, which is over the first share, and each lying lane's needs all of it. */
+    @Test
+    void honestBatchThatMissesTheFirstRoundComesBeforeThoseThatNeedAllTheRoom() {
+        Principal honest = new MemberId(0);
+        cluster.every(100, () -> {
+            for (Principal lane : cluster.world.genesis().lanes()) {
+                boolean isHonest = lane.equals(honest);
+                SignedHeader batch = isHonest
+                        ? cluster.offer(cluster.batches.next(lane, 100), List.of())
+                        : cluster.batches.next(lane, 16);
+                int junk = isHonest ? 10 : Acknowledgement.MAX_BATCHES - 1;
+                IntStream.range(0, FIRST_LIAR).forEach(holder -> tell(orderers, holder, padded(batch, junk)));
+            }
+        });
+
+        assertThat(cluster.waitsOver(1000).getLast()).isLessThan(125);
+    }
+
     private List<SignedHeader> padded(SignedHeader batch, int junk) {
         return Stream.concat(Stream.of(batch), cluster.batches.several(junk, NodeId.storage(59), 16).stream())
                 .toList();
