@@ -49,3 +49,5 @@ These come from reading, and were not reproduced. None gives a wrong answer.
   gains a millisecond a block. A running client's estimate goes on with its steady clock, so after some seconds holders defer its batches as
   too far ahead, until the chain's time has caught up with them. A storage node's disperser clamps its estimate to the chain, and a client does not.
 - **A liar can cost one batch its head start each lifetime,** by forwarding the twentieth piece under a false signature. The batch is then fetched after its block.
+- **A lying leader can charge an honest lane for room that it did not need.** `LaneUsage` bills a batch for every group that names it, and a
+  certificate may hold needless groups. Lying holders can sign as many as fill a block. That lane then goes last for some blocks, which delays it only while room is scarce.
