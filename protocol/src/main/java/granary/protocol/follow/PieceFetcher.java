@@ -17,6 +17,7 @@ import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Deque;
@@ -34,10 +35,12 @@ import java.util.function.Consumer;
  * <p>It asks as many signers as it needs pieces, and each refusal or bad piece brings one more request at once. A node that
  * has let it down is not counted on again until it has served. When some stay silent it asks more than it lacks, and in the
  * end it asks everybody.
+ *
+ * <p>Silence is measured against the median storage node, which faulty nodes cannot make slow. When all of them answer late,
+ * it is the reader's own link that is full, and asking more of them would only fill it further.
  */
 public final class PieceFetcher {
     private static final long MIN_PATIENCE_MILLIS = 60;
-    private static final long MAX_FIRST_PATIENCE_MILLIS = 400;
     private static final long MAX_PATIENCE_MILLIS = 2000;
 
     /** About how often a node that let us down is asked as well as the others, to see whether it serves again. */
@@ -51,8 +54,8 @@ public final class PieceFetcher {
     private final BitSet doubted = new BitSet();
     private final long[] retryMillis;
 
-    /** A moving average of the time that a first answer takes, in sixteenths of a millisecond. */
-    private long answerSixteenths;
+    /** How long each node's latest answer took. */
+    private final long[] answerMillis;
 
     public PieceFetcher(Verifier verifier, Host host) {
         this.verifier = verifier;
@@ -60,6 +63,7 @@ public final class PieceFetcher {
         code = verifier.batches().code();
         storage = verifier.genesis().storage();
         retryMillis = new long[storage.size()];
+        answerMillis = new long[storage.size()];
     }
 
     /** The caller has checked the certificate, and bounds how many fetches it has open. A second fetch replaces the first. */
@@ -80,7 +84,7 @@ public final class PieceFetcher {
         fetch.lineUp();
         fetch.askMore(fetch.lacking());
         fetch.retryOneInDoubt();
-        fetch.waitFor(Math.clamp(3 * answerSixteenths / 16, MIN_PATIENCE_MILLIS, MAX_FIRST_PATIENCE_MILLIS));
+        fetch.awaitAnswers(host.clock().steadyMillis(), MIN_PATIENCE_MILLIS);
     }
 
     public void cancel(Hash batch) {
@@ -102,6 +106,12 @@ public final class PieceFetcher {
         }
     }
 
+    private long patienceMillis(long atLeastMillis) {
+        long[] sorted = answerMillis.clone();
+        Arrays.sort(sorted);
+        return Math.clamp(3 * sorted[sorted.length / 2], atLeastMillis, MAX_PATIENCE_MILLIS);
+    }
+
     private void doubt(int node) {
         doubted.set(node);
         retryMillis[node] = host.clock().steadyMillis() + RETRY_MILLIS;
@@ -111,7 +121,7 @@ public final class PieceFetcher {
         private final CertifiedBatch certified;
         private final Hash batch;
         private final Consumer<List<Verified<Piece>>> done;
-        private final long startedMillis = host.clock().steadyMillis();
+        private final long[] askedMillis = new long[storage.size()];
         private final SortedMap<Integer, Verified<Piece>> pieces = new TreeMap<>();
         private final BitSet signers = new BitSet();
         private final BitSet awaited = new BitSet();
@@ -172,29 +182,38 @@ public final class PieceFetcher {
         }
 
         private void ask(List<NodeId> nodes) {
-            nodes.forEach(node -> awaited.set(node.index()));
+            for (NodeId node : nodes) {
+                if (!awaited.get(node.index())) {
+                    awaited.set(node.index());
+                    askedMillis[node.index()] = host.clock().steadyMillis();
+                }
+            }
             host.network()
                     .sendToAll(nodes, new PieceRequest(batch, certified.header().expiryMillis()));
         }
 
-        void waitFor(long patienceMillis) {
-            patience = host.clock().after(patienceMillis, () -> {
-                overdue.or(awaited);
-                if (unasked.isEmpty()) {
-                    lineUp();
-                }
-                askMore(firstRound ? 2 * lacking() + 2 : storage.size());
-                firstRound = false;
-                waitFor(Math.min(2 * patienceMillis, MAX_PATIENCE_MILLIS));
-            });
+        /** Answers to other fetches may show meanwhile that more patience is due. */
+        void awaitAnswers(long sinceMillis, long atLeastMillis) {
+            long nowMillis = host.clock().steadyMillis();
+            long patienceMillis = patienceMillis(atLeastMillis);
+            long leftMillis = sinceMillis + patienceMillis - nowMillis;
+            if (leftMillis > 0) {
+                patience = host.clock().after(leftMillis, () -> awaitAnswers(sinceMillis, atLeastMillis));
+                return;
+            }
+            overdue.or(awaited);
+            if (unasked.isEmpty()) {
+                lineUp();
+            }
+            askMore(firstRound ? 2 * lacking() + 2 : storage.size());
+            firstRound = false;
+            awaitAnswers(nowMillis, Math.min(2 * patienceMillis, MAX_PATIENCE_MILLIS));
         }
 
         void onAnswer(NodeId sender, List<Piece> offered) {
             awaited.clear(sender.index());
             boolean countedOn = !doubted.get(sender.index());
-            if (firstRound && countedOn) {
-                answerSixteenths += (16 * (host.clock().steadyMillis() - startedMillis) - answerSixteenths) / 64;
-            }
+            answerMillis[sender.index()] = host.clock().steadyMillis() - askedMillis[sender.index()];
             int before = pieces.size();
             weigh(sender, offered);
             if (served.get(sender.index())) {
