@@ -134,6 +134,8 @@ public final class JvmOptions {
                         "-XX:ConcGCThreads=1",
                         // Left to adapt, the collector lets garbage fill the whole heap before it looks at old regions.
                         "-XX:-G1UseAdaptiveIHOP",
+                        // Nor may it grow the heap because its pauses are long, as they are on a busy machine.
+                        "-XX:GCTimeRatio=1",
                         "-Xmn" + (32 + genesis.accounts().count() / 10_000) + "m",
                         // Only what is used is resident. A heap that grows moves its young regions to fresh pages
                         // each time, so it starts at what an honest peak fills.
