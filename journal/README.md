@@ -4,7 +4,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 
 | | |
 |---|---|
-| The whole | [three layers](three-layers.md), [machines and ports](ports.md), [the runtime](runtime.md), [receipts](receipts.md), [metering](metering.md) |
+| The whole | [three layers](three-layers.md), [lanes and the bound](lanes.md), [machines and ports](ports.md), [the runtime](runtime.md), [receipts](receipts.md), [metering](metering.md) |
 | Arithmetic | [the signature rule](signature-rule.md), [batch verification](batch-verification.md), [lists or BLS](certificate-signatures.md), [the erasure code](erasure-code.md) |
 | Storage | [the batch budget](batch-budget.md), [batch size](batch-size.md), [healing](healing.md) |
 | Ordering | [Simplex](simplex.md), [collecting votes](vote-collection.md), [leader timers](leader-timers.md), [the fence](fence.md) |
@@ -12,7 +12,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 | Clients | [fail-over](client-failover.md), [the wait while machines fail](failover.md), [overload](overload.md), [drafts](drafts.md), [paying a file](paying-a-file.md), [the gateway](gateway.md), [access to it](gateway-access.md), [TypeScript](typescript-client.md) |
 | Operating | [the console](console.md), [deployment](deployment.md), [metrics, alerts and logs](metrics.md), [separate machines](separate-machines.md), [a day of history](day-of-history.md), [unreadable data](unreadable-data.md) |
 | Testing | [the simulator](simulator.md), [simulated links and work](simulated-costs.md), [liars](liars.md), [the search for attacks](attack-search.md), [all the bounds at once](all-bounds.md), [the history checker](history-checker.md), [planted bugs](planted-bugs.md), [replaced tests](replaced-tests.md) |
-| Speed | [the benchmark](bench.md), [the baseline](baseline.md), [104 nodes on one machine](one-machine.md), [the cost of a message](link-cost.md), [emulated links](emulated-links.md) |
+| Speed | [the benchmark](bench.md), [the baseline](baseline.md), [104 nodes on one machine](one-machine.md), [the cost of a message](link-cost.md), [emulated links](emulated-links.md), [figures from before the lanes](before-the-lanes.md) |
 
 ## Bugs
 

@@ -65,3 +65,29 @@ sent members into their own lanes, where twenty silent ones gave 0.5 s. Patience
 - A smaller certificate looked like the whole cure in runs of 5 s. Over 15 s of `stretched-deadline.csv`, 43 KB gave 7.4 s, and 8.2 s with
   a deadline of 200 ms. With 14 KB, `flood-and-stall.csv` left transfers unsaved. Change C without a smaller certificate gave 5.0 s.
 - Taking the median turn for the deadline made no difference while the backlog lasted: 7.4 s with 43 KB.
+
+## The second search
+
+Changes A to C went into [the protocol](lanes.md#what-went-wrong-on-the-way), with a block of about 40 kB and a deadline of 150 ms. F was cured later, by measuring
+patience against the median holder. The attacks above then gave, at caa2c76 and on three sites:
+
+| Attack | Worst p99, s |
+|---|---:|
+| `member-flood.csv`, `padded-acknowledgements.csv`, `thin-hoard.csv` | 1.1 to 1.3 |
+| `forged-void-and-stall.csv` | 1.7 |
+| `hidden-blocks.csv`, `stretched-deadline.csv`, `ten-leaders-in-a-row.csv`, `bare-quorum-and-burst.csv` | 2.0 to 2.7 |
+| `flood-and-stall.csv` | 3.5 to 3.9 |
+
+A second search ran about 650 attacks of 6 s, in ten minutes on 48 cores. These are its worst, as found and as run again after the fetcher's patience was changed.
+**The search was not repeated after that change, so worse attacks may well exist.**
+
+| In [`scripts/faults`](../scripts/faults) | Network | As found, s | Again, s |
+|---|---|---:|---:|
+| `searched-void-and-hoard.csv` | `--links 40:500 --sites 3 --loss 0.1` | 6.3 | 2.7 |
+| `searched-hoard-and-stall.csv` | the same | 5.3 | 4.0 |
+| `searched-bare-quorum-and-flood.csv` | the same | 4.5 | 3.5 |
+| `searched-narrow-links.csv` | `--links 40:200` | half unsaved at the end | 9.9 |
+| `searched-one-machine.csv` | `--cores 32 --signing shared` | 14.1 | 10.3 |
+
+We have not taken the last two apart. Both have flooding or hoarding in lanes that pay for nothing until they are ordered, so they probably use up the
+links and the shared processors, which breaks the bound's assumption on δ.

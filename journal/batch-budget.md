@@ -1,5 +1,7 @@
 # The batch budget
 
+This budget has since been replaced by quotas for each lane and reservations in the chain: see [lanes](lanes.md).
+
 ## The problem
 
 A batch costs the ledger about 110 ms of CPU whatever is in it: 4.4 cores at 40 a second, and 130 if all 60 nodes cut

@@ -1,5 +1,7 @@
 # The wait while machines fail
 
+This design has since been replaced: see [lanes](lanes.md).
+
 The target: at 15,000 a second, 10 orderers, 19 storage nodes and 4 executors fail at once, the leader and the preferred
 dispersers among them, and the worst p99 stays within 2 s. **Crashes and pauses meet it. Two mixes of lies do not.**
 

@@ -1,5 +1,7 @@
 # When to give up on a leader
 
+These timers have since been replaced by one deadline a view: see [lanes](lanes.md).
+
 ## The problem
 
 Ten of 31 orderers may be faulty, so a third of all views can have a bad leader, and they can come in

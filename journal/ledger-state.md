@@ -92,4 +92,4 @@ machine. [The third review](bugs/third-review.md) has the options, and what is l
 ## The whole network, before and after
 
 At 40,000 plain transfers a second, timed alternately, a million cost 460 CPU-seconds before and 470 after (medians of three), and the
-median wait was 164 and 162 ms. The executors' share rose by 5%. [Performance](../docs/performance.md#timed-alternately) has each run.
+median wait was 164 and 162 ms. The executors' share rose by 5%. [The figures from before the lanes](before-the-lanes.md#timed-alternately) have each run.

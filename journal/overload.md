@@ -1,5 +1,7 @@
 # Overload, dumps and backlogs
 
+The windows and timers here have since been replaced: see [lanes](lanes.md).
+
 Figures are ours, from single runs of 104 processes on one machine that other work was using too, unless they say otherwise.
 
 ## The problem

@@ -1,7 +1,7 @@
 # Separate machines
 
 On one machine there is no network, one clock, and no real power cut. This is how we got a checked history from 34 machines, and what
-it showed. [Performance](../docs/performance.md#on-separate-machines) has the machines and the results. All figures here were measured.
+it showed. [The figures from before the lanes](before-the-lanes.md#on-separate-machines) have the machines and the results. All figures here were measured.
 
 ## Choices
 

@@ -1,5 +1,7 @@
 # Votes to all, or votes to a collector
 
+The collector has since been removed, and votes go to all: see [lanes](lanes.md).
+
 ## The problem
 
 On one machine the 31 orderers took 4.3 to 4.5 cores at 7 views a second, whatever the load: about 20 ms for each node
