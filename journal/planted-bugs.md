@@ -218,3 +218,8 @@ stale and now look for the new lines: `holder-counted-twice`, `junk-acknowledgem
   named tests are the guard, and a clean sweep says little.
 - The three `quorum-short` bugs change the thresholds that the checkers read too. `GenesisTest` pins them as plain numbers.
 - With no bug planted, the named tests of every table pass.
+
+## A plant that stopped being a bug
+
+`spare-shared-by-batches` counted batches in place of weight within a block. Once leaders also remembered each lane's weight from block to block, that
+memory made up for it, the spare was still shared equally, and the plant survived. It now takes the memory away too. Its test did not change, and catches it.
