@@ -203,7 +203,9 @@ def judge_expiries(record, holds, findings):
         if hold.remaining and hold.expiry and first_past < len(times):
             due = [(heights[first_past], hold.payer, hold.remaining, -hold.remaining)]
             findings.demand("hold-expires-on-time", expiries.pop(name, []) == due, name)
-            hold.remaining = 0
+            # The feeds are followed a little further than the register was read, and there a later expiry is still to come.
+            if heights[first_past] <= record.run.balances_height:
+                hold.remaining = 0
     findings.demand("hold-expires-on-time", not expiries, "an expiry that was not due")
 
 
