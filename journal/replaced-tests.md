@@ -395,3 +395,8 @@ in that, so the test passed under `share-never-doubled`. It stays as it is. The 
 
 *nothing-unasked* excuses results that no client sent while a lane cuts junk. It now excuses `hoard`, which is new and whose junk runs. It no
 longer excuses `bad-encoding`, whose junk is in void batches. *wait-is-bounded* is new, and fails on its own forgery. **Nobody else has checked this yet.**
+
+## The examination's holds that expire after the final register
+
+*hold-on-file* demanded that a hold had ended in the final register even if it expired in a later block. It now demands that such a hold is open
+there, with exactly what remained. [The examination](../docs/examination.md#what-failed) has the case. **Nobody else has checked this yet.**
