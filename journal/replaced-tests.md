@@ -394,9 +394,19 @@ in that, so the test passed under `share-never-doubled`. It stays as it is. The 
 ## The examination's excuses for junk, with lanes
 
 *nothing-unasked* excuses results that no client sent while a lane cuts junk. It now excuses `hoard`, which is new and whose junk runs. It no
-longer excuses `bad-encoding`, whose junk is in void batches. *wait-is-bounded* is new, and fails on its own forgery. **Nobody else has checked this yet.**
+longer excuses `bad-encoding`, whose junk is in void batches. *wait-is-bounded* is new, and fails on its own forgery.
+
+A second reader found that **the old check was wrong**: a hoard's junk is truly signed and is refused at a place of its own, so correct runs leave gaps.
+Dropping `bad-encoding` makes the check stricter. The price is that it sees no gap at all during a hoard or for 35 s after, as with a flood, since the
+record cannot tell junk from another unasked result; balances, verdicts and feeds are still judged there. *wait-is-bounded* uses the documented
+formula and loosens nothing, but it is demanded only of a campaign's record and only with `--timely`, so a pass without that says nothing of waits.
 
 ## The examination's holds that expire after the final register
 
 *hold-on-file* demanded that a hold had ended in the final register even if it expired in a later block. It now demands that such a hold is open
-there, with exactly what remained. [The examination](../docs/examination.md#what-failed) has the case. **Nobody else has checked this yet.**
+there, with exactly what remained. [The examination](../docs/examination.md#what-failed) has the case.
+
+A second reader found that **the old check was wrong, and that its correction had one gap, which is now closed.** A hold that was overdue in the
+register and expired later passed, if no other answer gave the time of a block between its expiry and the register. The check now also demands
+that a hold has ended if the register's own time is past its expiry. Of eight small made-up records, it passes the four right ones and fails
+the four wrong ones, including a hold that ended early, which the old check let through. This last form has not been run on a campaign's record.

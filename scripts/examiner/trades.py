@@ -204,7 +204,8 @@ def judge_expiries(record, holds, findings):
             due = [(heights[first_past], hold.payer, hold.remaining, -hold.remaining)]
             findings.demand("hold-expires-on-time", expiries.pop(name, []) == due, name)
             # The feeds are followed a little further than the register was read, and there a later expiry is still to come.
-            if heights[first_past] <= record.run.balances_height:
+            # No other answer need give the time of the register's block, so its own seal is asked too.
+            if heights[first_past] <= record.run.balances_height or hold.expiry < record.run.balances_time_ms:
                 hold.remaining = 0
     findings.demand("hold-expires-on-time", not expiries, "an expiry that was not due")
 
