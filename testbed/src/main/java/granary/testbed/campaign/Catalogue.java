@@ -66,10 +66,6 @@ final class Catalogue {
         return Arrays.stream(Lie.values()).map(this::alone).toList();
     }
 
-    /**
-     * No member cuts void batches here. The holders would refuse its lane for longer than an id's window, so its own share of
-     * the load could go unanswered, and a part passes only if every transfer is answered.
-     */
     private static List<Scenario> liesOfMembers() {
         var liars = new Target.MemberRange(NetworkPlan.MEMBERS - LYING_MEMBERS, NetworkPlan.MEMBERS - 1);
         return Lie.OF_MEMBERS.stream()
