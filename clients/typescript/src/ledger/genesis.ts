@@ -28,7 +28,7 @@ import { verifySignature } from '../crypto/ed25519.ts';
 import { hashOf } from '../crypto/hash.ts';
 import { wellFormed } from '../errors.ts';
 
-const VERSION = 1;
+const VERSION = 2;
 const EPOCH = 0;
 const OWN_LANE = -1;
 const MAX_RECORDS = 1_000_000_000;

@@ -4481,7 +4481,7 @@ async function within(options, run) {
 }
 
 // src/ledger/genesis.ts
-var VERSION = 1;
+var VERSION = 2;
 var EPOCH = 0;
 var OWN_LANE = -1;
 var MAX_RECORDS = 1e9;

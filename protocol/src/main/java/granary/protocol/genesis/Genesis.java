@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * names the network.
  */
 public final class Genesis implements Encodable {
-    public static final int PROTOCOL_VERSION = 1;
+    public static final int PROTOCOL_VERSION = 2;
 
     /** Membership is fixed for now. The epoch is signed all the same, so that a change needs no new formats. */
     public static final long FIRST_EPOCH = 0;

@@ -2,6 +2,7 @@ package granary.runtime.link;
 
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.runtime.Loopback;
@@ -54,7 +55,8 @@ abstract class LinksFixture {
         SSLContext context = ((JdkSslContext) built).context();
         var socket = (SSLSocket) context.getSocketFactory().createSocket(net.socketTo(STORE), null, 0, true);
         SSLParameters parameters = socket.getSSLParameters();
-        parameters.setApplicationProtocols(new String[] {"granary/1/" + net.genesis.network()});
+        parameters.setApplicationProtocols(
+                new String[] {"granary/" + Genesis.PROTOCOL_VERSION + "/" + net.genesis.network()});
         socket.setSSLParameters(parameters);
         socket.startHandshake();
         return socket;
