@@ -2,9 +2,11 @@ package granary.ordering.sync;
 
 import granary.ordering.view.DeadlineTimer;
 import granary.ordering.view.ViewDeadline;
+import granary.protocol.chain.VoteCertificate;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.OrderingMessage.BlockRequest;
+import granary.protocol.message.OrderingMessage.Certified;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
@@ -15,6 +17,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Requests missing certificates and blocks from other orderers, with retries. Certificates are not relayed to all, so a
@@ -46,6 +49,7 @@ public final class BackfillClient {
 
     private static final class Attempts {
         int made;
+        int explained;
         boolean askedOfAll;
         long nextMillis;
 
@@ -84,6 +88,15 @@ public final class BackfillClient {
             host.monitor().count("backfill.requests", holders.size());
         }
         want(request, holders);
+    }
+
+    /** Sends every peer the certificates on which a wanted request rests, each time that it had to be repeated. */
+    void showIfUnanswered(HistoryRequest request, Supplier<List<VoteCertificate>> grounds) {
+        Attempts attempts = attemptsAt(request, 0);
+        if (attempts.made > attempts.explained + 1) {
+            attempts.explained = attempts.made - 1;
+            grounds.get().forEach(certificate -> host.network().sendToAll(peers, new Certified(certificate)));
+        }
     }
 
     /** Drops every request that was not wanted since the last call. */

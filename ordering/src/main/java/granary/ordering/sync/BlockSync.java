@@ -8,6 +8,7 @@ import granary.protocol.chain.Block;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.message.OrderingMessage.BlockRequest;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
@@ -57,13 +58,29 @@ public final class BlockSync {
         this.changed = changed;
     }
 
+    /**
+     * Byzantine peers may have shown a finalization to this node alone. Its honest peers then hold the blocks without
+     * knowing them to be final, and may be unable to finalize another until this node votes again. So it shows them the
+     * finalization when they serve no history, and also asks by hash for the blocks that it needs in order to vote.
+     */
     public void askForWhatIsMissing() {
         if (certificates.finalizedView() > chain.head().view()) {
-            backfill.want(new HistoryRequest(chain.head().height() + 1, Long.MAX_VALUE), List.of());
-        } else if (unwrittenSegments < MAX_UNWRITTEN_SEGMENTS) {
-            chain.highestGap()
-                    .ifPresent(gap -> backfill.wantNow(
-                            new HistoryRequest(gap.fromHeight(), gap.throughHeight()), preferredPeers));
+            var request = new HistoryRequest(chain.head().height() + 1, Long.MAX_VALUE);
+            backfill.want(request, List.of());
+            backfill.showIfUnanswered(request, certificates::highest);
+        } else {
+            chain.highestGap().ifPresent(this::askFor);
+        }
+    }
+
+    private void askFor(FinalizedChain.Gap gap) {
+        if (unwrittenSegments < MAX_UNWRITTEN_SEGMENTS) {
+            var request = new HistoryRequest(gap.fromHeight(), gap.throughHeight());
+            backfill.wantNow(request, preferredPeers);
+            backfill.showIfUnanswered(request, certificates::highest);
+        }
+        if (!chain.knowsLiveBatches()) {
+            backfill.want(new BlockRequest(gap.above().parent()), List.of());
         }
     }
 
