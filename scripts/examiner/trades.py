@@ -95,6 +95,7 @@ class Replay:
         self.member_keys = [bytes.fromhex(key) for key in record.side.member_keys]
         self.keyrings, self.statuses, self.assets, self.issuers, self.holds = {}, {}, {}, {}, {}
         self.issued, self.balances = Counter(), Counter()
+        self.hold_limits, self.holds_by_member = [limit["holds"] for limit in record.side.limits], defaultdict(list)
         for found in record.start_register:
             self.start_from(found)
 
@@ -107,6 +108,7 @@ class Replay:
             self.issuers[name], self.issued[name] = found.issuer, found.issued
         else:
             self.holds[name] = Fields(**vars(found.terms), remaining=found.remaining, ended_ms=found.ended_ms)
+            self.holds_by_member[found.terms.payer % self.members].append(self.holds[name])
 
     def run(self, trade):
         self.trade, self.new_keyrings = trade, {}
@@ -123,13 +125,19 @@ class Replay:
     def demand(self, check, holds):
         self.findings.demand(check, holds, self.trade.body.hash.hex())
 
+    def has_signed(self, account):
+        threshold, keys = self.keyrings.get(account, (1, frozenset()))
+        return len(keys & self.trade.body.signers) >= threshold
+
+    def member_has_signed(self, member):
+        return self.member_keys[member % self.members] in self.trade.body.signers
+
     def signed_by(self, *accounts):
         for account in accounts:
-            threshold, keys = self.keyrings.get(account, (1, frozenset()))
-            self.demand("owner-signed", len(keys & self.trade.body.signers) >= threshold)
+            self.demand("owner-signed", self.has_signed(account))
 
     def signed_by_member(self, member):
-        self.demand("owner-signed", self.member_keys[member % self.members] in self.trade.body.signers)
+        self.demand("owner-signed", self.member_has_signed(member))
 
     def usable(self, *accounts):
         self.demand("frozen-stays-still", all(self.statuses.get(account) == 0 for account in accounts))
@@ -183,7 +191,12 @@ class Replay:
 
     def place(self, terms, step):
         self.payable(terms)
+        member = terms.payer % self.members
+        own = (hold for hold in self.holds_by_member[member] if not 0 < hold.expiry < self.trade.time_ms)
+        if len(self.holds_by_member[member]) >= self.hold_limits[member] // 2 and not self.member_has_signed(member):
+            self.demand("owner-signed", sum(hold.remaining > 0 for hold in own) < self.hold_limits[member] // 2)
         self.holds[self.trade.body.origin, self.trade.body.id, step] = Fields(**vars(terms), remaining=terms.amount, ended_ms=0)
+        self.holds_by_member[member].append(self.holds[self.trade.body.origin, self.trade.body.id, step])
         return [(HOLD, terms.payer, -terms.amount, terms.amount)]
 
     def take(self, name, amount=None):
@@ -203,8 +216,11 @@ class Replay:
 
     def release(self, terms, _):
         hold, amount = self.take(terms.hold)
-        self.signed_by(hold.releaser)
-        self.usable(hold.releaser)
+        if self.member_has_signed(hold.payer):
+            self.demand("owner-signed", self.has_signed(hold.releaser) or self.has_signed(hold.payee))
+        else:
+            self.signed_by(hold.releaser)
+            self.usable(hold.releaser)
         return [(RELEASE, hold.payer, amount, -amount)]
 
 

@@ -1,7 +1,9 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { encode } from '../src/codec/layout.ts';
+import { partiesOf } from '../src/draft/parties.ts';
 import { type Asset, Draft, newBody, newTransactionId, type Operation, plainWords, toBase64 } from '../src/index.ts';
+import { holdId } from '../src/ledger/operation.ts';
 import { Body } from '../src/ledger/transaction.ts';
 import { accountReply, NOW_MILLIS, registerOf } from './sample-ledger.ts';
 import { GENESIS, sampleKey } from './vectors.ts';
@@ -32,6 +34,28 @@ function fileOf(operations: Operation[], changes: object = {}): string {
     ...changes,
   });
 }
+
+test("the payer's member is a party to a hold whose body names its key", () => {
+  const place: Operation = {
+    type: 'place-hold',
+    from: 2n,
+    to: 9n,
+    amount: 1n,
+    poster: 2n,
+    releaser: 2n,
+    expiresMillis: 0n,
+  };
+  const { body, referenced } = Draft.parse(GENESIS, fileOf([OPEN_AND_PAY[0] as Operation, place]));
+  const names = (operation: Operation, signers: string[]) =>
+    partiesOf({ ...body, operations: [operation], signers }, referenced).map(({ name }) => name);
+  const release: Operation = { type: 'release-hold', hold: holdId(body, 1) };
+  const member = 'Prairie Cooperative (member 0)';
+
+  assert.deepEqual(names(place, []), ['account 2']);
+  assert.deepEqual(names(place, [MEMBER.publicKey]), ['account 2', member]);
+  assert.deepEqual(names(release, [STRANGER.publicKey]), ['account 2']);
+  assert.deepEqual(names(release, [STRANGER.publicKey, MEMBER.publicKey]), ['account 9', member]);
+});
 
 test('a draft is told from its body and its proofs, with the memo fenced in', async () => {
   const draft = await Draft.parse(GENESIS, fileOf(OPEN_AND_PAY)).signedBy(MEMBER);

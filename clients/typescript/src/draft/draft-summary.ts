@@ -26,7 +26,7 @@ export interface DraftSummary {
 /** @param yours the reader's public keys, if it has any */
 export function plainWords(draft: Draft, yours: readonly Hex[] = []): DraftSummary {
   const { body, referenced } = draft;
-  const parties = partiesOf(body.operations, referenced);
+  const parties = partiesOf(body, referenced);
   const { opensMillis, closesMillis } = windowOf(body.id, referenced.genesis.timing);
   const words = {
     reference: safeText(body.reference),

@@ -36,7 +36,7 @@ export function sentenceOf(operation: Operation, referenced: ReferencedRecords):
       const { from, to, poster, releaser, expiresMillis } = operation;
       const expiry = expiresMillis === 0n ? 'never expires' : `expires after ${instant(expiresMillis)}`;
       const held = `Hold ${amount(operation.amount, from)} in ${account(from)} for ${account(to)}.`;
-      return `${held} It can be paid out by ${account(poster)} and released by ${account(releaser)}, and ${expiry}.`;
+      return `${held} It can be paid out by ${account(poster)} and released by ${account(releaser)}, and ${expiry}. The payee and the payer's member together can release it too.`;
     }
     case 'post-hold': {
       const { from, to } = referenced.terms(operation.hold);

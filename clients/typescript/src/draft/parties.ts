@@ -1,5 +1,6 @@
 import { memberOfAsset } from '../ledger/asset.ts';
 import type { AccountStatus, Keyring, Operation } from '../ledger/operation.ts';
+import type { Body } from '../ledger/transaction.ts';
 import type { ReferencedRecords } from './referenced-records.ts';
 import { safeText } from './safe-text.ts';
 
@@ -9,8 +10,8 @@ export interface Party {
   readonly keys: Keyring;
 }
 
-/** Who must sign some operations, in the order in which they come up. */
-export function partiesOf(operations: readonly Operation[], referenced: ReferencedRecords): Party[] {
+/** Who must sign a body, in the order in which they come up. Where the rules leave a choice, the keys that it names decide. */
+export function partiesOf({ operations, signers }: Body, referenced: ReferencedRecords): Party[] {
   const statusSet = new Map<bigint, AccountStatus>();
   const account = (number: bigint) => ({ name: `account ${number}`, keys: referenced.account(number).keys });
   const member = (number: number) => {
@@ -18,11 +19,14 @@ export function partiesOf(operations: readonly Operation[], referenced: Referenc
     return { name: `${safeText(name)} (member ${number})`, keys: { threshold: 1, keys: [clientKey] } };
   };
   const memberOf = (number: bigint) => member(referenced.account(number).member);
+  const statusOf = (number: bigint) => statusSet.get(number) ?? referenced.account(number).status;
+  const named = ({ keys }: Party) => keys.keys.filter((key) => signers.includes(key)).length;
   const signing = (operation: Operation): Party[] => {
     switch (operation.type) {
       case 'transfer':
-      case 'place-hold':
         return [account(operation.from)];
+      case 'place-hold':
+        return [account(operation.from), ...[memberOf(operation.from)].filter(named)];
       case 'define-asset':
         return [account(operation.issuer), member(memberOfAsset(operation.asset))];
       case 'issue':
@@ -34,14 +38,21 @@ export function partiesOf(operations: readonly Operation[], referenced: Referenc
       case 'set-status':
         statusSet.set(operation.account, operation.status);
         return [memberOf(operation.account)];
-      case 'rekey': {
-        const status = statusSet.get(operation.account) ?? referenced.account(operation.account).status;
-        return [account(operation.account), ...(status === 'frozen' ? [memberOf(operation.account)] : [])];
-      }
+      case 'rekey':
+        return [
+          account(operation.account),
+          ...(statusOf(operation.account) === 'frozen' ? [memberOf(operation.account)] : []),
+        ];
       case 'post-hold':
         return [account(referenced.terms(operation.hold).poster)];
-      case 'release-hold':
-        return [account(referenced.terms(operation.hold).releaser)];
+      case 'release-hold': {
+        // The payer's member must join a releaser that is not open, and with it the payee can stand in for the releaser.
+        const terms = referenced.terms(operation.hold);
+        const [releaser, payee, manager] = [account(terms.releaser), account(terms.to), memberOf(terms.from)];
+        if (named(manager) > 0)
+          return [named(payee) > 0 && named(releaser) < releaser.keys.threshold ? payee : releaser, manager];
+        return statusOf(terms.releaser) === 'open' ? [releaser] : [releaser, manager];
+      }
     }
   };
   return [...new Map(operations.flatMap(signing).map((party) => [party.name, party])).values()];

@@ -46,7 +46,7 @@ final class DraftOptions {
     @Option(
             names = "--signer",
             paramLabel = "KEY",
-            description = "Of an account with several keys, one that is to sign: a name, or a public key. Repeatable.")
+            description = "Where there is a choice of keys, one that is to sign: a name, or a public key. Repeatable.")
     private List<String> signers = new ArrayList<>();
 
     boolean liesAhead() {

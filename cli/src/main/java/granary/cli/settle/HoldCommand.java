@@ -33,7 +33,8 @@ import tools.jackson.databind.node.ObjectNode;
             "  granary hold place --from 10030 --to 10035 --amount 900.00 --asset USD@40 \\",
             "      --poster 10035 --releaser 10035 --expires +30d",
             "  granary hold post HOLD --amount 250.00",
-            "  granary hold release HOLD"
+            "  granary hold release HOLD",
+            "  granary hold release HOLD --signer PAYEES_KEY --signer KEY_OF_PAYERS_MEMBER"
         },
         subcommands = {
             HoldCommand.Place.class,

@@ -15,10 +15,8 @@ import granary.client.trade.DraftSummary;
 import granary.client.trade.OperationJson;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
-import granary.protocol.crypto.PublicKey;
 import granary.protocol.state.Outcome;
 import granary.protocol.transaction.Operation;
-import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.SetupException;
 import java.io.Console;
@@ -266,23 +264,9 @@ public final class TradeCommand extends BaseCommand {
                         throw new TradeException(
                                 TradeException.Reason.UNANSWERED, "the ledger did not say in time whether it ran");
                 }
-                return DraftFiles.replace(common, renewed(old.body(), id, session.proofBundle(deadline), ledger), file);
+                return DraftFiles.replace(
+                        common, Draft.renewing(old.body(), id, session.proofBundle(deadline), ledger.wallet()), file);
             }
-        }
-
-        /** The renewed draft names the same keys, as far as the accounts still have them. */
-        private static Draft renewed(
-                TransactionBody old, TransactionId id, ProofBundle proofBundle, LedgerAccess ledger) {
-            Draft plain = Draft.of(
-                    id, old.operations(), old.reference(), old.memo(), proofBundle, ledger.wallet(), List.of());
-            boolean sameKeys =
-                    plain.parties().stream().allMatch(party -> party.keys().isSatisfiedBy(old.signers()));
-            List<PublicKey> kept = old.signers().stream()
-                    .filter(key -> !plain.signedForBy(key).isEmpty())
-                    .toList();
-            return sameKeys
-                    ? Draft.of(id, old.operations(), old.reference(), old.memo(), proofBundle, ledger.wallet(), kept)
-                    : plain;
         }
     }
 }

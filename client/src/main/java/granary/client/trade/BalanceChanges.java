@@ -75,7 +75,7 @@ final class BalanceChanges {
             case Operation.ReleaseHold(HoldId id) -> {
                 Operation.PlaceHold terms = referenced.terms(id);
                 move(terms.from(), Flow.GETS_BACK, terms.to(), Flow.IS_NO_LONGER_PROMISED, terms.amount());
-                note(terms.releaser(), "releases a hold");
+                note(terms.releaser(), "is the releaser of a hold that ends");
             }
         }
     }

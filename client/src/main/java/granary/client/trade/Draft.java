@@ -47,13 +47,14 @@ public final class Draft {
         this.signatures = Map.copyOf(signatures);
         proofBundle = known.extract();
         referenced = ReferencedRecords.of(body, proofBundle);
-        parties = new RequiredSigners(body.operations(), referenced).all();
+        parties = new RequiredSigners(body.operations(), referenced, body.signers()).all();
     }
 
     /**
      * Chooses the origin and the signers, and signs nothing.
      *
-     * @param preferred where an account has more keys than it needs, these are named first, and then the wallet's
+     * @param preferred where an account has more keys than it needs, these are named first, and then the wallet's.
+     *     The key of a hold's payer's member makes that member sign its placing or release too
      */
     public static Draft of(
             TransactionId id,
@@ -71,8 +72,8 @@ public final class Draft {
         } catch (MalformedException e) {
             throw Reason.MALFORMED.because(String.valueOf(e.getMessage()));
         }
-        var parties = new RequiredSigners(operations, ReferencedRecords.of(operations, proofBundle));
-        List<PublicKey> signers = parties.chooseKeys(wallet, preferred);
+        var parties = new RequiredSigners(operations, ReferencedRecords.of(operations, proofBundle), preferred);
+        List<PublicKey> signers = parties.chooseKeys(wallet);
         var body = new TransactionBody(
                 TransactionBody.networkTag(proofBundle.genesis()),
                 id,
@@ -82,6 +83,19 @@ public final class Draft {
                 reference,
                 memo);
         return new Draft(body, proofBundle, Map.of());
+    }
+
+    /** Drafts a body again under another id. It names the same keys, as far as the accounts still have them. */
+    public static Draft renewing(TransactionBody old, TransactionId id, ProofBundle proofBundle, Wallet wallet) {
+        List<Party> parties = new RequiredSigners(
+                        old.operations(), ReferencedRecords.of(old.operations(), proofBundle), old.signers())
+                .all();
+        List<PublicKey> kept = old.signers().stream()
+                .filter(key ->
+                        parties.stream().anyMatch(party -> party.keys().keys().contains(key)))
+                .toList();
+        boolean sameKeys = parties.stream().allMatch(party -> party.keys().isSatisfiedBy(old.signers()));
+        return of(id, old.operations(), old.reference(), old.memo(), proofBundle, wallet, sameKeys ? kept : List.of());
     }
 
     /** Makes a new id, under which a transaction can run from that time on and for as long as genesis allows. */

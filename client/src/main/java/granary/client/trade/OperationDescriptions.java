@@ -64,7 +64,7 @@ public final class OperationDescriptions {
     }
 
     private String hold(Operation.PlaceHold terms) {
-        return "Hold %s in %s for %s. It can be paid out by %s and released by %s, and %s."
+        return "Hold %s in %s for %s. It can be paid out by %s and released by %s, and %s. The payee and the payer's member together can release it too."
                 .formatted(
                         amount(terms.amount(), terms.from()),
                         account(terms.from()),

@@ -21,11 +21,14 @@ import java.util.SequencedSet;
 /** Works out which parties must sign some operations, and which of their keys a body should name. */
 final class RequiredSigners {
     private final ReferencedRecords referenced;
+    private final Collection<PublicKey> named;
     private final SequencedSet<Party> parties = new LinkedHashSet<>();
     private final Map<Long, AccountStatus> statusSet = new HashMap<>();
 
-    RequiredSigners(List<Operation> operations, ReferencedRecords referenced) {
+    /** @param named keys that are to sign, which decide wherever the rules allow more than one set of parties */
+    RequiredSigners(List<Operation> operations, ReferencedRecords referenced, Collection<PublicKey> named) {
         this.referenced = referenced;
+        this.named = named;
         operations.forEach(operation -> parties.addAll(signing(operation)));
     }
 
@@ -33,7 +36,10 @@ final class RequiredSigners {
         return List.copyOf(parties);
     }
 
-    /** The origin depends on the operations alone, so the same id for the same operations can never run twice. */
+    /**
+     * The origin depends on the operations alone, so the same id for the same operations can never run twice. Only a
+     * release has a choice of parties, and a hold is released at most once.
+     */
     long origin() {
         return parties.stream()
                 .filter(party ->
@@ -44,17 +50,17 @@ final class RequiredSigners {
     }
 
     /** Every key that a body names must sign, so of an account's keys it names only as many as the account needs. */
-    List<PublicKey> chooseKeys(Wallet wallet, Collection<PublicKey> preferred) {
+    List<PublicKey> chooseKeys(Wallet wallet) {
         var chosen = new LinkedHashSet<PublicKey>();
         for (Party party : parties) {
             chosen.addAll(party.keys().keys().stream()
-                    .sorted(Comparator.<PublicKey, Boolean>comparing(key -> !preferred.contains(key))
+                    .sorted(Comparator.<PublicKey, Boolean>comparing(key -> !named.contains(key))
                             .thenComparing(key -> !chosen.contains(key))
                             .thenComparing(key -> party.signerIn(wallet, key).isEmpty()))
                     .limit(party.keys().threshold())
                     .toList());
         }
-        for (PublicKey key : preferred) {
+        for (PublicKey key : named) {
             if (!chosen.contains(key)) {
                 throw Reason.NOT_A_SIGNER.because("these operations need no signature from the key " + key);
             }
@@ -78,15 +84,37 @@ final class RequiredSigners {
                 yield List.of(memberOf(number));
             }
             case Operation.Rekey(long number, var _) ->
-                statusSet.getOrDefault(number, referenced.account(number).status()) == AccountStatus.FROZEN
+                statusOf(number) == AccountStatus.FROZEN
                         ? List.of(account(number), memberOf(number))
                         : List.of(account(number));
-            case Operation.PlaceHold terms -> List.of(account(terms.from()));
+            case Operation.PlaceHold terms ->
+                isNamed(memberOf(terms.from()))
+                        ? List.of(account(terms.from()), memberOf(terms.from()))
+                        : List.of(account(terms.from()));
             case Operation.PostHold(HoldId id, var _) ->
                 List.of(account(referenced.terms(id).poster()));
-            case Operation.ReleaseHold(HoldId id) ->
-                List.of(account(referenced.terms(id).releaser()));
+            case Operation.ReleaseHold(HoldId id) -> releasing(referenced.terms(id));
         };
+    }
+
+    /** The payer's member must join a releaser that is not open, and with it the payee can stand in for the releaser. */
+    private List<Party> releasing(Operation.PlaceHold terms) {
+        Party releaser = account(terms.releaser());
+        Party payee = account(terms.to());
+        Party member = memberOf(terms.from());
+        if (isNamed(member)) {
+            return List.of(
+                    isNamed(payee) && !releaser.keys().isSatisfiedBy(List.copyOf(named)) ? payee : releaser, member);
+        }
+        return statusOf(terms.releaser()) == AccountStatus.OPEN ? List.of(releaser) : List.of(releaser, member);
+    }
+
+    private boolean isNamed(Party party) {
+        return party.keys().keys().stream().anyMatch(named::contains);
+    }
+
+    private AccountStatus statusOf(long number) {
+        return statusSet.getOrDefault(number, referenced.account(number).status());
     }
 
     private Party account(long number) {

@@ -49,6 +49,37 @@ class DraftTest {
     }
 
     @Test
+    void thePayersMemberSignsForAHoldIfItIsNamedOrTheReleaserIsNotOpen() {
+        String place =
+                "{'type':'place-hold','from':1001,'to':1002,'amount':'5','asset':'USD@0','poster':1002,'releaser':1002}";
+        String release = "{'type':'release-hold','hold':'%s'}".formatted(Market.LIEN);
+        String freezeReleaser = "{'type':'set-status','account':1002,'status':'frozen'},";
+
+        assertThat(parties(place)).containsExactly(1001L);
+        assertThat(parties(place, MEMBER)).containsExactly(1001L, Origins.ofMember(0));
+        assertThat(parties(release)).containsExactly(1002L);
+        assertThat(parties(release, MEMBER)).containsExactly(1002L, Origins.ofMember(0));
+        assertThat(parties(release, MEMBER, key("mill"))).containsExactly(1004L, Origins.ofMember(0));
+        assertThat(parties(freezeReleaser + release)).containsExactly(Origins.ofMember(0), 1002L);
+    }
+
+    /** The parties, by their numbers as origins. A renewal keeps them. */
+    private static List<Long> parties(String operations, PublicKey... named) {
+        Draft draft = Draft.of(
+                Market.ID,
+                Market.read(operations),
+                "",
+                Bytes.EMPTY,
+                Market.proofBundle(),
+                Market.EMPTY,
+                List.of(named));
+        assertThat(Draft.renewing(draft.body(), Market.ID, Market.proofBundle(), Market.EMPTY)
+                        .body())
+                .isEqualTo(draft.body());
+        return draft.parties().stream().map(Party::origin).toList();
+    }
+
+    @Test
     void itBecomesATransactionOnlyWhenAllHaveSigned() {
         Draft half = Market.draft(FROM_TWO_OF_THREE, "").signedBy(List.of(signer("bob")));
 

@@ -76,8 +76,9 @@ class HoldRulesTest {
 
         assertThat(market.by(0, 1, 3, BANK, COOPERATIVE).run(new PostHold(hold, 1)))
                 .isEqualTo(MISSING_SIGNER);
-        assertThat(market.by(0, 1, 2, BANK, COOPERATIVE).run(new ReleaseHold(hold)))
+        assertThat(market.by(0, 2, BANK, COOPERATIVE).run(new ReleaseHold(hold)))
                 .isEqualTo(MISSING_SIGNER);
+        assertThat(market.by(0, 1, 2, BANK).run(new ReleaseHold(hold))).isEqualTo(MISSING_SIGNER);
         market.by(2, 3).settle(new PostHold(hold, 100), new ReleaseHold(hold));
 
         assertThat(market.account(0).balance()).isEqualTo(900);
@@ -154,8 +155,8 @@ class HoldRulesTest {
         var tight = new Market(new RecordLimits(3, 2));
         PlaceHold lien = terms(1, PlaceHold.NEVER);
         HoldId first = tight.by(0).place(lien);
-        HoldId second = tight.by(0).place(lien);
-        assertThat(tight.by(0).run(lien)).isEqualTo(Outcome.REGISTER_FULL);
+        HoldId second = tight.by(0, COOPERATIVE).place(lien);
+        assertThat(tight.by(0, COOPERATIVE).run(lien)).isEqualTo(Outcome.REGISTER_FULL);
         tight.by(1).settle(new PlaceHold(1, 0, 1, 2, 3, PlaceHold.NEVER));
 
         tight.by(3).settle(new ReleaseHold(second));
@@ -166,7 +167,7 @@ class HoldRulesTest {
         tight.runAt(tight.now() + 10, List.of());
         assertThat(tight.by(3).run(new ReleaseHold(second))).isEqualTo(UNKNOWN_HOLD);
         assertThat(tight.by(3).run(new ReleaseHold(first))).isEqualTo(HOLD_SPENT);
-        tight.by(0).settle(lien, lien);
+        tight.by(0, COOPERATIVE).settle(lien, lien);
     }
 
     @Test

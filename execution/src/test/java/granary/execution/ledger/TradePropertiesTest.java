@@ -9,9 +9,11 @@ import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.register.Account;
+import granary.protocol.register.Hold;
 import granary.protocol.register.RegisterRecord;
 import granary.protocol.state.Entry;
 import granary.protocol.state.Outcome;
+import granary.protocol.transaction.Operation.ReleaseHold;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Transaction;
 import java.util.ArrayList;
@@ -61,6 +63,36 @@ class TradePropertiesTest {
 
             assertThat(ledger.finish(run).head()).isEqualTo(market.ledger().head());
         });
+    }
+
+    /** No key is needed of a member that could have frozen or closed the releaser or the payee, unless it is the payer's. */
+    @Property(tries = 40)
+    void everyOpenHoldCanStillBeEndedByItsReleaserOrItsPayeeWithThePayersMember(@ForAll long seed) {
+        var market = new Market();
+        trade(market, seed, (_, _) -> {});
+
+        List<Hold> open = market.ledger()
+                .register()
+                .records()
+                .filter(Hold.class::isInstance)
+                .map(Hold.class::cast)
+                .filter(hold -> hold.state() == Hold.State.ACTIVE)
+                .toList();
+        var random = new SplittableRandom(seed);
+        for (Hold hold : open) {
+            Account signing = market.account(
+                    random.nextBoolean()
+                            ? hold.terms().releaser()
+                            : hold.terms().to());
+            long member = market.account(hold.terms().from()).member() == 0 ? Market.COOPERATIVE : Market.BANK;
+            LongStream keys = LongStream.range(0, Traders.ACCOUNTS)
+                    .filter(key -> signing.keys().keys().contains(Fixture.keyOf(key)));
+
+            assertThat(market.by(LongStream.concat(LongStream.of(member), keys).toArray())
+                            .run(new ReleaseHold(hold.id())))
+                    .isIn(Outcome.SETTLED, Outcome.HOLD_EXPIRED);
+        }
+        assertThat(market.book(0).holds() + market.book(1).holds()).isZero();
     }
 
     @Test

@@ -26,7 +26,8 @@ import java.util.stream.Stream;
 
 /** Makes up transactions of every kind over a few accounts and assets, so that many settle and many are refused. */
 final class Traders {
-    private static final int ACCOUNTS = 12;
+    static final int ACCOUNTS = 12;
+
     private static final List<AssetId> ASSETS = List.of(Market.CASH, Market.CASH, Market.WHEAT, Fixture.UNIT);
     private static final List<Long> ODD_NUMBERS =
             List.of(0L, -1L, Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE - 500);

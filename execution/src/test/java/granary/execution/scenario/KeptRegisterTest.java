@@ -27,6 +27,7 @@ import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
 import granary.protocol.register.RegisterLeaf;
 import granary.protocol.state.Seal;
+import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
@@ -273,17 +274,24 @@ class KeptRegisterTest {
     }
 
     private Transaction placing(long payer, long expiresMillis) {
-        Signer signer = world.keys().accountSigner(payer);
+        List<Signer> signers = List.of(
+                world.keys().accountSigner(payer),
+                world.keys().memberSigner(world.genesis().memberOf(payer)));
         Operation hold =
                 new Operation.PlaceHold(payer, (payer + 1) % TestGenesis.ACCOUNTS, 1, payer, payer, expiresMillis);
         var body = new TransactionBody(
                 TransactionBody.networkTag(world.genesis()),
                 layer.idAt(world.wallMillis()),
                 payer,
-                List.of(signer.publicKey()),
+                signers.stream().map(Signer::publicKey).toList(),
                 Collections.nCopies(TransactionBody.MAX_OPERATIONS, hold),
                 Bytes.EMPTY);
-        return Transaction.signAlone(world.genesis(), body, signer);
+        return Transaction.of(
+                body,
+                signers.stream()
+                        .map(signer -> Authorisation.sign(world.genesis(), signer, List.of(body.hash()))
+                                .getFirst())
+                        .toList());
     }
 
     private AccountReading account(long number) {

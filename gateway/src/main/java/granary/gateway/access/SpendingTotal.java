@@ -33,13 +33,17 @@ public final class SpendingTotal {
         for (Operation operation : body.operations()) {
             switch (operation) {
                 case Operation.Transfer(long from, var _, long amount) -> add(from, from, amount, proofBundle);
-                case Operation.PlaceHold terms -> add(terms.from(), terms.from(), terms.amount(), proofBundle);
+                case Operation.PlaceHold terms -> {
+                    requireNotForMember(body, terms, proofBundle);
+                    add(terms.from(), terms.from(), terms.amount(), proofBundle);
+                }
                 case Operation.PostHold(HoldId hold, long amount) -> {
                     Operation.PlaceHold terms = proofBundle.hold(hold).terms();
                     add(terms.poster(), terms.from(), amount, proofBundle);
                 }
                 case Operation.ReleaseHold(HoldId hold) -> {
                     Operation.PlaceHold terms = proofBundle.hold(hold).terms();
+                    requireNotForMember(body, terms, proofBundle);
                     add(terms.releaser(), terms.from(), terms.amount(), proofBundle);
                 }
                 case Operation.DefineAsset _,
@@ -68,6 +72,14 @@ public final class SpendingTotal {
         if (total.compareTo(ceiling) > 0) {
             throw new NotGrantedException("that makes %s %s, and this token may move at most %s in one request"
                     .formatted(total.toPlainString(), asset, ceiling.toPlainString()));
+        }
+    }
+
+    /** The member's signature would take one of the places that are kept for it, or get past a freeze of the releaser. */
+    private static void requireNotForMember(TransactionBody body, Operation.PlaceHold terms, ProofBundle proofBundle) {
+        int member = proofBundle.account(terms.from()).member();
+        if (body.signers().contains(proofBundle.genesis().members().get(member).clientKey())) {
+            throw new NotGrantedException("a token with limits may not have a member sign for a hold");
         }
     }
 

@@ -45,7 +45,7 @@ public final class ErrorCatalogue {
             case HOLD_SPENT -> "The hold has been posted or released";
             case HOLD_EXPIRED -> "The hold has expired";
             case REGISTER_FULL ->
-                "The member is at its limit of accounts, active holds or assets, whichever this would add to: end a hold, or use another member";
+                "The member is at its limit of accounts, active holds or assets, whichever this would add to: end a hold, have the member sign the new hold too, or use another member";
         };
     }
 }

@@ -3568,7 +3568,7 @@ function sentenceOf(operation, referenced) {
       const { from, to, poster, releaser, expiresMillis } = operation;
       const expiry = expiresMillis === 0n ? "never expires" : `expires after ${instant(expiresMillis)}`;
       const held = `Hold ${amount(operation.amount, from)} in ${account(from)} for ${account(to)}.`;
-      return `${held} It can be paid out by ${account(poster)} and released by ${account(releaser)}, and ${expiry}.`;
+      return `${held} It can be paid out by ${account(poster)} and released by ${account(releaser)}, and ${expiry}. The payee and the payer's member together can release it too.`;
     }
     case "post-hold": {
       const { from, to } = referenced.terms(operation.hold);
@@ -3599,7 +3599,7 @@ function keysInWords({ threshold, keys }) {
 }
 
 // src/draft/parties.ts
-function partiesOf(operations, referenced) {
+function partiesOf({ operations, signers }, referenced) {
   const statusSet = /* @__PURE__ */ new Map();
   const account = (number) => ({ name: `account ${number}`, keys: referenced.account(number).keys });
   const member = (number) => {
@@ -3607,11 +3607,14 @@ function partiesOf(operations, referenced) {
     return { name: `${safeText(name)} (member ${number})`, keys: { threshold: 1, keys: [clientKey] } };
   };
   const memberOf = (number) => member(referenced.account(number).member);
+  const statusOf = (number) => statusSet.get(number) ?? referenced.account(number).status;
+  const named = ({ keys }) => keys.keys.filter((key) => signers.includes(key)).length;
   const signing = (operation) => {
     switch (operation.type) {
       case "transfer":
-      case "place-hold":
         return [account(operation.from)];
+      case "place-hold":
+        return [account(operation.from), ...[memberOf(operation.from)].filter(named)];
       case "define-asset":
         return [account(operation.issuer), member(memberOfAsset(operation.asset))];
       case "issue":
@@ -3623,14 +3626,20 @@ function partiesOf(operations, referenced) {
       case "set-status":
         statusSet.set(operation.account, operation.status);
         return [memberOf(operation.account)];
-      case "rekey": {
-        const status = statusSet.get(operation.account) ?? referenced.account(operation.account).status;
-        return [account(operation.account), ...status === "frozen" ? [memberOf(operation.account)] : []];
-      }
+      case "rekey":
+        return [
+          account(operation.account),
+          ...statusOf(operation.account) === "frozen" ? [memberOf(operation.account)] : []
+        ];
       case "post-hold":
         return [account(referenced.terms(operation.hold).poster)];
-      case "release-hold":
-        return [account(referenced.terms(operation.hold).releaser)];
+      case "release-hold": {
+        const terms = referenced.terms(operation.hold);
+        const [releaser, payee, manager] = [account(terms.releaser), account(terms.to), memberOf(terms.from)];
+        if (named(manager) > 0)
+          return [named(payee) > 0 && named(releaser) < releaser.keys.threshold ? payee : releaser, manager];
+        return statusOf(terms.releaser) === "open" ? [releaser] : [releaser, manager];
+      }
     }
   };
   return [...new Map(operations.flatMap(signing).map((party) => [party.name, party])).values()];
@@ -3639,7 +3648,7 @@ function partiesOf(operations, referenced) {
 // src/draft/draft-summary.ts
 function plainWords(draft, yours = []) {
   const { body, referenced } = draft;
-  const parties = partiesOf(body.operations, referenced);
+  const parties = partiesOf(body, referenced);
   const { opensMillis, closesMillis } = windowOf(body.id, referenced.genesis.timing);
   const words2 = {
     reference: safeText(body.reference),

@@ -127,7 +127,7 @@ public sealed interface Operation extends Encodable {
         }
     }
 
-    /** Gives back what is left of a hold. Its releaser signs. */
+    /** Gives back what is left of a hold. Its releaser signs, or the payer's member with the releaser or the payee. */
     record ReleaseHold(HoldId hold) implements Operation {
         private static final int TAG = 10;
 

@@ -17,9 +17,10 @@ record ModelHoldRules(ModelParameters charter, ModelTransaction attempt, ModelSi
         attempt.account(terms.releaser());
         ModelRefusal.unless(!hasLapsed(terms), Outcome.HOLD_EXPIRED);
         Account payer = attempt.account(terms.from());
+        int limit = charter.limits().get(payer.member()).holds();
+        long withThisOne = attempt.book(payer.member()).holds() + 1L;
         ModelRefusal.unless(
-                attempt.book(payer.member()).holds()
-                        < charter.limits().get(payer.member()).holds(),
+                2 * withThisOne <= limit || (withThisOne <= limit && consent.ofMember(payer.member())),
                 Outcome.REGISTER_FULL);
         attempt.countHolds(payer.member(), 1);
 
@@ -51,8 +52,14 @@ record ModelHoldRules(ModelParameters charter, ModelTransaction attempt, ModelSi
 
     void release(Operation.ReleaseHold release) throws ModelRefusal {
         Hold hold = usable(release.hold());
-        ModelRefusal.unless(consent.ofAccount(hold.terms().releaser()), Outcome.MISSING_SIGNER);
-        ModelRefusal.unlessOpen(attempt.account(hold.terms().releaser()));
+        Operation.PlaceHold terms = hold.terms();
+        if (consent.ofMember(attempt.account(terms.from()).member())) {
+            ModelRefusal.unless(
+                    consent.ofAccount(terms.releaser()) || consent.ofAccount(terms.to()), Outcome.MISSING_SIGNER);
+        } else {
+            ModelRefusal.unless(consent.ofAccount(terms.releaser()), Outcome.MISSING_SIGNER);
+            ModelRefusal.unlessOpen(attempt.account(terms.releaser()));
+        }
         giveBack(attempt, hold, Hold.State.RELEASED, Entry.Kind.RELEASE);
     }
 

@@ -79,18 +79,23 @@ public final class TraderKeys {
             case Operation.Redeem redeem -> both(ofIssuer(redeem.asset()), ofAccount(redeem.from()));
             case Operation.OpenAccount open -> both(ofManager(open.account()), of(open.keys()));
             case Operation.SetStatus set -> ofManager(set.account());
-            case Operation.Rekey rekey ->
-                both(ofAccount(rekey.account()), random.nextBoolean() ? ofManager(rekey.account()) : List.of());
-            case Operation.PlaceHold terms -> ofAccount(terms.from());
+            case Operation.Rekey rekey -> both(ofAccount(rekey.account()), perhapsManager(rekey.account()));
+            case Operation.PlaceHold terms -> both(ofAccount(terms.from()), perhapsManager(terms.from()));
             case Operation.PostHold post ->
                 market.hold(post.hold())
                         .map(hold -> ofAccount(hold.terms().poster()))
                         .orElse(List.of());
             case Operation.ReleaseHold release ->
-                market.hold(release.hold())
-                        .map(hold -> ofAccount(hold.terms().releaser()))
-                        .orElse(List.of());
+                market.hold(release.hold()).map(hold -> toRelease(hold.terms())).orElse(List.of());
         };
+    }
+
+    private List<Signer> toRelease(Operation.PlaceHold terms) {
+        return both(ofAccount(random.nextInt(4) > 0 ? terms.releaser() : terms.to()), perhapsManager(terms.from()));
+    }
+
+    private List<Signer> perhapsManager(long account) {
+        return random.nextBoolean() ? ofManager(account) : List.of();
     }
 
     private List<Signer> ofIssuer(AssetId id) {

@@ -17,7 +17,7 @@ import java.util.Objects;
 /**
  * The rules for placing a hold, which sets an amount aside, and for posting, releasing and expiring it. Once a hold is
  * placed, its payer's status and keys count for nothing: a lien that a debtor's member could stop by freezing the
- * debtor would be worthless.
+ * debtor would be worthless. No hold is released without the keys of its releaser or of its payee.
  */
 public final class HoldRules {
     private HoldRules() {}
@@ -35,7 +35,7 @@ public final class HoldRules {
         }
         Account payer = context.account(terms.from());
         MemberBook book = context.book(payer.member());
-        if (book.holds() >= context.limitsOf(payer.member()).holds()) {
+        if (book.holds() >= placesOpenTo(payer, context)) {
             return Outcome.REGISTER_FULL;
         }
         TransactionKey placing = context.cause().transaction();
@@ -55,7 +55,7 @@ public final class HoldRules {
             return Outcome.UNKNOWN_HOLD;
         }
         Account poster = context.account(hold.terms().poster());
-        Outcome outcome = validateUse(hold, poster, context);
+        Outcome outcome = validateUse(hold, context.isSignedFor(poster), context);
         if (outcome != Outcome.SETTLED) {
             return outcome;
         }
@@ -85,14 +85,19 @@ public final class HoldRules {
             return Outcome.UNKNOWN_HOLD;
         }
         Account releaser = context.account(hold.terms().releaser());
-        Outcome outcome = validateUse(hold, releaser, context);
+        Account payer = context.account(hold.terms().from());
+        // The payer's member is the way past a releaser that was stopped, or that will not act. It is never enough
+        // alone.
+        boolean withMember = context.isSignedByMember(payer.member());
+        boolean waivedByPayee =
+                withMember && context.isSignedFor(context.account(hold.terms().to()));
+        Outcome outcome = validateUse(hold, context.isSignedFor(releaser) || waivedByPayee, context);
         if (outcome != Outcome.SETTLED) {
             return outcome;
         }
-        if (!AccountRules.areOpen(releaser)) {
+        if (!withMember && !AccountRules.areOpen(releaser)) {
             return AccountRules.whyNotOpen(releaser);
         }
-        Account payer = context.account(hold.terms().from());
         end(hold, Hold.State.RELEASED, context);
         context.post(payer, Entry.Kind.RELEASE, hold.terms().to(), hold.remaining(), -hold.remaining());
         return Outcome.SETTLED;
@@ -110,6 +115,15 @@ public final class HoldRules {
         state.put(book.withHolds(book.holds() - 1));
     }
 
+    /**
+     * A customer's hold for itself looks just like a lien, so nobody else may end it. Half of a member's places are
+     * therefore kept for the holds that the member signs.
+     */
+    private static int placesOpenTo(Account payer, TransactionContext context) {
+        int places = context.limitsOf(payer.member()).holds();
+        return context.isSignedByMember(payer.member()) ? places : places / 2;
+    }
+
     private static void end(Hold hold, Hold.State state, TransactionContext context) {
         MemberBook book = context.book(context.genesis().memberOf(hold.terms().from()));
         context.put(book.withHolds(book.holds() - 1));
@@ -117,14 +131,14 @@ public final class HoldRules {
     }
 
     /** Expiry is limited in each block and may lag, so a hold that is still active may have lapsed. */
-    private static Outcome validateUse(Hold hold, Account user, TransactionContext context) {
+    private static Outcome validateUse(Hold hold, boolean isSigned, TransactionContext context) {
         if (hold.state() == Hold.State.POSTED || hold.state() == Hold.State.RELEASED) {
             return Outcome.HOLD_SPENT;
         }
         if (hasLapsed(hold.terms(), context.ledgerMillis())) {
             return Outcome.HOLD_EXPIRED;
         }
-        return context.isSignedFor(user) ? Outcome.SETTLED : Outcome.MISSING_SIGNER;
+        return isSigned ? Outcome.SETTLED : Outcome.MISSING_SIGNER;
     }
 
     private static boolean hasLapsed(PlaceHold terms, long ledgerMillis) {

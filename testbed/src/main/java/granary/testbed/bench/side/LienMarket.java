@@ -126,12 +126,15 @@ final class LienMarket {
                         new Operation.Issue(WHEAT, grainOf(trader), FUNDS)));
     }
 
+    /** The seller's member signs too, so that all its places can be used. */
     private Transaction placeLiens(int placing) {
         int seller = customer(placing);
         long bank = grainOf(bankOf(placing));
         Operation lien = new Operation.PlaceHold(grainOf(seller), bank, BUSHELS, bank, bank, Operation.PlaceHold.NEVER);
         Transaction transaction = provisioner.sign(
-                grainOf(seller), List.of(keys.get(seller)), Collections.nCopies(LIENS_PER_PLACING, lien));
+                grainOf(seller),
+                List.of(keys.get(seller), network.keys().memberClient(seller % MEMBERS)),
+                Collections.nCopies(LIENS_PER_PLACING, lien));
         placings[placing] = transaction.key();
         return transaction;
     }
