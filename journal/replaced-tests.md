@@ -535,6 +535,16 @@ for which an accusation lasts were documented only afterwards, and no test now p
   what is promised. Each attack now has a fresh network, as it had in the simulator. Its moves, its load and the limit of 2 s are the same. A second run of the same sequence, with `--dispersers 0`,
   had already been queued, and ended in the same way.
 
+## Holds that the payer's member signs
+
+These changed with [the rules for holds](bugs/B12-stuck-hold.md).
+
+| Test | Change | Why |
+|---|---|---|
+| `HoldRulesTest.onlyThoseNamedMayPostAndRelease` | One refused release became two: by all but the payee and the releaser, and by all but the payer's member and the releaser | The payee and the payer's member together may now release |
+| `HoldRulesTest.onlyActiveHoldsTakeRoom…`, `KeptRegisterTest` | The member signs the placings too. The limits and the assertions are the same | They fill all of a member's places, and half now need its signature |
+| The simulator's traders | Half of the placings and releases have the member's signature, and a quarter of the releases the payee's in place of the releaser's | So that the model judges the new rules |
+
 ## The faulty HSM lost a restart between two threads
 
 `HsmKeysIT.wrongPinIsOfferedOnceAndACorrectedOneIsTakenUp` once counted three logins where it allows one. The library that plays a faulty device deleted the file
