@@ -553,3 +553,9 @@ is answered "already logged in" and spends no try. The library now sets the mark
 A second reader agreed that the library was wrong, and found the test **as strict**.
 
 `CatchUpTest.checkpointThatDoesNotMatchItsRoot…` looks for a checkpoint's patches under their new first byte, and is otherwise the same.
+
+## Rollbacks that only a peer can show
+
+An orderer's [vote mark](bugs/B7-old-disk-fork.md) now shows a restored disk before any peer can. So three tests of `RollbackCheckTest`, and one each of
+`DiskLossTest` and `VoteExchangeTest`, roll back the whole machine, mark included, and still depend on the peers alone. Their assertions are the same.
+`SweepTest` no longer forces the fence after a restore, and loses the mark too with one disk in four. Two wrappers of the disk in other tests pass the mark on.

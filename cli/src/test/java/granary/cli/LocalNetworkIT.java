@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import granary.cli.terminal.ExitCode;
 import granary.client.GranaryClient;
@@ -27,6 +28,7 @@ import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.OperatorClient;
 import granary.runtime.disk.Folders;
+import granary.testbed.bench.fault.DiskImage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -44,6 +46,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -196,6 +199,37 @@ class LocalNetworkIT {
 
         assertThat(network.awaitReady(List.of(node), TIMEOUT)).isEmpty();
         assertThat(network.logFile(node)).content().contains("has lost its disk");
+    }
+
+    /** The other orderers are paused, so none of them can show it a vote that it has lost. */
+    @Test
+    void anOrdererNoticesByItselfThatItsDataWasRestored(@TempDir Path backups) {
+        NodeId orderer = NodeId.ordering(3);
+        List<NodeId> others = network.genesis().ordering().nodesExcept(orderer);
+        network.stop(List.of(orderer));
+        DiskImage.copy(network.dataDir(orderer), backups.resolve("data"));
+        assertThat(voteMarkOf(orderer)).isEqualTo("matches");
+        everyNodeIsReady();
+        long viewBefore = metricOf(orderer, "view");
+        network.kill(List.of(orderer));
+        DiskImage.delete(network.dataDir(orderer));
+        DiskImage.copy(backups.resolve("data"), network.dataDir(orderer));
+        assertThat(voteMarkOf(orderer)).isEqualTo("does not match");
+
+        network.pause(others);
+        try {
+            network.start(List.of(orderer), NodeProgram.PRODUCTION);
+            assertTimeoutPreemptively(TIMEOUT, () -> {
+                while (metricOf(orderer, "disk_losses") == 0) {
+                    TimeUnit.MILLISECONDS.sleep(50);
+                }
+            });
+        } finally {
+            network.resume(others);
+        }
+        everyNodeIsReady();
+
+        assertThat(metricOf(orderer, "fence")).isGreaterThanOrEqualTo(viewBefore);
     }
 
     @Test
@@ -360,5 +394,12 @@ class LocalNetworkIT {
         assertThat(answer).isInstanceOf(Answer.Settled.class);
         var settled = (Answer.Settled) answer;
         return settled.height() + "/" + settled.position();
+    }
+
+    private String voteMarkOf(NodeId orderer) {
+        return granary("inspect", orderer.toString(), "--json")
+                .json()
+                .get("vote_mark")
+                .asString();
     }
 }

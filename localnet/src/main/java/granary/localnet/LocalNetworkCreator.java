@@ -13,7 +13,6 @@ import granary.protocol.register.AccountsFile;
 import granary.protocol.register.OpeningAccounts;
 import granary.runtime.KeyFile;
 import granary.runtime.NodeFiles;
-import granary.runtime.NodeHost;
 import granary.runtime.SetupException;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
@@ -92,7 +91,7 @@ final class LocalNetworkCreator {
         } catch (IOException e) {
             throw new SetupException("cannot create " + node + ": " + e, e);
         }
-        NodeHost.createData(genesis, node, files.dataDir());
+        files.create(genesis, node);
     }
 
     /** Members take the seats in turn, so that none holds enough of a layer to matter. */

@@ -52,7 +52,8 @@ public final class OrderingNode implements NodeMachine {
 
     /**
      * Returns writes that make a stopped node fence itself at its next start, whether or not a peer can show it a lost
-     * vote. An operator applies them after restoring a backup. Fencing more than f nodes at once halts ordering.
+     * vote. An operator applies them after restoring a whole machine, whose vote mark is as old as its disk.
+     * Fencing more than f nodes at once halts ordering.
      */
     public static Writes forceFence(Genesis genesis, NodeId node) {
         return VoteSigner.loss(genesis, node);

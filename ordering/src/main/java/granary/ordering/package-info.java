@@ -40,15 +40,15 @@
  *   <li><b>Executors:</b> their progress reports can hold back a reservation only if an honest one agrees.
  *   <li><b>Followers and clients:</b> they get one pending request each, and a rate limit ({@code ChainServer}).
  *   <li><b>Its own clock:</b> it decides when to vote, never whether a block is valid.
- *   <li><b>Its own disk:</b> on every start it asks its peers whether the disk is old or empty ({@code RollbackCheck}),
- *       and it keeps reading its old blocks again ({@code ChainScrubber}).
+ *   <li><b>Its own disk:</b> on every start it compares the disk with its vote mark ({@code VoteMarker}), and asks its
+ *       peers too whether the disk is old ({@code RollbackCheck}). It keeps reading its old blocks again ({@code ChainScrubber}).
  * </ul>
  *
  * <h2>Invariants</h2>
  *
  * <ul>
  *   <li>Only {@code VoteSigner} signs. A vote is on disk before it leaves, with its block and the certificate that opened its
- *       view. Only stored votes are resent.
+ *       view, and the vote mark outside the disk covers it. Only stored votes are resent.
  *   <li>A node never votes for two blocks in one view, nor to both nullify and finalize it.
  *   <li>It signs nothing until it has caught up after a start, and nothing ever at or below its fence or its watermark.
  *   <li>A final block names only certified batches, each at a block time between its cut and its expiry, and none that
@@ -59,8 +59,9 @@
  *
  * <h2>Limits</h2>
  *
- * A rollback that no peer can show makes the node one of the f faults until the chain has passed the lost votes; an
- * operator who knows of it calls for {@link granary.ordering.OrderingNode#forceFence}. More than f disks lost at once
+ * A snapshot of the whole machine takes the vote mark back too. If no peer can show a lost vote, the node is then one of
+ * the f faults until the chain has passed those votes; an operator who knows of it calls for
+ * {@link granary.ordering.OrderingNode#forceFence}. More than f disks lost at once
  * halt ordering for good. No timer exceeds four seconds, so a network slower than that orders nothing.
  */
 @NullMarked

@@ -4,9 +4,14 @@ import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.NodeIdentity;
+import granary.protocol.port.VoteMark;
 import granary.protocol.verify.Verifier;
+import granary.runtime.disk.DiskFailedException;
+import granary.runtime.disk.VoteMarkFile;
+import java.io.IOException;
 import java.nio.file.Path;
 
 /**
@@ -24,6 +29,38 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir) {
         return new NodeIdentity(holderOf(signer, genesis), signer, new Verifier(genesis, Ed25519.SCHEME));
     }
 
+    /** An orderer's vote mark is beside its key, and has a folder of its own, so that the key's may be read-only. */
+    public Path voteMarkFile(NodeId orderer) {
+        return voteMarkIn(keyFile.resolveSibling(""), orderer);
+    }
+
+    public static Path voteMarkIn(Path keyFolder, NodeId orderer) {
+        return keyFolder.resolve("mark").resolve(orderer.layer() + "-" + orderer.index());
+    }
+
+    /** Refuses a mark inside the data folder, where a restore would take it back together with the data. */
+    public VoteMarkFile voteMark(NodeId orderer) {
+        Path file = voteMarkFile(orderer);
+        if (withoutLinks(file).startsWith(withoutLinks(dataDir))) {
+            throw new SetupException(
+                    "the vote mark %s is inside the data folder %s. Keep the key, and the folder 'mark' beside it, outside"
+                            .formatted(file, dataDir));
+        }
+        return new VoteMarkFile(file);
+    }
+
+    /** Creates the data, and an orderer's vote mark, of a node that has never run. See {@link NodeHost#createData}. */
+    public void create(Genesis genesis, NodeId node) {
+        NodeHost.createData(genesis, node, dataDir);
+        if (node.layer() == Layer.ORDERING) {
+            try {
+                voteMark(node).write(VoteMark.Stamp.FIRST);
+            } catch (DiskFailedException e) {
+                throw new SetupException("cannot create " + node + ": " + e.getMessage(), e);
+            }
+        }
+    }
+
     public static Signer signer(Path keyFile) {
         return Ed25519.SCHEME.signer(KeyFile.read(keyFile));
     }
@@ -35,5 +72,16 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir) {
                 .orElseThrow(() -> new SetupException(
                         "the key is no node's in the network '%s'. Use a node's key, and the genesis that names it"
                                 .formatted(genesis.name())));
+    }
+
+    /** Follows the links in as much of the path as exists. */
+    private static Path withoutLinks(Path path) {
+        Path absolute = path.toAbsolutePath();
+        try {
+            return absolute.toRealPath();
+        } catch (IOException e) {
+            Path parent = absolute.getParent();
+            return parent == null ? absolute : withoutLinks(parent).resolve(parent.relativize(absolute));
+        }
     }
 }

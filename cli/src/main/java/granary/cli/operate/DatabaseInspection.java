@@ -2,17 +2,23 @@ package granary.cli.operate;
 
 import granary.execution.index.ExecutionInventory;
 import granary.ordering.OrderingInventory;
+import granary.ordering.vote.StampRange;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.DiskHeader;
 import granary.protocol.port.DiskInventory;
 import granary.protocol.port.UnreadableDataException;
+import granary.protocol.port.VoteMark;
+import granary.runtime.NodeFiles;
 import granary.runtime.disk.ReadOnlyDisk;
+import granary.runtime.disk.VoteMarkFile;
 import granary.storage.StorageInventory;
 import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -119,8 +125,24 @@ final class DatabaseInspection {
                         ? null
                         : Instant.ofEpochMilli(inventory.timeMillis()).toString());
         inventory.items().forEach(item -> facts.put(item.name(), item.value()));
+        if (layer == Layer.ORDERING) {
+            facts.put("vote_mark", voteMarkBeside(disk, owner.node()));
+        }
         readEvidence(new EvidenceStore(disk));
         return inventory.tables();
+    }
+
+    /** Returns null for data that is not in a node's folder, such as a backup, since its mark is elsewhere. */
+    private @Nullable String voteMarkBeside(Disk disk, NodeId orderer) {
+        Path file = NodeFiles.voteMarkIn(database.resolve("../..").normalize(), orderer);
+        if (!Files.isDirectory(file.resolveSibling(""))) {
+            return null;
+        }
+        VoteMark.Stamp stamp = new VoteMarkFile(file).read();
+        if (stamp == null) {
+            return "missing or damaged";
+        }
+        return StampRange.on(disk).admits(stamp) ? "matches" : "does not match";
     }
 
     private void readEvidence(EvidenceStore evidenceStore) {

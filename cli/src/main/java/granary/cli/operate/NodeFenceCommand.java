@@ -22,13 +22,14 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /**
- * The {@code node fence} command marks a stopped orderer's data as old, so that it cannot equivocate after a backup is
- * restored.
+ * The {@code node fence} command marks a stopped orderer's data as old, so that it cannot equivocate after its vote mark
+ * was restored together with its data.
  */
 @Command(
         name = "fence",
         description = {
-            "Tell a stopped orderer that its data is old. Use it after restoring a backup, before starting the node.",
+            "Tell a stopped orderer that its data is old. Use it after restoring its whole folder or machine, before starting"
+                    + " the node. It notices by itself if only its data folder was restored.",
             "The orderer will not vote in any view in which it may have voted before. Until it is ready again it counts"
                     + " as faulty, and fencing a third or more of the orderers at once halts ordering for good."
         })

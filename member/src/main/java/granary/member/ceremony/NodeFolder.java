@@ -10,7 +10,6 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.register.AccountsFile;
 import granary.runtime.KeyFile;
 import granary.runtime.NodeFiles;
-import granary.runtime.NodeHost;
 import granary.runtime.SetupException;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
@@ -74,15 +73,21 @@ public final class NodeFolder {
         try {
             SecretFiles.createFolder(dir);
             copyPublicFiles();
-            Path dataDir = Files.createDirectory(dir.resolve(FILES.dataDir()));
+            var files = new NodeFiles(
+                    dir.resolve(FILES.genesisFile()), dir.resolve(FILES.keyFile()), dir.resolve(FILES.dataDir()));
+            Files.createDirectory(files.dataDir());
+            if (node.layer() == Layer.ORDERING) {
+                // Under its systemd unit, a node cannot make this folder itself.
+                Files.createDirectory(files.voteMarkFile(node).resolveSibling(""));
+            }
             if (neverRun) {
-                NodeHost.createData(genesis, node, dataDir);
+                files.create(genesis, node);
             }
             if (!Files.deleteIfExists(owner.neverRunMark(key)) && neverRun) {
                 throw alreadyCreated();
             }
             Folders.sync(owner.nodes());
-            KeyFile.create(dir.resolve(FILES.keyFile()), seed);
+            KeyFile.create(files.keyFile(), seed);
             Folders.sync(dir);
         } catch (IOException e) {
             throw new SetupException("cannot make the folder " + dir + ": " + e, e);

@@ -14,6 +14,7 @@ import granary.protocol.register.AccountsFile;
 import granary.protocol.register.OpeningAccounts;
 import granary.runtime.NodeProcess;
 import granary.runtime.SetupException;
+import granary.runtime.disk.VoteMarkFile;
 import granary.runtime.link.ConnectionHook;
 import granary.storage.StorageNode;
 import java.net.InetSocketAddress;
@@ -72,7 +73,10 @@ public final class ProductionNode {
     public static BiFunction<Host, Disk, NodeMachine> machine(
             NodeIdentity identity, NodeConfig config, long heapBytes) {
         return switch (identity.self().layer()) {
-            case ORDERING -> (host, disk) -> new OrderingNode(identity, host, disk);
+            case ORDERING -> {
+                VoteMarkFile mark = config.files().voteMark(identity.self());
+                yield (host, disk) -> new OrderingNode(identity, host, mark.beside(disk, host.workers()));
+            }
             case STORAGE -> (host, disk) -> new StorageNode(identity, host, disk);
             case EXECUTION -> {
                 OpeningAccounts accounts = AccountsFile.readBeside(

@@ -24,7 +24,9 @@ public enum OrderingTable {
     FINALIZATIONS(8),
     GAPS(9),
     /** The height that the scrubber's current pass has reached. */
-    SCRUBBED(10);
+    SCRUBBED(10),
+    /** The stamps that the vote mark may hold, if this disk is the one that it vouches for. */
+    STAMPS(20);
 
     private final int tag;
 

@@ -2,6 +2,7 @@ package granary.ordering.chain;
 
 import granary.protocol.port.Clock;
 import granary.protocol.port.Disk;
+import granary.protocol.port.VoteMark;
 import granary.protocol.port.Writes;
 import granary.protocol.state.Entry;
 import java.util.ArrayList;
@@ -54,6 +55,11 @@ public final class WriteCoalescingDisk implements Disk {
         if (held.changes().size() >= MAX_HELD_CHANGES) {
             handOver(false);
         }
+    }
+
+    @Override
+    public VoteMark voteMark() {
+        return disk.voteMark();
     }
 
     @Override

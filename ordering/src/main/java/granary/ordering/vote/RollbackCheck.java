@@ -48,8 +48,8 @@ public final class RollbackCheck {
      *
      * <ul>
      *   <li>{@code ASKING} to {@code PASSING}, once enough peers have answered to make a quorum with this node.
-     *   <li>Any stage to {@code LOST}, when the disk is empty or records a loss, or when a peer shows a vote of this
-     *       node's, above its fence, that the disk lacks.
+     *   <li>Any stage to {@code LOST}, when the disk is empty or records a loss, when the vote mark does not vouch for
+     *       it, or when a peer shows a vote of this node's, above its fence, that the disk lacks.
      *   <li>{@code LOST} to {@code PASSING}, once a quorum of peers that have lost nothing have answered.
      *   <li>{@code PASSING} to {@code PASSED}, once the fence is on disk.
      * </ul>
@@ -86,6 +86,11 @@ public final class RollbackCheck {
     public void start() {
         if (voteSigner.findsLossOnDisk()) {
             onLoss();
+        } else if (!voteSigner.markVouchesForDisk()) {
+            // The next start would find the same, so nothing is recorded, and the right disk or mark can still be put
+            // back.
+            stage = Stage.LOST;
+            host.monitor().count("disk_losses", 1);
         }
         askUntilPassed();
     }

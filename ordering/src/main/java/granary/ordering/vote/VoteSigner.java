@@ -19,11 +19,12 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /**
  * Signs an orderer's votes and prevents it from equivocating, also across crashes. Nothing else in the layer signs. A
- * vote is on disk before it leaves, never conflicts with one that is, and is never cast in a view whose votes may be
- * gone: at or below the fence, or the watermark.
+ * vote is on disk and covered by the vote mark before it leaves, never conflicts with one that is, and is never cast in
+ * a view whose votes may be gone: at or below the fence, or the watermark.
  *
  * <p>The block that a vote is for and the certificate that opened its view were written earlier, so the vote's sync
  * covers them too.
@@ -31,6 +32,7 @@ import java.util.function.Consumer;
 public final class VoteSigner {
     private final NodeIdentity identity;
     private final Disk disk;
+    private final VoteMarker marker;
     private final CertificateStore certificates;
     private final NavigableMap<Long, List<Signed<Vote>>> votesByView = new TreeMap<>();
     private final Set<Vote> syncing = new HashSet<>();
@@ -38,10 +40,11 @@ public final class VoteSigner {
     private long watermark;
     private boolean open;
 
-    public VoteSigner(NodeIdentity identity, Disk disk, CertificateStore certificates) {
+    public VoteSigner(NodeIdentity identity, Disk disk, CertificateStore certificates, RandomGenerator random) {
         this.identity = identity;
         this.disk = disk;
         this.certificates = certificates;
+        marker = new VoteMarker(disk, random.nextLong());
         fence = OrderingTable.FENCE.number(disk);
         watermark = OrderingTable.WATERMARK.number(disk);
         OrderingTable.VOTES.all(disk, Vote::readSigned).forEach(this::remember);
@@ -57,18 +60,22 @@ public final class VoteSigner {
         return !DiskHeader.isOn(disk, identity.genesis(), identity.self()) || OrderingTable.LOSS.number(disk) != 0;
     }
 
+    boolean markVouchesForDisk() {
+        return marker.vouchesForDisk();
+    }
+
     void recordLoss() {
         open = false;
         disk.sync(loss(identity.genesis(), identity.self()), () -> {});
     }
 
     /**
-     * Replaces any record of a loss with a fence through this view, or the old fence if that is higher. The sync also
-     * covers votes that the last incarnation wrote and did not sync, which are about to be sent.
+     * Replaces any record of a loss with a fence through this view, or the old fence if that is higher. The sync, and
+     * the mark, also cover votes that the last incarnation wrote and did not sync, which are about to be sent.
      */
     void raiseFence(long view, Runnable durable) {
         fence = Math.max(fence, view);
-        disk.sync(OrderingTable.FENCE.putNumber(new Writes(), fence).delete(OrderingTable.LOSS.key()), durable);
+        marker.sync(OrderingTable.FENCE.putNumber(new Writes(), fence).delete(OrderingTable.LOSS.key()), durable);
     }
 
     public void open() {
@@ -102,7 +109,7 @@ public final class VoteSigner {
             Signed<Vote> signed = identity.signed(vote);
             remember(signed);
             syncing.add(vote);
-            disk.sync(new Writes().put(key(vote), signed.encode()), () -> {
+            marker.sync(new Writes().put(key(vote), signed.encode()), () -> {
                 syncing.remove(vote);
                 durable.accept(signed);
             });
@@ -113,9 +120,12 @@ public final class VoteSigner {
         return votesIn(view).stream().anyMatch(vote -> vote.statement().choice() == choice);
     }
 
-    /** Returns the durable votes from this view on, to be sent again. Resending never signs. */
+    /**
+     * Returns the durable votes from this view on, to be sent again. Resending never signs. A vote at or below the fence
+     * stays, since it may never have left, and the node may have voted otherwise on another copy of its disk.
+     */
     List<Signed<Vote>> storedFrom(long view) {
-        return votesByView.tailMap(view, true).values().stream()
+        return votesByView.tailMap(Math.max(view, fence + 1), true).values().stream()
                 .flatMap(List::stream)
                 .filter(vote -> open && !syncing.contains(vote.statement()))
                 .toList();

@@ -6,7 +6,6 @@ import granary.ordering.OrderingNode;
 import granary.protocol.message.NodeStatus.State;
 import granary.protocol.message.OrderingMessage.History;
 import granary.testbed.sim.NetworkSize;
-import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
@@ -107,7 +106,7 @@ class DiskLossTest {
     void peersShowARolledBackNodeItsLostVotes(boolean afterAllLostPower) {
         Cluster cluster = loaded(4);
         SimNode node = cluster.orderer(0);
-        SimDisk.Copy backup = node.disk().copy();
+        SimNode.Snapshot backup = node.snapshot();
         cluster.orderer(3).crash();
         cluster.world.runFor(1000);
 

@@ -12,7 +12,7 @@ import granary.protocol.message.NodeStatus.State;
 import granary.protocol.message.OrderingMessage.BlockBody;
 import granary.protocol.message.OrderingMessage.StartAnswer;
 import granary.protocol.message.OrderingMessage.StartRequest;
-import granary.testbed.sim.SimDisk;
+import granary.testbed.sim.SimNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,7 +122,7 @@ class RollbackCheckTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void voteThatTheDiskLacksRevealsARollback(boolean shownAfterTheCheckPassed) {
-        SimDisk.Copy backup = stage.node.disk().copy();
+        SimNode.Snapshot backup = stage.node.snapshot();
         stage.propose(one);
         stage.leaveStartChecksToTheTest();
         stage.node.rollBack(backup);
@@ -145,7 +145,7 @@ class RollbackCheckTest {
         Block two = stage.block(stage.first, 2);
         stage.show(Vote.toNullify(1));
         stage.propose(two);
-        SimDisk.Copy backup = stage.node.disk().copy();
+        SimNode.Snapshot backup = stage.node.snapshot();
         stage.propose(one);
         stage.leaveStartChecksToTheTest();
         stage.node.rollBack(backup);
@@ -163,7 +163,7 @@ class RollbackCheckTest {
 
     @Test
     void catchingUpDuringTheCheckDoesNotHideARollback() {
-        SimDisk.Copy backup = stage.node.disk().copy();
+        SimNode.Snapshot backup = stage.node.snapshot();
         stage.propose(one);
         stage.leaveStartChecksToTheTest();
         stage.node.rollBack(backup);

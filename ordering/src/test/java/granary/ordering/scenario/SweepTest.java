@@ -1,6 +1,5 @@
 package granary.ordering.scenario;
 
-import granary.ordering.OrderingNode;
 import granary.protocol.genesis.Layer;
 import granary.testbed.byzantine.plan.Lie;
 import granary.testbed.sim.SimConditions;
@@ -114,8 +113,8 @@ class SweepTest {
         lost.add(node);
         SimDisk.Copy backup = backups.remove(node);
         node.replaceDisk(backup == null ? SimDisk.Copy.EMPTY : backup);
-        if (backup != null) {
-            node.disk().tamper(OrderingNode.forceFence(world.genesis(), node.id()));
+        if (world.random().nextInt(4) == 0) {
+            node.voteMark().replace(null);
         }
         node.start();
     }

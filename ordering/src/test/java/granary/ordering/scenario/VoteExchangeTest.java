@@ -10,7 +10,6 @@ import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.Certified;
 import granary.testbed.sim.Observer;
-import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimMessage;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
@@ -135,7 +134,7 @@ class VoteExchangeTest {
             }
             return delayed;
         });
-        SimDisk.Copy backup = slow.disk().copy();
+        SimNode.Snapshot backup = slow.snapshot();
         long lostView = cluster.view();
         cluster.awaitOrdered(cluster.offer());
         cluster.world.runFor(100);

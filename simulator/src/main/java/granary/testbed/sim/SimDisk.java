@@ -3,6 +3,7 @@ package granary.testbed.sim;
 import granary.protocol.codec.Bytes;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.VoteMark;
 import granary.protocol.port.Writes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -235,6 +237,11 @@ public final class SimDisk {
         @Override
         public void sync(Writes writes, Runnable durable) {
             issue(writes, world.conditions().syncMicros(), SimDisk.this::makeDurable, durable);
+        }
+
+        @Override
+        public VoteMark voteMark() {
+            return node.voteMark().openFor(Objects.requireNonNull(incarnation));
         }
 
         private void issue(Writes writes, int usualMicros, LongConsumer finish, Runnable callback) {

@@ -12,6 +12,7 @@ import granary.protocol.port.Machine;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
 import granary.protocol.port.UnreadableDataException;
+import granary.protocol.port.VoteMark;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -23,10 +24,14 @@ public final class SimNode extends SimProcess {
 
     private final NodeIdentity identity;
     private final SimDisk disk;
+    private final SimVoteMark voteMark = new SimVoteMark(this);
     private NodeFactory program;
     private @Nullable NodeFactory badRelease;
     private boolean waitingForDisk;
     private boolean stoppedOnUnreadableData;
+
+    /** What was durable on the whole machine at one moment. */
+    public record Snapshot(SimDisk.Copy disk, VoteMark.@Nullable Stamp voteMark) {}
 
     SimNode(SimWorld world, int number, NodeIdentity identity, NodeFactory program) {
         super(world, number, identity.self());
@@ -45,6 +50,14 @@ public final class SimNode extends SimProcess {
 
     public SimDisk disk() {
         return disk;
+    }
+
+    public SimVoteMark voteMark() {
+        return voteMark;
+    }
+
+    public Snapshot snapshot() {
+        return new Snapshot(disk.copy(), voteMark.stamp());
     }
 
     public <M extends Machine> M machine(Class<M> type) {
@@ -93,7 +106,7 @@ public final class SimNode extends SimProcess {
     /** Starts a second process with the same key and a copy of the disk. Peers take both for this node. */
     public SimNode startTwin() {
         SimNode twin = world.create(id(), program);
-        twin.rollBack(disk.copy());
+        twin.rollBack(snapshot());
         return twin;
     }
 
@@ -109,6 +122,7 @@ public final class SimNode extends SimProcess {
         waitingForDisk = false;
         if (isUp()) {
             disk.loseSomeOfTail();
+            voteMark.onCrash();
             super.crash();
         }
     }
@@ -133,6 +147,13 @@ public final class SimNode extends SimProcess {
     /** Restarts the node on an earlier {@link SimDisk#copy}. */
     public void rollBack(SimDisk.Copy older) {
         replaceDisk(older);
+        start();
+    }
+
+    /** Restarts the node on an earlier {@link #snapshot}, which takes its vote mark back too. */
+    public void rollBack(Snapshot older) {
+        replaceDisk(older.disk());
+        voteMark.replace(older.voteMark());
         start();
     }
 

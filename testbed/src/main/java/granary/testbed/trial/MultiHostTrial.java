@@ -23,7 +23,6 @@ import granary.protocol.register.AccountsFile;
 import granary.protocol.register.OpeningAccounts;
 import granary.runtime.KeyFile;
 import granary.runtime.NodeFiles;
-import granary.runtime.NodeHost;
 import granary.runtime.SetupException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -161,7 +160,7 @@ public final class MultiHostTrial {
         Files.createDirectories(networkFolder.home(node));
         NodeFiles files = networkFolder.files(node);
         KeyFile.create(files.keyFile(), nodeKeys.nodeSeed(node));
-        NodeHost.createData(genesis, node, files.dataDir());
+        files.create(genesis, node);
         networkFolder.configure(node, sharedMachine, IndexMode.OFF);
     }
 

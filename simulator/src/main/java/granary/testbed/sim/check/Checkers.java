@@ -22,7 +22,6 @@ public final class Checkers {
     private final DispersedBatches batches;
     private final ReferenceExecution model;
     private final OrderedCertificates ordered;
-    private final HonestVotes honestVotes;
     private final KeptPieces pieces;
     private final HonestRoots roots;
     private final RightAnswers answers;
@@ -35,7 +34,6 @@ public final class Checkers {
         var ordering = new OrderingCheckers(world, EnumSet.allOf(OrderingCheckers.Excuse.class));
         chain = ordering.chain;
         ordered = ordering.ordered;
-        honestVotes = ordering.honestVotes;
         model = new ReferenceExecution(world.genesis(), world.keys().accounts());
         pieces = new KeptPieces(world, ordering.disks, batches, ordered, chain);
         roots = new HonestRoots(chain, model);
@@ -89,9 +87,8 @@ public final class Checkers {
     /** Whether what a lost or older disk forgot can no longer matter, whatever the node itself believes. */
     public boolean hasMadeGood(SimNode node) {
         return switch (node.id().layer()) {
-            case ORDERING -> chain.tip().view() > honestVotes.forgottenThroughView(node.id());
             case STORAGE -> pieces.brokenPromises(node).isEmpty();
-            case EXECUTION -> true;
+            case ORDERING, EXECUTION -> true;
         };
     }
 

@@ -27,21 +27,18 @@ final class FairBlame implements Observer {
     private static final Set<Fault> CIRCUMSTANTIAL = EnumSet.of(Fault.OVER_QUOTA, Fault.STALE_READ);
 
     private final SimWorld world;
-    private final HonestVotes votes;
     private final Set<Fault> excused;
 
-    FairBlame(SimWorld world, HonestVotes votes, boolean excusesCircumstantial) {
+    FairBlame(SimWorld world, boolean excusesCircumstantial) {
         excused = excusesCircumstantial ? CIRCUMSTANTIAL : Set.of();
         this.world = world;
-        this.votes = votes;
     }
 
     @Override
     public void blamed(SimProcess accuser, Peer accused, Fault fault) {
         if (accuser.isHonest() && !excused.contains(fault)) {
             Violation.unless(
-                    mayBeAccused(accused.principal(), fault == Fault.EQUIVOCATION),
-                    () -> accuser + " blames honest " + accused + " for " + fault);
+                    mayBeAccused(accused.principal()), () -> accuser + " blames honest " + accused + " for " + fault);
         }
     }
 
@@ -61,7 +58,7 @@ final class FairBlame implements Observer {
             Violation.unless(
                     world.keys().verifier().evidence(evidence).holds(), () -> indexer + " keeps false " + evidence);
             Violation.unless(
-                    mayBeAccused(evidence.accused(), evidence instanceof Evidence.ConflictingVotes),
+                    mayBeAccused(evidence.accused()),
                     () -> indexer + " keeps evidence against honest " + evidence.accused() + ": " + evidence);
         }
     }
@@ -78,9 +75,9 @@ final class FairBlame implements Observer {
     }
 
     /** All of a member's clients have the same key, so the member answers for each of them. */
-    private boolean mayBeAccused(Principal accused, boolean ofVotingTwice) {
+    private boolean mayBeAccused(Principal accused) {
         return switch (accused) {
-            case NodeId node -> !world.node(node).isHonest() || (ofVotingTwice && votes.forgottenThroughView(node) > 0);
+            case NodeId node -> !world.node(node).isHonest();
             case MemberId(int member) ->
                 world.processes().stream()
                         .anyMatch(process -> process instanceof SimClient<?> client

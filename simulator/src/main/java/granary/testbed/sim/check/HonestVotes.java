@@ -1,10 +1,8 @@
 package granary.testbed.sim.check;
 
 import granary.protocol.chain.Vote;
-import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
-import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.SimWorld;
@@ -17,42 +15,24 @@ import java.util.Set;
 
 /**
  * An honest orderer's vote is on its disk before it leaves, and never conflicts with another of its votes, whatever
- * happened to the node in between. The one exception is the design's: a rollback that no peer could show.
+ * happened to the node in between.
  */
-final class HonestVotes implements Observer {
+final class HonestVotes {
     private final SimWorld world;
     private final DiskSearch disks;
     private final OneChain chain;
-    private final boolean excusesRollbacks;
     private final Map<Ballot, List<Vote>> cast = new HashMap<>();
-    private final long[] highestView;
-    private final long[] forgottenThroughView;
 
     private record Ballot(int orderer, long view) {}
 
-    HonestVotes(SimWorld world, DiskSearch disks, OneChain chain, boolean excusesRollbacks) {
-        this.excusesRollbacks = excusesRollbacks;
+    HonestVotes(SimWorld world, DiskSearch disks, OneChain chain) {
         this.chain = chain;
         this.world = world;
         this.disks = disks;
-        highestView = new long[world.genesis().ordering().size()];
-        forgottenThroughView = new long[highestView.length];
-    }
-
-    /** The last view in which the orderer may have voted without its disk showing it or the loss; zero if none. */
-    long forgottenThroughView(NodeId node) {
-        return node.layer() == Layer.ORDERING ? forgottenThroughView[node.index()] : 0;
     }
 
     Set<Vote> votesOf(NodeId voter, long view) {
         return Set.copyOf(cast.getOrDefault(new Ballot(voter.index(), view), List.of()));
-    }
-
-    @Override
-    public void diskReplaced(SimNode node) {
-        if (excusesRollbacks && node.isIn(Layer.ORDERING) && !node.disk().isEmpty()) {
-            forgottenThroughView[node.id().index()] = highestView[node.id().index()];
-        }
     }
 
     /**
@@ -75,11 +55,8 @@ final class HonestVotes implements Observer {
                 isSynced(voter, signed), () -> firstSender + " sent " + vote + " before " + voter + " had synced it");
         List<Vote> earlier = cast.computeIfAbsent(new Ballot(signed.signer(), vote.view()), _ -> new ArrayList<>(2));
         for (Vote other : earlier) {
-            Violation.unless(
-                    !vote.conflictsWith(other) || vote.view() <= forgottenThroughView(voter.id()),
-                    () -> voter + " voted both " + other + " and " + vote);
+            Violation.unless(!vote.conflictsWith(other), () -> voter + " voted both " + other + " and " + vote);
         }
         earlier.add(vote);
-        highestView[signed.signer()] = Math.max(highestView[signed.signer()], vote.view());
     }
 }

@@ -21,8 +21,6 @@ public final class OrderingCheckers {
 
     /** What the design lets happen to an honest node, and a scenario may nevertheless rule out. */
     enum Excuse {
-        /** A node whose disk was rolled back may contradict a vote that no peer could show it. */
-        UNNOTICED_ROLLBACK,
         /** A slow or unlucky node may be blamed for a {@link Fault} that proves nothing. */
         CIRCUMSTANTIAL_BLAME
     }
@@ -31,8 +29,8 @@ public final class OrderingCheckers {
         var votes = new ObservedVotes(world.keys().verifier());
         chain = new OneChain(world.genesis());
         ordered = new OrderedCertificates(world.keys().verifier());
-        honestVotes = new HonestVotes(world, disks, chain, excuses.contains(Excuse.UNNOTICED_ROLLBACK));
-        var blame = new FairBlame(world, honestVotes, excuses.contains(Excuse.CIRCUMSTANTIAL_BLAME));
+        honestVotes = new HonestVotes(world, disks, chain);
+        var blame = new FairBlame(world, excuses.contains(Excuse.CIRCUMSTANTIAL_BLAME));
 
         votes.onVote(honestVotes::onVote);
         votes.onQuorum(chain::onQuorum);
@@ -40,7 +38,7 @@ public final class OrderingCheckers {
         chain.onFinal(new KeptReservations(world.genesis())::onFinal);
 
         // Those that gather facts come before those that judge by them.
-        List.of(disks, chain, votes, honestVotes, new ServedBlocks(), blame).forEach(world::observe);
+        List.of(disks, chain, votes, new ServedBlocks(), blame).forEach(world::observe);
     }
 
     /** Sets the checkers to watch a scenario of ordering alone, in which they excuse nothing. */

@@ -46,7 +46,7 @@ final class TruthfulReadiness implements Observer {
 
     @Override
     public void diskReplaced(SimNode node) {
-        if (node.disk().isEmpty()) {
+        if (node.disk().isEmpty() || node.isIn(Layer.ORDERING)) {
             wiped.add(node);
         } else {
             wiped.remove(node);

@@ -14,6 +14,7 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.Monitor;
 import granary.protocol.port.NodeIdentity;
+import granary.protocol.port.VoteMark;
 import granary.protocol.port.Writes;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Fault;
@@ -166,6 +167,11 @@ class BadReleaseTest {
         @Override
         public void write(Writes writes, Runnable written) {
             sound.write(writes, written);
+        }
+
+        @Override
+        public VoteMark voteMark() {
+            return sound.voteMark();
         }
 
         @Override

@@ -1,6 +1,7 @@
 package granary.testbed.sim.check;
 
 import granary.protocol.port.Disk;
+import granary.protocol.port.VoteMark;
 import granary.protocol.port.Writes;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -25,6 +26,11 @@ record DiskWithOddSync(Disk disk, BiConsumer<Writes, Runnable> instead) implemen
     @Override
     public void write(Writes writes, Runnable written) {
         disk.write(writes, written);
+    }
+
+    @Override
+    public VoteMark voteMark() {
+        return disk.voteMark();
     }
 
     @Override

@@ -1,0 +1,117 @@
+package granary.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.protocol.genesis.NodeId;
+import granary.protocol.port.VoteMark;
+import granary.protocol.port.VoteMark.Stamp;
+import granary.protocol.port.Workers;
+import granary.runtime.disk.DiskFailedException;
+import granary.runtime.disk.VoteMarkFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class VoteMarkFileTest {
+    private static final NodeId ORDERER = NodeId.ordering(2);
+    private static final Stamp STAMP = new Stamp(-77, 5);
+
+    @TempDir
+    Path home;
+
+    @Test
+    void nextProcessFindsTheLastStamp() {
+        assertThat(open(mark()).found()).isNull();
+
+        open(mark()).write(STAMP, () -> {});
+
+        assertThat(open(mark()).found()).isEqualTo(STAMP);
+    }
+
+    @Test
+    void everyFlippedBitAndEveryCutIsDamageThatTheNextWriteMends() throws IOException {
+        mark().write(STAMP);
+        byte[] whole = Files.readAllBytes(file());
+        for (int bit = 0; bit < whole.length * 8; bit++) {
+            byte[] flipped = whole.clone();
+            flipped[bit / 8] ^= (byte) (1 << (bit % 8));
+            assertDamaged(flipped);
+        }
+        for (int length = 0; length < whole.length; length++) {
+            assertDamaged(Arrays.copyOf(whole, length));
+        }
+        // Zeros must not pass for the stamp of a node that has never run.
+        assertDamaged(new byte[4096]);
+
+        mark().write(STAMP);
+
+        assertThat(mark().read()).isEqualTo(STAMP);
+    }
+
+    @Test
+    void markThatCannotBeReadOrWrittenIsAFailingDiskAndNoLoss() throws IOException {
+        VoteMark opened = open(mark());
+        Files.createDirectories(file());
+
+        assertThatThrownBy(() -> opened.write(STAMP, () -> {})).isInstanceOf(DiskFailedException.class);
+        assertThatThrownBy(() -> open(mark())).isInstanceOf(DiskFailedException.class);
+    }
+
+    @Test
+    void lateWriteOfAnEndedIncarnationChangesNothing() {
+        VoteMarkFile mark = mark();
+        VoteMark ended = open(mark);
+        open(mark).write(STAMP, () -> {});
+
+        ended.write(new Stamp(1, 1), () -> {
+            throw new AssertionError("a write that was dropped was confirmed");
+        });
+
+        assertThat(mark.read()).isEqualTo(STAMP);
+    }
+
+    @Test
+    void markInsideTheDataFolderIsRefused() throws IOException {
+        Path data = Files.createDirectory(home.resolve("data"));
+        Files.createSymbolicLink(home.resolve("mark"), data);
+
+        assertThatThrownBy(this::mark).isInstanceOf(SetupException.class).hasMessageContaining("inside the data");
+    }
+
+    private void assertDamaged(byte[] content) throws IOException {
+        Files.write(file(), content);
+        assertThat(mark().read()).isNull();
+    }
+
+    private NodeFiles files() {
+        return new NodeFiles(home.resolve("genesis.json"), home.resolve("node.key"), home.resolve("data"));
+    }
+
+    private Path file() {
+        return files().voteMarkFile(ORDERER);
+    }
+
+    private VoteMarkFile mark() {
+        return files().voteMark(ORDERER);
+    }
+
+    private static VoteMark open(VoteMarkFile mark) {
+        return mark.open(new Workers() {
+            @Override
+            public <T> void run(Supplier<T> task, Consumer<T> done) {
+                done.accept(task.get());
+            }
+
+            @Override
+            public <T> void runInBackground(Supplier<T> task, Consumer<T> done) {
+                run(task, done);
+            }
+        });
+    }
+}
