@@ -37,6 +37,9 @@ public final class JvmOptions {
             "-XX:+UseTransparentHugePages",
             // Netty passes the link's key through a key store that has no password and never leaves memory.
             "-Dkeystore.pkcs12.keyPbeIterationCount=1",
+            // Where BoringSSL does not load, the JDK's TLS parses a stranger's certificate before we can refuse its
+            // length.
+            "-Djdk.tls.maxHandshakeMessageSize=4096",
             "-Dio.netty.jfr.enabled=false",
             "-Dio.netty.leakDetection.level=disabled");
 

@@ -72,7 +72,12 @@ final class ConnectionAcceptor {
             unproven.remove(channel);
             links.admit(peer, channel);
         };
-        Handshake.begin(channel, links, false, proved, reason -> refused(from.getAddress(), reason));
+        Handshake.begin(
+                channel,
+                links,
+                links.tls().listening(channel.alloc()),
+                proved,
+                reason -> refused(from.getAddress(), reason));
     }
 
     /**

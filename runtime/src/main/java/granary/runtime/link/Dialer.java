@@ -1,7 +1,6 @@
 package granary.runtime.link;
 
 import granary.protocol.genesis.NodeId;
-import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Seat;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -70,16 +69,12 @@ final class Dialer {
             }
             dialLater();
         });
-        Handshake.begin(channel, links, true, peer -> admit(peer, channel), this::complain);
-    }
-
-    private void admit(Peer peer, Channel channel) {
-        if (peer.equals(node)) {
-            links.admit(node, channel);
-        } else {
-            complain(peer + " answered in its place");
-            var _ = channel.close();
-        }
+        Handshake.begin(
+                channel,
+                links,
+                links.tls().dialing(node, channel.alloc()),
+                peer -> links.admit(peer, channel),
+                this::complain);
     }
 
     private void complain(String reason) {

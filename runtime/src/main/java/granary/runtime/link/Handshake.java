@@ -31,12 +31,10 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     }
 
     /** If the other end merely closes the connection, neither callback is called. */
-    static void begin(Channel channel, Links links, boolean dialing, Consumer<Peer> proved, Consumer<String> failed) {
+    static void begin(Channel channel, Links links, SslHandler ssl, Consumer<Peer> proved, Consumer<String> failed) {
         Transport.tune(channel);
         links.hook().opened(channel);
-        Tls tls = links.tls();
-        SslHandler ssl = tls.handler(dialing, channel.alloc());
-        channel.pipeline().addLast(ssl, new Handshake(tls, ssl, proved, failed));
+        channel.pipeline().addLast(ssl, new Handshake(links.tls(), ssl, proved, failed));
     }
 
     @Override

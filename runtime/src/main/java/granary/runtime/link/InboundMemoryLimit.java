@@ -18,6 +18,7 @@ final class InboundMemoryLimit {
 
     private final Runnable reviewDue;
     private long grownBytes;
+    private boolean due;
 
     InboundMemoryLimit(Runnable reviewDue) {
         this.reviewDue = reviewDue;
@@ -27,12 +28,17 @@ final class InboundMemoryLimit {
         grownBytes += bytes;
         if (grownBytes >= Network.MAX_MESSAGE_BYTES) {
             grownBytes = 0;
+            due = true;
             reviewDue.run();
         }
     }
 
-    /** Returns the links to close so that the rest fit. */
-    static List<Link> excessAmong(Collection<Link> links) {
+    /** Returns the links to close so that the rest fit, or none if the quotas have hardly grown since the last review. */
+    List<Link> review(Collection<Link> links) {
+        if (!due) {
+            return List.of();
+        }
+        due = false;
         List<PeerQuota> smallestFirst = links.stream()
                 .map(Link::quota)
                 .distinct()

@@ -59,7 +59,7 @@ final class Link extends ChannelInboundHandlerAdapter {
             return;
         }
         closed = true;
-        unread.forEach(ByteBuf::release);
+        unread.forEach(this::release);
         unread.clear();
         reader.clear();
         sendQueue.clear();
@@ -68,13 +68,21 @@ final class Link extends ChannelInboundHandlerAdapter {
         links.closed(this);
     }
 
+    /**
+     * Once the peer has hung up, Netty reads its socket to the end even while the link waits for its turn. So what waits
+     * here is charged to the peer, and the limit on all peers together is applied before the next socket is read.
+     */
     @Override
     public void channelRead(ChannelHandlerContext context, Object decrypted) {
         var bytes = (ByteBuf) decrypted;
         if (closed) {
             bytes.release();
-        } else {
+        } else if (quota.tryHold(bytes.capacity())) {
             unread.add(bytes);
+            links.makeRoomIfDue();
+        } else {
+            bytes.release();
+            drop("it has too much in transit");
         }
     }
 
@@ -130,15 +138,24 @@ final class Link extends ChannelInboundHandlerAdapter {
         try {
             frame = reader.next(unread.element());
         } catch (MalformedException e) {
-            links.warn(LinkFailure.DROPPED_LINKS, () -> "dropped the link to " + peer + ": " + e.getMessage());
-            close();
+            drop(String.valueOf(e.getMessage()));
             return;
         }
         if (!unread.element().isReadable()) {
-            unread.remove().release();
+            release(unread.remove());
         }
         if (frame != null) {
             links.received(peer, frame);
         }
+    }
+
+    private void drop(String reason) {
+        links.warn(LinkFailure.DROPPED_LINKS, () -> "dropped the link to " + peer + ": " + reason);
+        close();
+    }
+
+    private void release(ByteBuf bytes) {
+        quota.release(bytes.capacity());
+        bytes.release();
     }
 }

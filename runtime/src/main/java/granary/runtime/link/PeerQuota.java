@@ -35,7 +35,7 @@ final class PeerQuota {
         connections--;
     }
 
-    /** Reserves memory for a frame that is partly read or not yet written, unless that would exceed the quota. */
+    /** Reserves memory for bytes that are not yet delivered or written, unless that would exceed the quota. */
     boolean tryHold(long bytes) {
         if (heldBytes + bytes > MAX_BYTES) {
             return false;

@@ -3,6 +3,7 @@ package granary.runtime.link;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import java.net.Socket;
 import java.security.cert.Certificate;
@@ -12,24 +13,50 @@ import java.util.HashMap;
 import java.util.Map;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A TLS trust manager that accepts only certificates signed by a key in genesis, and ignores authorities, names and
  * dates.
  */
 final class PinnedKeys extends X509ExtendedTrustManager {
-    private final Map<PublicKey, Peer> owners = new HashMap<>();
+    /**
+     * An honest certificate has under 400 bytes. Java takes quadratic time to parse some, so the length is checked before
+     * anything else is read.
+     */
+    static final int MAX_CERTIFICATE_BYTES = 1024;
+
+    private final Map<PublicKey, Peer> owners;
+    private final @Nullable NodeId dialed;
+
+    private PinnedKeys(Map<PublicKey, Peer> owners, NodeId dialed) {
+        this.owners = owners;
+        this.dialed = dialed;
+    }
 
     PinnedKeys(Genesis genesis) {
+        owners = new HashMap<>();
+        dialed = null;
         genesis.nodes().forEach(node -> owners.put(genesis.seat(node).key(), node));
         for (int member = 0; member < genesis.members().size(); member++) {
             owners.put(genesis.members().get(member).clientKey(), new ClientId(member, 0));
         }
     }
 
+    /**
+     * Returns the trust of a dialer, which refuses every other node before it sends its own certificate. Otherwise a faulty
+     * node could relay the handshake, and hold a link in the dialer's name at an honest one.
+     */
+    PinnedKeys only(NodeId node) {
+        return new PinnedKeys(owners, node);
+    }
+
     /** Returns the peer that signed the certificate. For a client, the connection number is not yet assigned. */
     Peer ownerOf(Certificate[] chain) throws CertificateException {
         var certificate = (X509Certificate) chain[0];
+        if (certificate.getEncoded().length > MAX_CERTIFICATE_BYTES) {
+            throw new CertificateException("a stranger: its certificate is too long");
+        }
         PublicKey issuer = LinkKey.issuerOf(certificate);
         Peer owner = owners.get(issuer);
         if (owner == null) {
@@ -37,6 +64,9 @@ final class PinnedKeys extends X509ExtendedTrustManager {
         }
         if (!LinkKey.isSignedBy(issuer, certificate)) {
             throw new CertificateException("an impostor: " + owner + " has not signed its certificate");
+        }
+        if (dialed != null && !owner.equals(dialed)) {
+            throw new CertificateException(owner + " answered in its place");
         }
         return owner;
     }

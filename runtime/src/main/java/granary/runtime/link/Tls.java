@@ -2,6 +2,7 @@ package granary.runtime.link;
 
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
@@ -9,12 +10,15 @@ import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBeh
 import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -23,7 +27,8 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 final class Tls {
     private static final long HANDSHAKE_MILLIS = 20_000;
 
-    private final SslContext dialing;
+    private final Map<NodeId, SslContext> dialing = new HashMap<>();
+    private final LinkKey key;
     private final SslContext listening;
     private final PinnedKeys pinned;
     private final String protocol;
@@ -34,17 +39,29 @@ final class Tls {
         pinned = new PinnedKeys(genesis);
         protocol = "granary/" + Genesis.PROTOCOL_VERSION + "/" + genesis.network();
         try {
-            LinkKey key = LinkKey.vouchedForBy(signer);
-            dialing = finish(SslContextBuilder.forClient().keyManager(key.secret(), key.certificate()));
-            listening = finish(SslContextBuilder.forServer(key.secret(), key.certificate()));
-        } catch (GeneralSecurityException | SSLException e) {
-            throw new IllegalStateException("this Java cannot speak TLS 1.3", e);
+            key = LinkKey.vouchedForBy(signer);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("this Java cannot make a key for TLS", e);
         }
+        listening = finish(SslContextBuilder.forServer(key.secret(), key.certificate()), pinned);
+    }
+
+    /** Returns a handler that completes a handshake with this node and no other. */
+    SslHandler dialing(NodeId node, ByteBufAllocator buffers) {
+        SslContext context = dialing.computeIfAbsent(
+                node,
+                _ -> finish(
+                        SslContextBuilder.forClient().keyManager(key.secret(), key.certificate()), pinned.only(node)));
+        return handler(context, buffers);
+    }
+
+    SslHandler listening(ByteBufAllocator buffers) {
+        return handler(listening, buffers);
     }
 
     /** The handler is not told the peer's address, so it never offers to resume a session. */
-    SslHandler handler(boolean dials, ByteBufAllocator buffers) {
-        SslHandler handler = (dials ? dialing : listening).newHandler(buffers, handshakes);
+    private SslHandler handler(SslContext context, ByteBufAllocator buffers) {
+        SslHandler handler = context.newHandler(buffers, handshakes);
         handler.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
         return handler;
     }
@@ -57,18 +74,23 @@ final class Tls {
         return pinned.ownerOf(handler.engine().getSession().getPeerCertificates());
     }
 
-    private SslContext finish(SslContextBuilder builder) throws SSLException {
-        return builder.sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
+    private SslContext finish(SslContextBuilder builder, PinnedKeys trusted) {
+        builder.sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
                 .protocols("TLSv1.3")
                 .clientAuth(ClientAuth.REQUIRE)
-                .trustManager(pinned)
+                .trustManager(trusted)
+                .option(OpenSslContextOption.MAX_CERTIFICATE_LIST_BYTES, 2 * PinnedKeys.MAX_CERTIFICATE_BYTES)
                 .endpointIdentificationAlgorithm(null)
                 .sessionCacheSize(1)
                 .applicationProtocolConfig(new ApplicationProtocolConfig(
                         ApplicationProtocolConfig.Protocol.ALPN,
                         SelectorFailureBehavior.NO_ADVERTISE,
                         SelectedListenerFailureBehavior.ACCEPT,
-                        protocol))
-                .build();
+                        protocol));
+        try {
+            return builder.build();
+        } catch (SSLException e) {
+            throw new IllegalStateException("this Java cannot speak TLS 1.3", e);
+        }
     }
 }
