@@ -20,6 +20,7 @@ final class ChunkPartSender {
     private final Runnable retried;
     private final Map<NodeId, Deque<Chunk>> unsent = new TreeMap<>();
     private boolean retrying;
+    private boolean closed;
 
     /** The callback runs after each retry, when a requester may no longer be backed up. */
     ChunkPartSender(Host host, Runnable retried) {
@@ -33,8 +34,16 @@ final class ChunkPartSender {
     }
 
     void send(NodeId requester, List<Chunk> parts) {
-        unsent.computeIfAbsent(requester, _ -> new ArrayDeque<>()).addAll(parts);
-        flush();
+        if (!closed) {
+            unsent.computeIfAbsent(requester, _ -> new ArrayDeque<>()).addAll(parts);
+            flush();
+        }
+    }
+
+    /** Drops what is unsent. The timer that retries it would keep the whole of a replaced ledger in memory. */
+    void close() {
+        closed = true;
+        unsent.clear();
     }
 
     private void flush() {

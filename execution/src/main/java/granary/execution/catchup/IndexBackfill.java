@@ -15,6 +15,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -29,12 +30,13 @@ final class IndexBackfill {
     private final EntryIndex index;
     private final ChunkFetcher fetcher;
 
-    private final Runnable stretchFilled;
+    private final LongConsumer stretchFilled;
 
     /** The blocks of which only some slices are stored, by height. Each has a download running, so there are few. */
     private final Map<Long, BlockAccounts> begun = new TreeMap<>();
 
-    IndexBackfill(Archive archive, EntryIndex index, ChunkFetcher fetcher, Runnable stretchFilled) {
+    /** The callback is told how many blocks each completed stretch has. */
+    IndexBackfill(Archive archive, EntryIndex index, ChunkFetcher fetcher, LongConsumer stretchFilled) {
         this.stretchFilled = stretchFilled;
         this.archive = archive;
         this.index = index;
@@ -53,7 +55,7 @@ final class IndexBackfill {
         var records = new ArrayList<BlockRecord>();
         Runnable fill = fetcher.unlessReset(() -> DownloadQueue.run(plan(records), () -> {
             if (index.held().highestMissing(last) < first) {
-                stretchFilled.run();
+                stretchFilled.accept(last - first + 1);
             }
             fillThrough(height, done);
         }));

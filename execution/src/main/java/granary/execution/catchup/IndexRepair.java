@@ -18,9 +18,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides when a hole in the index is not going to be filled by peers, and then has an {@link IndexReplay} fill it.
  *
- * <p>The decision rests on nothing that a peer says, only on how long no stretch of the hole has been completed. So a
- * Byzantine peer can neither start a replay while an honest indexer serves, nor put one off by sending a slice now and
- * then. Executors wait for different times, so that the first replay usually ends, and fills the others' holes, before
+ * <p>The decision rests on nothing that a peer says, only on how long the hole has been asked for. Each stretch that
+ * peers complete earns them the time that its replay would take, and no more. So a Byzantine peer can neither start a
+ * replay while an honest indexer serves at that pace, nor put one off by serving more slowly.
+ * Executors wait for different times, so that the first replay usually ends, and fills the others' holes, before
  * a second begins.
  */
 public final class IndexRepair {
@@ -87,8 +88,8 @@ public final class IndexRepair {
         }
     }
 
-    void onStretchFilled() {
-        waitedMillis = 0;
+    void onStretchFilled(long blocks) {
+        waitedMillis = Math.max(0, waitedMillis - blocks * TURN_MILLIS_PER_BLOCK);
     }
 
     /**

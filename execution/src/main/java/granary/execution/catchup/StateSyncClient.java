@@ -22,6 +22,9 @@ import java.util.function.Consumer;
 public final class StateSyncClient {
     private static final long OFFER_WAIT_MILLIS = 2000;
 
+    /** The first download may take this many times {@link Limits#stallMillis} in all. */
+    private static final int FIRST_DEADLINE_STALLS = 4;
+
     /** The executor that is catching up. */
     public interface Listener {
         long height();
@@ -41,7 +44,8 @@ public final class StateSyncClient {
      * When to take a snapshot, and when to give one up.
      *
      * @param lagBlocks further behind than this, a snapshot is quicker than a replay
-     * @param stallMillis a snapshot is given up when no peer has served any of it for this long
+     * @param stallMillis a snapshot is given up when no peer has served any of it for this long, and the replay pauses
+     *     for at most this long
      */
     public record Limits(int lagBlocks, long stallMillis) {}
 
@@ -93,7 +97,19 @@ public final class StateSyncClient {
     /** No snapshot is taken below this height, because only a replay can recover the results there. */
     private long mustReplayThrough;
 
-    private boolean downloadAbandoned;
+    /** When the latest download began. */
+    private long downloadStartedMillis;
+
+    /**
+     * How long a download may take before the peers are asked for offers again, which ends one that only slow liars can
+     * serve. It doubles each time that it passes, so a slow link gets its snapshot in the end.
+     */
+    private long deadlineMillis;
+
+    /** How much longer the replay may pause for downloads, until this node has caught up. */
+    private long pauseLeftMillis;
+
+    private long tickedMillis;
 
     public StateSyncClient(
             NodeIdentity identity,
@@ -112,6 +128,7 @@ public final class StateSyncClient {
         this.listener = listener;
         executors = identity.genesis().execution();
         fetcher = new ChunkFetcher(identity, host);
+        resetAllowances();
     }
 
     public void receive(NodeId sender, Chunk chunk) {
@@ -119,11 +136,11 @@ public final class StateSyncClient {
     }
 
     /**
-     * Replaying during a download is wasted work if the snapshot arrives. Once a download has failed the node does
-     * both, so that a Byzantine peer's empty offers cannot stall it.
+     * Replaying during a download is wasted work if the snapshot arrives. But an offer is only a promise, so the
+     * pause ends after a fixed time, whatever the peers serve. The node then does both.
      */
     public boolean wantsReplayPaused() {
-        return phase instanceof Downloading && !downloadAbandoned;
+        return phase instanceof Downloading && pauseLeftMillis > 0;
     }
 
     public Optional<String> describeSnapshot() {
@@ -140,21 +157,17 @@ public final class StateSyncClient {
     public void tick() {
         fetcher.tick();
         if (lagBlocks() <= limits.lagBlocks / 2) {
-            graceBlocks = 0;
-            downloadAbandoned = false;
+            resetAllowances();
         }
         switch (phase) {
             case Idle() -> chooseWork();
             case Surveying survey -> considerOffers(survey);
-            case Downloading _ -> {
-                if (fetcher.millisWithoutProgress() > limits.stallMillis) {
-                    host.monitor().count("snapshot.abandoned", 1);
-                    downloadAbandoned = true;
-                    stop();
-                }
-            }
+            case Downloading(SnapshotDownload download) -> reconsiderDownloading(download);
             case Downloaded() -> {
-                graceBlocks = 2 * lagBlocks();
+                // Lag that the offer had from the start earns no grace, or an old offer would rule out a newer one.
+                long gainedBlocks =
+                        downloadMillis() / identity.genesis().timing().tickMillis();
+                graceBlocks = 2 * Math.min(lagBlocks(), gainedBlocks);
                 stop();
             }
             case Refilling() -> reconsiderRefilling();
@@ -165,6 +178,33 @@ public final class StateSyncClient {
             }
         }
         repair.tick(phase instanceof FillingIndex(long through) ? through : 0);
+    }
+
+    private void resetAllowances() {
+        graceBlocks = 0;
+        deadlineMillis = FIRST_DEADLINE_STALLS * limits.stallMillis;
+        pauseLeftMillis = limits.stallMillis;
+    }
+
+    private void reconsiderDownloading(SnapshotDownload download) {
+        long nowMillis = host.clock().steadyMillis();
+        pauseLeftMillis -= nowMillis - Math.max(tickedMillis, downloadStartedMillis);
+        tickedMillis = nowMillis;
+        if (downloadMillis() > deadlineMillis) {
+            deadlineMillis *= 2;
+            abandonDownload();
+        } else if (fetcher.millisWithoutProgress() > limits.stallMillis || download.height() <= listener.height()) {
+            abandonDownload();
+        }
+    }
+
+    private void abandonDownload() {
+        host.monitor().count("snapshot.abandoned", 1);
+        stop();
+    }
+
+    private long downloadMillis() {
+        return host.clock().steadyMillis() - downloadStartedMillis;
     }
 
     private void chooseWork() {
@@ -202,6 +242,7 @@ public final class StateSyncClient {
 
     private void download(SnapshotDownload.Offer offer) {
         var download = new SnapshotDownload(identity.verifier(), archive, fetcher, offer);
+        downloadStartedMillis = host.clock().steadyMillis();
         enter(new Downloading(download));
         download.start(() -> {
             if (download.height() > listener.height()) {

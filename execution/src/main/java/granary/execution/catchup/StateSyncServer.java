@@ -87,6 +87,7 @@ public final class StateSyncServer {
 
     public void close() {
         closed = true;
+        sender.close();
     }
 
     private void resubmitBackedUp() {
