@@ -106,12 +106,14 @@ public final class BatchVerifier {
             A collected = collector.supplier().get();
             BiConsumer<A, Transaction> keep = collector.accumulator();
             int[] work = {0};
-            Fault fault = faultIn(BatchBytes.parseEach(batch.get().array()), transaction -> {
+            var claims = new ArrayList<SignatureClaim>();
+            Fault fault = collectClaims(BatchBytes.parseEach(batch.get().array()), claims, transaction -> {
                 work[0] += BatchBytes.workOf(transaction);
                 keep.accept(collected, transaction);
             });
-            if (fault == null && work[0] != header.work()) {
-                fault = Fault.FALSE_WORK;
+            if (fault == null) {
+                // A lane pays only for the work that its header declares, so that is compared before any is done.
+                fault = work[0] == header.work() ? faultInClaims(claims) : Fault.FALSE_WORK;
             }
             return Verified.unless(fault, collector.finisher().apply(collected));
         } catch (MalformedException e) {
@@ -131,7 +133,13 @@ public final class BatchVerifier {
     }
 
     private @Nullable Fault faultIn(List<Transaction> transactions) {
-        return faultIn(transactions.iterator(), _ -> {});
+        var claims = new ArrayList<SignatureClaim>();
+        Fault fault = collectClaims(transactions.iterator(), claims, _ -> {});
+        return fault == null ? faultInClaims(claims) : fault;
+    }
+
+    private @Nullable Fault faultInClaims(List<SignatureClaim> claims) {
+        return scheme.verifyAll(claims) ? null : Fault.BAD_SIGNATURE;
     }
 
     /**
@@ -139,9 +147,9 @@ public final class BatchVerifier {
      * a forged signature would pass wherever a true one for the same root had gone before. Signatures that collide in a
      * cache slot may be checked again, which costs no more than a signature on each transaction would.
      */
-    private @Nullable Fault faultIn(Iterator<Transaction> transactions, Consumer<Transaction> seen) {
+    private @Nullable Fault collectClaims(
+            Iterator<Transaction> transactions, List<SignatureClaim> claims, Consumer<Transaction> seen) {
         int networkTag = TransactionBody.networkTag(genesis);
-        var claims = new ArrayList<SignatureClaim>();
         var joins = new MerkleJoinCache();
         var recent = new Authority[RECENT_SLOTS];
         while (transactions.hasNext()) {
@@ -166,6 +174,6 @@ public final class BatchVerifier {
                 }
             }
         }
-        return scheme.verifyAll(claims) ? null : Fault.BAD_SIGNATURE;
+        return null;
     }
 }

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 /** A disperser chooses the bytes of its forged signatures, and so their hash codes. */
 class CollidingSignaturesTest {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-    /** As many as a batch has room for. */
+    /** As many as a batch has room for. No header can declare so many, which shows once all their claims are collected. */
     private static final int TRANSACTIONS = BatchHeader.MAX_LENGTH / BatchBytes.lengthOf(ALONE.bytes());
 
     /** Compares this thread's own processor time on two batches of one size, so a slow or busy machine is no matter. */
@@ -52,7 +52,7 @@ class CollidingSignaturesTest {
         long leastNanos = Long.MAX_VALUE;
         for (int attempt = 0; attempt < 3; attempt++) {
             long beforeNanos = THREADS.getCurrentThreadCpuTime();
-            assertThat(VERIFIER.batches().batch(header, pieces)).isEqualTo(new Rejected<>(Fault.BAD_SIGNATURE));
+            assertThat(VERIFIER.batches().batch(header, pieces)).isEqualTo(new Rejected<>(Fault.FALSE_WORK));
             leastNanos = Math.min(leastNanos, THREADS.getCurrentThreadCpuTime() - beforeNanos);
         }
         return leastNanos;
