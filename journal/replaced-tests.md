@@ -559,3 +559,9 @@ A second reader agreed that the library was wrong, and found the test **as stric
 An orderer's [vote mark](bugs/B7-old-disk-fork.md) now shows a restored disk before any peer can. So three tests of `RollbackCheckTest`, and one each of
 `DiskLossTest` and `VoteExchangeTest`, roll back the whole machine, mark included, and still depend on the peers alone. Their assertions are the same.
 `SweepTest` no longer forces the fence after a restore, and loses the mark too with one disk in four. Two wrappers of the disk in other tests pass the mark on.
+
+## A batch's work is compared before its signatures
+
+`CollidingSignaturesTest` fills a batch with more forgeries than any header can declare, and now expects `false-work` where it expected `bad-signature`.
+The batch and the limit on its time are the same, and all its claims are still collected, which is where colliding hash codes would cost.
+`searched-member-hoards.csv` names the orderers that lead views 76 to 85, as before. They are other ones under protocol version 2, and `HoardingMembersTest` now checks that.

@@ -18,7 +18,13 @@ public final class ExpectedFailure implements InvocationInterceptor {
     public void interceptTestTemplateMethod(
             Invocation<Void> test, ReflectiveInvocationContext<Method> method, ExtensionContext context)
             throws Throwable {
-        expect(method.getExecutable().getAnnotation(KnownBug.class), test);
+        KnownBug bug = method.getExecutable().getAnnotation(KnownBug.class);
+        int caseNumber = Integer.parseInt(context.getUniqueId().replaceFirst(".*#(\\d+)]$", "$1"));
+        if (caseNumber <= bug.controls()) {
+            test.proceed();
+        } else {
+            expect(bug, test);
+        }
     }
 
     /** Returns normally only if the test fails for the bug's stated reason. */

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.extension.ExtendWith;
  * Marks a test that shows a bug which is still open. The test runs, and passes only while it fails for the stated
  * reason, so whoever fixes the bug has to remove the mark. The README lists every marked bug under "Known issues".
  *
- * <p>A control, which shows that the same set-up passes without the bug's trigger, is a test of its own and has no mark.
+ * <p>A control, which shows that the same set-up passes without the bug's trigger, is either a test with no mark or
+ * one of the first {@link #controls} cases.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
@@ -23,4 +24,7 @@ public @interface KnownBug {
 
     /** Text that the message of the failure must contain. Any other failure fails the test as usual. */
     String failsWith();
+
+    /** How many of a parameterized test's first cases are controls, which must pass like any unmarked test. */
+    int controls() default 0;
 }

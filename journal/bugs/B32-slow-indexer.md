@@ -1,0 +1,21 @@
+# B32. A lying indexer put off an honest one's repair
+
+## How it showed
+
+The only peer with the missing entries completed one stretch just before each timeout. The hole of a 20-minute outage took 970 s to fill, where a replay takes 149 s.
+
+## Cause
+
+`IndexRepair` began its whole wait again for each stretch.
+
+## Fix
+
+A stretch earns only the time that its replay is allowed, 10 ms a block. Peers that are slower than that use up the wait, and the replay begins. They are still asked while it runs.
+
+## Cost
+
+An honest peer that serves under 100 blocks a second can now set off a background replay that turns out not to be needed.
+
+## Tests
+
+`SlowIndexerTest`, which is also the original case. It fails without the fix.

@@ -1,0 +1,21 @@
+# B33. A replay from genesis kept every batch in memory
+
+## How it showed
+
+An executor that replayed for results that nobody held remembered 2,646 batches at height 2,500. At the peak that is 0.9 GB for each day of history.
+
+## Cause
+
+`PrefetchBudget` forgets ordered batches from the head of its map. The tip's batches stayed there when the replay began, and would not expire until its end.
+
+## Fix
+
+It forgets them all when ledger time goes back.
+
+## Cost
+
+None.
+
+## Tests
+
+`ReplayMemoryTest`, which is also the original case. It fails without the fix.

@@ -1,0 +1,21 @@
+# B47. A peer that did not read kept each replaced ledger in memory
+
+## How it showed
+
+A peer asked for a chunk and left its link full. After three snapshots, all three replaced ledgers were still reachable.
+
+## Cause
+
+`StateSyncServer.close` did not stop its `ChunkPartSender`, whose timer refers to the server and so to the ledger.
+
+## Fix
+
+Closing drops the unsent parts, and those of any answer that is finished later, so the timer ends.
+
+## Cost
+
+None. An honest peer asks again.
+
+## Tests
+
+`ReplacedLedgerTest`, which is also the original case. It fails without the fix.

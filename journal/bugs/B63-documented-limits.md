@@ -1,0 +1,21 @@
+# B63. The page of formats gave other limits for a certificate than the code
+
+## How it showed
+
+It allowed 64 batches in an acknowledgement and 89,927 bytes in a certificate. The code allows 27 and 39,607, so a verifier written from the page would have disagreed with the executors.
+
+## Cause
+
+The page was not changed with the code.
+
+## Fix
+
+The page has the code's limits.
+
+## Cost
+
+None.
+
+## Tests
+
+`DocumentedLimitsTest` reads the numbers from the page and compares them with the code's.

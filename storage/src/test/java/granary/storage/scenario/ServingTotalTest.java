@@ -1,0 +1,51 @@
+package granary.storage.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.message.StorageMessage.PieceRequest;
+import granary.protocol.message.StorageMessage.Pieces;
+import granary.testbed.sim.ScriptedMachine;
+import granary.testkit.KnownBug;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Byzantine holders ask one honest holder for pieces as fast as they can. What it serves them must have a total. */
+class ServingTotalTest {
+    private static final int REQUESTS_PER_TEN_MILLIS = 200;
+
+    @Test
+    void oneReaderIsHeldToItsRate() {
+        assertThat(piecesServedInASecondTo(1)).isPositive().isLessThan(100 * REQUESTS_PER_TEN_MILLIS);
+    }
+
+    @Test
+    @KnownBug(value = "B57", failsWith = "pieces served to twenty liars")
+    void moreReadersShareATotal() {
+        assertThat(piecesServedInASecondTo(20))
+                .as("pieces served to twenty liars, against twice what five get")
+                .isLessThanOrEqualTo(2 * piecesServedInASecondTo(5));
+    }
+
+    private static long piecesServedInASecondTo(int count) {
+        var layer = new StorageLayer(
+                StorageLayer.FULL, IntStream.range(30, 30 + count).toArray());
+        BatchHeader header = layer.order(0).signedHeader().header();
+        var request = new PieceRequest(header.id(), header.expiryMillis());
+        List<ScriptedMachine> liars =
+                IntStream.range(30, 30 + count).mapToObj(layer::liar).toList();
+        for (int millis = 0; millis < 1000; millis += 10) {
+            for (ScriptedMachine liar : liars) {
+                for (int sent = 0; sent < REQUESTS_PER_TEN_MILLIS; sent++) {
+                    liar.host().network().send(layer.ranked(0), request);
+                }
+            }
+            layer.world.runFor(10);
+        }
+        return liars.stream()
+                .flatMap(liar -> liar.received(Pieces.class).stream())
+                .filter(answer -> !answer.pieces().isEmpty())
+                .count();
+    }
+}
