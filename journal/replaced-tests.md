@@ -565,3 +565,9 @@ An orderer's [vote mark](bugs/B7-old-disk-fork.md) now shows a restored disk bef
 `CollidingSignaturesTest` fills a batch with more forgeries than any header can declare, and now expects `false-work` where it expected `bad-signature`.
 The batch and the limit on its time are the same, and all its claims are still collected, which is where colliding hash codes would cost.
 `searched-member-hoards.csv` names the orderers that lead views 76 to 85, as before. They are other ones under protocol version 2, and `HoardingMembersTest` now checks that.
+## Exit codes, drafts and keys that are now stricter
+
+| Test | Change | Why |
+|---|---|---|
+| `Paying.anEditedFilePays…`, three assertions; `AccountImportIT.aFileMayGrow…` and `anAccountThatAnotherOpens…`, one each | They expect exit code 3 in place of 2, with the same words and the same balances | Rows of those files have been paid ([B13](bugs/B13-nothing-was-sent.md)) |
+| `SettlementIT.aCommandSaysThatItIsSending…` | The retry with a damaged record expects 3 and "is damaged", in place of 2 and "nothing was sent" | The first try has paid |

@@ -28,6 +28,7 @@ import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.CommandExtension;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.Resumable;
 import granary.client.trade.TradeException;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.SignerUnavailableException;
@@ -36,8 +37,10 @@ import granary.runtime.SetupException;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.TypeConversionException;
@@ -83,7 +86,13 @@ public final class Granary extends BaseCommand {
     private Granary() {}
 
     public static void main(String[] args) {
-        System.exit(commandLine().execute(args));
+        try {
+            System.exit(commandLine().execute(args));
+        } catch (Error fault) {
+            // The JVM would end with 1, which says that the ledger has refused the payment for good.
+            fault.printStackTrace();
+            System.exit(ExitCode.UNKNOWN);
+        }
     }
 
     static CommandLine commandLine() {
@@ -96,8 +105,34 @@ public final class Granary extends BaseCommand {
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(HELP_COLUMNS)
                 .registerConverter(NodeId.class, Granary::node)
+                .setExecutionStrategy(Granary::run)
                 .setParameterExceptionHandler(Granary::badUsage)
                 .setExecutionExceptionHandler(Granary::failed);
+    }
+
+    private static int run(ParseResult parsed) {
+        CommandSpec command = parsed.asCommandLineList().getLast().getCommandSpec();
+        CommonOptions.of(command)
+                .ifPresent(common -> common.sending()
+                        .earlierTryMayHaveSent(Stream.concat(Stream.of(command), command.mixins().values().stream())
+                                .anyMatch(part ->
+                                        part.userObject() instanceof Resumable it && it.mayResume(common.dir()))));
+        return truthful(new CommandLine.RunLast().execute(parsed), command);
+    }
+
+    /** Every command ends here, however it ends, so none can say that nothing was sent once something may have been. */
+    private static int truthful(int exitCode, CommandSpec command) {
+        int told = CommonOptions.of(command)
+                .map(common -> common.sending().truthful(exitCode))
+                .orElse(exitCode);
+        if (told != exitCode) {
+            command.commandLine()
+                    .getErr()
+                    .println(
+                            "granary: this try or an earlier one may have sent some or all of it, so do not pay by"
+                                    + " other means. Put right what is wrong, and run this again, with --id if it printed one.");
+        }
+        return told;
     }
 
     /** Keeps the options in their declared order, so that a command's own come before those that it shares. */
@@ -129,7 +164,7 @@ public final class Granary extends BaseCommand {
             UnmatchedArgumentException.printSuggestions(problem, command.getErr());
             command.getErr().println("See: ./" + command.getCommandSpec().qualifiedName() + " --help");
         }
-        return ExitCode.BAD_INPUT;
+        return truthful(ExitCode.BAD_INPUT, command.getCommandSpec());
     }
 
     /** Rewords picocli's messages, which speak of Java's types. */
@@ -163,6 +198,6 @@ public final class Granary extends BaseCommand {
         CommonOptions.of(command.getCommandSpec())
                 .filter(CommonOptions::json)
                 .ifPresent(common -> common.print(shown, ""));
-        return unanswered ? ExitCode.UNKNOWN : ExitCode.BAD_INPUT;
+        return truthful(unanswered ? ExitCode.UNKNOWN : ExitCode.BAD_INPUT, command.getCommandSpec());
     }
 }

@@ -102,6 +102,14 @@ class AccountImportIT extends GatewayFixture {
     }
 
     @Test
+    void whatWasImportedIsReportedThoughTheFloorCannotBeWritten() throws IOException {
+        write(List.of("100,USD,1,,"));
+
+        assertThat(bank.runWithoutAFloor(IMPORT).done().get("imported").asInt()).isEqualTo(1);
+        bank.run(IMPORT + " --key ~/no.key").wasStoppedInDoubt("no.key");
+    }
+
+    @Test
     void aFileMayGrowButNeitherAChangedRowNorAnotherFolderIssuesAgain(@TempDir Path elsewhere) throws IOException {
         write(rows(600, serial -> serial + ",USD,5,,"));
         bank.run(IMPORT).done();
@@ -114,7 +122,7 @@ class AccountImportIT extends GatewayFixture {
                 .run("account import %s", bank.dir().resolve("accounts.csv"))
                 .wasBadInput("601 bad rows", "this folder did not import it");
         write(List.of("100,USD,6,,"));
-        bank.run(IMPORT).wasBadInput("line 2", "was imported with another");
+        bank.run(IMPORT).wasStoppedInDoubt("line 2", "was imported with another");
 
         assertThat(imported()).hasSize(601).containsEntry(number(100), 400L).containsEntry(number(700), 500L);
     }
@@ -136,7 +144,7 @@ class AccountImportIT extends GatewayFixture {
             process.destroyForcibly().waitFor();
         }
 
-        bank.run(IMPORT).wasBadInput("1 bad row", "line 2", "this folder did not import it");
+        bank.run(IMPORT).wasStoppedInDoubt("1 bad row", "line 2", "this folder did not import it");
         write(rows(30_000, serial -> serial + ",USD,1,,").subList(1, 30_000));
         bank.run(IMPORT).done();
 

@@ -276,6 +276,22 @@ class BankFilesIT extends GatewayFixture {
     }
 
     @Test
+    void aPaymentThatWasMadeIsARepeatEvenIfItCouldNotBeMadeNow() throws IOException {
+        var payment = List.of(new Payment("made", payee, "1"));
+        String file = paying("before-rekey", payer, payment);
+        pay(file);
+        gateway.operate("{'type': 'rekey', 'account': %d, 'keys': ['%s']}".formatted(payer, keyOf(5001)))
+                .ok();
+
+        assertThat(pay(paying("after-rekey", payer, payment)).statuses()).isEqualTo("RJCT RJCT AM05");
+        assertThat(pay(paying("keyless", payer, List.of(new Payment("new", payee, "1"))))
+                        .statuses())
+                .isEqualTo("RJCT RJCT AG01");
+        write(file);
+        terminal.run("pay ~/file.xml --key ~/no.key").wasStoppedInDoubt("no.key");
+    }
+
+    @Test
     void nothingIsPaidWhileTheJournalIsMissing() throws IOException {
         String file = paying("kept", payer, List.of(new Payment("A", payee, "1")));
         pay(file);

@@ -296,6 +296,7 @@ class GatewayIT extends GatewayFixture {
                 gateway.signed(TRANSFERS, order.formatted(id, "second try")).problem("refused:conflict");
 
         assertThat(problem.get("detail").stringValue()).contains("may have made this very payment");
+        assertThat(problem.get("retry").stringValue()).isEqualTo("look-up");
         assertThat(gateway.balance(83)).isEqualTo("1000005");
     }
 

@@ -111,8 +111,8 @@ abstract class Paying {
         String run = granary.run("pay ~/edited.csv").done().get("run").asString();
 
         write("edited.csv", List.of("120,121,10", "120,122,25"));
-        granary.run("pay ~/edited.csv").wasBadInput("--run " + run);
-        granary.run("pay ~/edited.csv --run %s", run).wasBadInput("has paid 20 minor units from 120 to 122");
+        granary.run("pay ~/edited.csv").wasStoppedInDoubt("--run " + run);
+        granary.run("pay ~/edited.csv --run %s", run).wasStoppedInDoubt("has paid 20 minor units from 120 to 122");
         write("edited.csv", List.of("120,122,5", "120,121,10", "120,122,20", "120,121,10"));
         granary.run("pay ~/edited.csv --run %s", run).done();
         assertThat(gains(121, 122)).containsExactly(20L, 25L);
@@ -121,7 +121,7 @@ abstract class Paying {
         granary.run("pay ~/edited.csv --run next-month").done();
         Path journal = granary.dir().resolve("payments/journal");
         Path moved = Files.move(journal, journal.resolveSibling("moved"));
-        granary.run("pay ~/edited.csv --run next-month").wasBadInput("Restore it");
+        granary.run("pay ~/edited.csv --run next-month").wasStoppedInDoubt("Restore it");
         Files.move(moved, journal);
         assertThat(gains(121, 122)).containsExactly(40L, 50L);
     }
@@ -161,6 +161,46 @@ abstract class Paying {
         granary.run("pay ~/frost.csv --run frost --retry-refused").done();
 
         assertThat(gains(113)).containsExactly(5L);
+    }
+
+    @Test
+    void whatWasPaidIsReportedThoughTheFloorCannotBeWritten() throws IOException {
+        write("floor.csv", List.of("140,141,5"));
+
+        Terminal.Ended first = granary.runWithoutAFloor("pay ~/floor.csv --report ~/floor-report.csv");
+        Terminal.Ended second = granary.runWithoutAFloor("pay ~/floor.csv");
+
+        assertThat(first.done().get("settled").asInt()).isEqualTo(1);
+        assertThat(first.err()).contains("cannot remember height");
+        assertThat(second.done().get("settled_before").asInt()).isEqualTo(1);
+        assertThat(granary.dir().resolve("floor-report.csv")).content().contains("settled");
+        assertThat(gains(141)).containsExactly(5L);
+    }
+
+    @Test
+    void nothingThatStopsASecondRunSaysThatNothingWasSent() throws IOException {
+        write("again.csv", List.of("142,143,5"));
+        granary.run("pay ~/again.csv").done();
+        Path payments = granary.dir().resolve("payments");
+
+        try (LedgerAccess ledger = LedgerAccess.open(granary.dir());
+                var _ = PaymentJournal.open(payments.resolve("journal"), ledger.genesis())) {
+            granary.run("pay ~/again.csv").wasStoppedInDoubt("in use by another process");
+        }
+        granary.run("pay ~/again.csv --report ~/nowhere/report.csv").wasStoppedInDoubt("cannot write");
+        granary.run("pay ~/again.csv --key ~/no.key").wasStoppedInDoubt("no.key");
+        Path partial = Files.createDirectory(payments.resolve("partial"));
+        granary.run("pay ~/again.csv").done();
+        Files.delete(partial);
+        write("again.csv", List.of("142,143,5", "142,143"));
+        granary.run("pay ~/again.csv").wasStoppedInDoubt("line 3");
+        Files.delete(granary.dir().resolve("again.csv"));
+        granary.run("pay ~/again.csv").wasStoppedInDoubt("again.csv");
+
+        granary.run("pay ~/mistyped.csv").wasBadInput("mistyped.csv");
+        write("fresh.csv", List.of("144,145,5"));
+        granary.run("pay ~/fresh.csv --report ~/nowhere/report.csv").wasBadInput("cannot write");
+        assertThat(gains(143, 145)).containsExactly(5L, 0L);
     }
 
     private void killAtFirstProgress(String line) throws IOException, InterruptedException {

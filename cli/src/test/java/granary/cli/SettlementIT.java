@@ -2,15 +2,21 @@ package granary.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.cli.folder.ClientSession;
+import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.ExitCode;
+import granary.client.answer.Answer;
 import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Timing;
 import granary.protocol.transaction.TransactionId;
+import granary.protocol.transaction.TransactionKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Consumer;
@@ -147,7 +153,47 @@ class SettlementIT {
         Files.writeString(
                 onFile,
                 order.put("transaction", flipped(order.get("transaction"), 3)).toString());
-        granary.run(retried).wasBadInput("nothing was sent");
+        granary.run(retried).wasStoppedInDoubt("is damaged");
+    }
+
+    @Test
+    void aRetryThatCannotStartDoesNotSayThatNothingWasSent() {
+        String transfer = "transfer --from 146 --to 147 --amount 1";
+        String retried = transfer + " --id " + idAt(0);
+        granary.run(retried).done();
+        granary.run(transfer + " --draft ~/retried.json").done();
+        granary.offline("trade sign ~/retried.json --yes").done();
+        granary.run("trade submit ~/retried.json").done();
+
+        granary.run(retried + " --receipt ~/nowhere/receipt.json").wasStoppedInDoubt("cannot write");
+        granary.run(retried + " --key ~/no.key").wasStoppedInDoubt("no.key");
+        granary.run("trade submit ~/retried.json --receipt ~/nowhere/receipt.json")
+                .wasStoppedInDoubt("cannot write");
+    }
+
+    @Test
+    void aConflictThatWasNeverOrderedHasNoPlaceOfItsOwn() {
+        String transfer = "transfer --from 148 --to 149 --amount %d --id %s";
+        long leftMillis = 1000;
+        Terminal.Ended first;
+        do {
+            leftMillis *= 2;
+            first = granary.run(transfer, 1, idAt(leftMillis - Timing.STANDARD.idWindowMillis()));
+        } while (first.exitCode() != ExitCode.DONE);
+        String id = first.done().get("id").asString();
+        // The same id has expired for another payer once its window has closed.
+        try (LedgerAccess ledger = LedgerAccess.open(dir);
+                var session = new ClientSession(ledger, 0)) {
+            var unused = new TransactionKey(149, TransactionId.parse(id), Hash.ZERO);
+            assertThat(session.outcome(unused, Duration.ofSeconds(150))).isInstanceOf(Answer.Expired.class);
+        }
+
+        JsonNode second = granary.run(transfer, 2, id).json(ExitCode.REFUSED);
+
+        assertThat(second.get("outcome").asString()).isEqualTo("refused:conflict");
+        assertThat(List.of(second.get("height"), second.get("position"))).allMatch(JsonNode::isNull);
+        assertThat(second.at("/rival/height")).isEqualTo(first.done().get("height"));
+        assertThat(second.at("/rival/position")).isEqualTo(first.done().get("position"));
     }
 
     @Test

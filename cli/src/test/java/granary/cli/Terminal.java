@@ -35,6 +35,15 @@ record Terminal(Path dir) {
             assertThat(json(ExitCode.REFUSED).get("outcome").asString()).isEqualTo("refused:" + reason);
         }
 
+        /** The command stopped for this reason, but did not say that nothing was sent. */
+        void wasStoppedInDoubt(String... words) {
+            assertThat(exitCode).as(out + err).isEqualTo(ExitCode.UNKNOWN);
+            assertThat(err)
+                    .contains(words)
+                    .doesNotContain("\tat ", "Sending")
+                    .doesNotContainIgnoringCase("nothing was sent");
+        }
+
         void wasBadInput(String... words) {
             assertThat(exitCode).as(out + err).isEqualTo(ExitCode.BAD_INPUT);
             assertThat(err).contains(words).doesNotContain("\tat ", "Sending");
@@ -63,6 +72,18 @@ record Terminal(Path dir) {
 
     Ended run(String format, Object... values) {
         return offline(format + " --timeout 150", values);
+    }
+
+    /** A folder in the lock's place stands for a full disk, or for a lock that another user's command has made. */
+    Ended runWithoutAFloor(String line) throws IOException {
+        Path lock = dir.resolve("floor.lock");
+        Files.deleteIfExists(lock);
+        Files.createDirectory(lock);
+        try {
+            return run("%s", line);
+        } finally {
+            Files.delete(lock);
+        }
     }
 
     /** For a command that ends or replaces its process. All that it prints is returned as its standard error. */

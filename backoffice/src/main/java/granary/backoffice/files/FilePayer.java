@@ -4,6 +4,7 @@ import granary.backoffice.files.FileJournal.DecidedFile;
 import granary.backoffice.files.FileJournal.EarlierSigning;
 import granary.backoffice.files.TransferCheck.Payable;
 import granary.backoffice.files.TransferCheck.Unpayable;
+import granary.backoffice.files.TransferCheck.Unsignable;
 import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.IbanTable;
 import granary.backoffice.iso20022.PaymentInitiation;
@@ -42,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Pays ISO 20022 {@code pain.001} files for one sender, each payment at most once. Its methods block, and throw a
@@ -79,7 +81,7 @@ public record FilePayer(
         return decisionOn(file)
                 .map(decided -> report(file, decided, this::onRecord))
                 .or(() -> defectOf(file).map(defect -> StatusReport.rejecting(file, defect)))
-                .orElseGet(() -> StatusReport.of(file, foresee(checked(file))));
+                .orElseGet(() -> StatusReport.of(file, foresee(file, checked(file))));
     }
 
     /** A file that contradicts itself is not stored, so it can be corrected under the same message id. */
@@ -109,18 +111,19 @@ public record FilePayer(
         List<TransferCheck.Result> results = checked(file);
         FileRouting routing = routing(results);
         while (true) {
-            var unresolved = new HashMap<Transaction, Payable>();
+            var unresolved = new HashMap<Transaction, TransferCheck.Result>();
             Optional<DecidedFile> decided =
                     exclusively(record -> record.file(file.messageId()).or(() -> {
-                        for (Payable payable : payables(results)) {
-                            earlier(record, payable)
+                        for (int place = 0; place < results.size(); place++) {
+                            TransferCheck.Result result = results.get(place);
+                            earlier(record, file.transfers().get(place))
                                     .map(EarlierSigning::transaction)
                                     .filter(signed -> record.answer(signed).isEmpty())
-                                    .ifPresent(signed -> unresolved.put(signed, payable));
+                                    .ifPresent(signed -> unresolved.put(signed, result));
                         }
                         return unresolved.isEmpty()
-                                ? Optional.of(
-                                        record.decide(file, sign(toPay(record, results, routing), routing.router())))
+                                ? Optional.of(record.decide(
+                                        file, sign(toPay(record, file, results, routing), routing.router())))
                                 : Optional.empty();
                     }));
             if (decided.isPresent()) {
@@ -136,10 +139,13 @@ public record FilePayer(
      * An earlier transaction for this same transfer is sent again. If the sender has since corrected the transfer, the
      * earlier transaction's outcome is only queried.
      */
-    private CompletableFuture<Answer> outcomeOf(Transaction earlier, Payable payable) {
-        return isSameTransfer(earlier, payable)
-                ? client.submit(earlier, timeLeft.get())
-                : client.outcome(earlier.key(), timeLeft.get());
+    private CompletableFuture<Answer> outcomeOf(Transaction earlier, TransferCheck.Result result) {
+        return isSameTransfer(earlier, result) ? submit(earlier) : client.outcome(earlier.key(), timeLeft.get());
+    }
+
+    private CompletableFuture<Answer> submit(Transaction transaction) {
+        mandate.beginSending();
+        return client.submit(transaction, timeLeft.get());
     }
 
     private void resolve(List<CompletableFuture<Answer>> outcomes) {
@@ -171,32 +177,34 @@ public record FilePayer(
         }
     }
 
-    private List<PaymentStatus> foresee(List<TransferCheck.Result> results) {
+    private List<PaymentStatus> foresee(PaymentInitiation file, List<TransferCheck.Result> results) {
         FileRouting routing = routing(results);
-        return exclusively(record -> toPay(record, results, routing)).stream()
+        return exclusively(record -> toPay(record, file, results, routing)).stream()
                 .map(result -> result instanceof Unpayable(Rejection rejection)
                         ? declined(rejection)
                         : new PaymentStatus.Acceptable())
                 .toList();
     }
 
-    private static List<TransferCheck.Result> toPay(
-            FileJournal record, List<TransferCheck.Result> results, FileRouting routing) {
-        return results.stream()
-                .map(result -> result instanceof Payable payable ? unlessRepeated(record, payable) : result)
+    /** A repeat is named as one whatever else is wrong with it, since any other reason would say that it is unpaid. */
+    private List<TransferCheck.Result> toPay(
+            FileJournal record, PaymentInitiation file, List<TransferCheck.Result> results, FileRouting routing) {
+        return IntStream.range(0, results.size())
+                .mapToObj(place -> unlessRepeated(record, file.transfers().get(place), results.get(place)))
+                .map(result -> result instanceof Unsignable unsignable ? unsignable.rejected() : result)
                 .map(routing::route)
                 .toList();
     }
 
-    private static TransferCheck.Result unlessRepeated(FileJournal record, Payable payable) {
-        Optional<EarlierSigning> found = earlier(record, payable);
+    private TransferCheck.Result unlessRepeated(FileJournal record, CreditTransfer asked, TransferCheck.Result result) {
+        Optional<EarlierSigning> found = earlier(record, asked);
         if (found.isEmpty()) {
-            return payable;
+            return result;
         }
         EarlierSigning earlier = found.get();
         Answer answer = record.answer(earlier.transaction()).orElse(null);
         if (answer instanceof Answer.Refused || answer instanceof Answer.Expired) {
-            return payable;
+            return result;
         }
         String fate = "%s by the file %s, as transaction %s"
                 .formatted(
@@ -204,7 +212,7 @@ public record FilePayer(
                         earlier.messageId(),
                         earlier.transaction().key().id());
         return new Unpayable(
-                isSameTransfer(earlier.transaction(), payable)
+                isSameTransfer(earlier.transaction(), result)
                         ? Reason.DUPLICATION.because("it " + fate)
                         : Reason.DUPLICATE_END_TO_END_ID.because("another payment with this EndToEndId " + fate));
     }
@@ -273,7 +281,7 @@ public record FilePayer(
         var sent = new ArrayList<CompletableFuture<Answer>>();
         for (int place = 0; place < known.size(); place++) {
             if (known.get(place) instanceof Answer.Unknown) {
-                sent.add(client.submit(transactions.get(place), timeLeft.get()));
+                sent.add(submit(transactions.get(place)));
             }
         }
         Iterator<Answer> fresh = remember(sent).iterator();
@@ -291,13 +299,16 @@ public record FilePayer(
         return FileJournal.exclusively(journal, genesis, step);
     }
 
-    private static Optional<EarlierSigning> earlier(FileJournal record, Payable payable) {
-        CreditTransfer asked = payable.asked();
-        return record.payment(payable.transfer().from(), asked.endToEndId());
+    private Optional<EarlierSigning> earlier(FileJournal record, CreditTransfer asked) {
+        return ibans.numberOf(asked.debtor()).flatMap(debtor -> record.payment(debtor, asked.endToEndId()));
     }
 
-    private static boolean isSameTransfer(Transaction earlier, Payable payable) {
-        return Route.paymentIn(earlier.body()).equals(payable.transfer());
+    private static boolean isSameTransfer(Transaction earlier, TransferCheck.Result result) {
+        return switch (result) {
+            case Payable payable -> Route.paymentIn(earlier.body()).equals(payable.transfer());
+            case Unsignable unsignable -> Route.paymentIn(earlier.body()).equals(unsignable.transfer());
+            case Unpayable _ -> false;
+        };
     }
 
     private static List<Payable> payables(List<TransferCheck.Result> results) {

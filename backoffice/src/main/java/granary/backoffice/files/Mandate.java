@@ -20,6 +20,9 @@ public interface Mandate {
 
         @Override
         public void signed(List<TransactionKey> transactions) {}
+
+        @Override
+        public void beginSending() {}
     };
 
     /** Checks that the sender may use this debtor's account, before anything about it is read or shown. */
@@ -30,4 +33,7 @@ public interface Mandate {
 
     /** Records these transactions, before their signatures are stored or used. */
     void signed(List<TransactionKey> transactions);
+
+    /** Notes that a transaction is about to be sent, after which no failure may be reported as having done nothing. */
+    void beginSending();
 }

@@ -43,6 +43,13 @@ final class TransferCheck {
 
     record Unpayable(Rejection rejection) implements Result {}
 
+    /** A sound payment whose debtor's keys are not here, as after a rekey. An earlier file may have paid it. */
+    record Unsignable(Operation.Transfer transfer) implements Result {
+        Unpayable rejected() {
+            return unpayable(Reason.TRANSACTION_FORBIDDEN, "there is no key here for account " + transfer.from());
+        }
+    }
+
     private final ProofBundle proofBundle;
     private final Wallet wallet;
     private final IbanTable ibans;
@@ -83,9 +90,6 @@ final class TransferCheck {
 
     private Result check(CreditTransfer asked, Account debtor, long creditor) {
         List<Signer> keys = signers.computeIfAbsent(debtor.number(), _ -> wallet.signersFor(debtor));
-        if (keys.size() < debtor.keys().threshold()) {
-            return unpayable(Reason.TRANSACTION_FORBIDDEN, "there is no key here for account " + debtor.number());
-        }
         String currency = CurrencyCodes.of(debtor.asset());
         if (!asked.currency().equals(currency)) {
             return unpayable(
@@ -95,12 +99,10 @@ final class TransferCheck {
         int scale = proofBundle.scale(debtor.asset());
         try {
             long minorUnits = Amounts.parse(asked.amount().stripTrailingZeros().toPlainString(), scale);
-            return new Payable(
-                    asked,
-                    new Operation.Transfer(debtor.number(), creditor, minorUnits),
-                    debtor.asset(),
-                    keys,
-                    Optional.empty());
+            var transfer = new Operation.Transfer(debtor.number(), creditor, minorUnits);
+            return keys.size() < debtor.keys().threshold()
+                    ? new Unsignable(transfer)
+                    : new Payable(asked, transfer, debtor.asset(), keys, Optional.empty());
         } catch (TradeException mistake) {
             return unpayable(Reason.INVALID_AMOUNT, String.valueOf(mistake.getMessage()));
         }

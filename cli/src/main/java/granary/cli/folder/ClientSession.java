@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -38,6 +39,7 @@ public final class ClientSession implements AutoCloseable {
     private final RememberedFloor floor;
     private final ClientRuntime runtime;
     private long floorHeight;
+    private boolean warned;
     private @Nullable GranaryClient nearby;
     private @Nullable GranaryClient everywhere;
 
@@ -75,7 +77,7 @@ public final class ClientSession implements AutoCloseable {
                     .getFirst()
                     .orThrow();
         } catch (MalformedException e) {
-            throw new SetupException(e.getMessage() + ", so nothing was sent", e);
+            throw new SetupException(e.getMessage() + ", so it cannot be sent", e);
         }
         var _ = firstToAsk();
     }
@@ -135,6 +137,19 @@ public final class ClientSession implements AutoCloseable {
             floor.raise(height);
             floorHeight = height;
             clients().forEach(client -> client.raiseFloor(height));
+        }
+    }
+
+    /** Raises the floor for a command that must report what it has paid even if the floor cannot be written. */
+    public synchronized void rememberOrWarn(long height, Consumer<String> warn) {
+        try {
+            remember(height);
+        } catch (SetupException e) {
+            client().raiseFloor(height);
+            if (!warned) {
+                warn.accept("granary: " + e.getMessage() + ". A later balance may be older than these transactions.");
+            }
+            warned = true;
         }
     }
 

@@ -7,6 +7,7 @@ import granary.cli.terminal.AtomicFile;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.ProgressPrinter;
+import granary.cli.terminal.Resumable;
 import granary.cli.terminal.TimeoutOption;
 import granary.client.interbank.PaymentRouter;
 import granary.client.interbank.RouteFile;
@@ -43,7 +44,7 @@ import picocli.CommandLine.Parameters;
             "",
             "FILE.xml is an ISO 20022 pain.001, and its --report is a pain.002. See docs/bank-files.md."
         })
-public final class PayCommand extends BaseCommand implements Callable<Integer> {
+public final class PayCommand extends BaseCommand implements Callable<Integer>, Resumable {
     /** An expired transaction is signed anew, but only so often: repeated expiry means that a clock is wrong. */
     private static final int MAX_ROUNDS = 3;
 
@@ -79,14 +80,15 @@ public final class PayCommand extends BaseCommand implements Callable<Integer> {
     TimeoutOption timeout;
 
     @Override
+    public boolean mayResume(Path dir) {
+        return isBankFile()
+                ? !Files.notExists(file) && PaymentInitiationRun.mayHaveRecordIn(dir)
+                : PaymentRunMatcher.mayHaveRunOf(folder(), file, runName);
+    }
+
+    @Override
     public Integer call() throws IOException {
-        if (reportFile != null) {
-            AtomicFile.requireWritable(reportFile);
-            if (Files.exists(reportFile) && Files.exists(file) && Files.isSameFile(reportFile, file)) {
-                throw new SetupException("the report would overwrite the payments");
-            }
-        }
-        if (file.toString().toLowerCase(Locale.ROOT).endsWith(".xml")) {
+        if (isBankFile()) {
             if (runName != null || retryRefused) {
                 throw new SetupException("a pain.001 takes neither --run nor --retry-refused: its MsgId names its run");
             }
@@ -95,17 +97,26 @@ public final class PayCommand extends BaseCommand implements Callable<Integer> {
         try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                 var session = new ClientSession(ledger, ledger.defaultMember());
                 PaymentJournal journal = openJournal(ledger)) {
-            session.remember(journal.floor());
-            Wallet wallet = ledger.wallet().with(new KeyNames(common).signers(keys));
-            var vetting = new RowValidator(session.client(), timeout.duration(), wallet);
+            if (!PaymentRunMatcher.existIn(folder())) {
+                common.sending().earlierTryMayHaveSent(hasSignedForNamedRun(journal));
+            }
+            session.rememberOrWarn(journal.floor(), common::progress);
             var problems = new FileProblems();
             ProofBundle assets = ProofBundle.from(ledger.genesis(), session.client(), timeout.duration());
             List<PaymentRow> rows = PaymentCsv.read(file, assets::scale, problems);
+            var runs = new PaymentRunMatcher(folder(), file, rows);
+            common.sending()
+                    .earlierTryMayHaveSent(
+                            runName == null
+                                    ? runs.resemblesARun()
+                                    : hasSignedForNamedRun(journal) || runs.has(runName));
+            requireWritableReport();
+            Wallet wallet = ledger.wallet().with(new KeyNames(common).signers(keys));
+            var vetting = new RowValidator(session.client(), timeout.duration(), wallet);
             if (!problems.isEmpty()) {
                 vetting.validateAccounts(rows, problems);
                 return refuse(problems);
             }
-            var runs = new PaymentRunMatcher(folder(), file, rows);
             String name = runName == null ? runs.recognise() : PaymentRunMatcher.requireName(runName);
             var run = new PaymentRun(name, journal, ledger.genesis());
             run.resolveStrayAttempts(rows, session.client(), timeout.duration());
@@ -114,6 +125,23 @@ public final class PayCommand extends BaseCommand implements Callable<Integer> {
             }
             return new Payer(name, run, runs, rows, vetting, session, journal).pay(ledger);
         }
+    }
+
+    void requireWritableReport() throws IOException {
+        if (reportFile != null) {
+            AtomicFile.requireWritable(reportFile);
+            if (Files.exists(reportFile) && Files.exists(file) && Files.isSameFile(reportFile, file)) {
+                throw new SetupException("the report would overwrite the payments");
+            }
+        }
+    }
+
+    private boolean hasSignedForNamedRun(PaymentJournal journal) {
+        return runName != null && PaymentRun.hasSigned(runName, journal);
+    }
+
+    private boolean isBankFile() {
+        return file.toString().toLowerCase(Locale.ROOT).endsWith(".xml");
     }
 
     /** Validates, signs and sends one file's rows within one run. */
@@ -166,19 +194,29 @@ public final class PayCommand extends BaseCommand implements Callable<Integer> {
                 return refuse(problems);
             }
             if (tally.isFinal() && !onlyCheck) {
-                runs.note(name, true);
+                noteFinished();
             }
             return report(name, tally, settledBefore, problems, ledger);
         }
 
+        /** The outcomes are in the journal, so a failure here must not keep them from being reported. */
+        private void noteFinished() {
+            try {
+                runs.note(name, true);
+            } catch (SetupException e) {
+                common.progress("granary: " + e.getMessage() + ". The run will be listed as unfinished.");
+            }
+        }
+
         private boolean send(List<RowValidator.ValidatedRows> validated, PaymentRouter router, Reconciliation tally) {
             runs.note(name, false);
+            common.sending().beginSending();
             common.progress("Run %s: the file is sound. Rows: %,d. Still to pay: %,d."
                     .formatted(name, tally.rows(), validated.size() + tally.unknown()));
             var progress = new ProgressPrinter(
                     common, tally.settled() + tally.refusals().size(), tally.rows());
             boolean answering = run.pay(validated, router, session.client(), timeout.duration(), more -> {
-                session.remember(journal.floor());
+                session.rememberOrWarn(journal.floor(), common::progress);
                 progress.advance(more);
             });
             progress.end();

@@ -22,6 +22,7 @@ import granary.runtime.disk.DiskFailedException;
 import granary.runtime.monitor.PrintableText;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Clock;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -43,8 +44,20 @@ final class PaymentInitiationRun {
         common = options.common;
     }
 
-    int call() {
+    /** If the gateway's settings cannot be read, the record cannot be found, and so cannot be ruled out. */
+    static boolean mayHaveRecordIn(Path dir) {
+        try {
+            Path journal = GatewayConfig.of(dir).fileJournal();
+            return !Files.notExists(journal)
+                    || !Files.notExists(journal.resolveSibling(journal.getFileName() + ".lock"));
+        } catch (SetupException _) {
+            return true;
+        }
+    }
+
+    int call() throws IOException {
         PaymentInitiation file = read();
+        options.requireWritableReport();
         GatewayConfig folder = GatewayConfig.of(common.dir());
         try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                 var session = new ClientSession(ledger, ledger.defaultMember())) {
@@ -58,6 +71,9 @@ final class PaymentInitiationRun {
                     Mandate.UNLIMITED,
                     Clock.system(ZoneId.systemDefault()),
                     options.timeout::duration);
+            if (!options.onlyCheck) {
+                common.sending().beginSending();
+            }
             StatusReport report = options.onlyCheck ? payer.check(file) : payer.pay(file);
             boolean written = write(report, session);
             print(report, ledger);
@@ -76,6 +92,8 @@ final class PaymentInitiationRun {
         try (var in = Files.newInputStream(options.file)) {
             return Pain001.read(in.readNBytes(Pain001.MAX_BYTES + 1));
         } catch (MalformedException e) {
+            // No try can have paid a file that is not a pain.001.
+            common.sending().earlierTryMayHaveSent(false);
             throw new SetupException(options.file + ": " + e.getMessage(), e);
         } catch (IOException e) {
             throw SetupException.unreadable(options.file, e);
@@ -128,7 +146,7 @@ final class PaymentInitiationRun {
     private static String headline(StatusReport report) {
         long acceptable = report.count(PaymentStatus.Acceptable.class);
         return report.rejection()
-                .map(rejection -> "The file is rejected, and nothing was sent. " + rejection + ".")
+                .map(rejection -> "The file is rejected, and nothing was signed for it. " + rejection + ".")
                 .orElse("%s: %,d of %,d payments %s, and %,d rejected."
                         .formatted(
                                 report.file().messageId(),

@@ -56,6 +56,10 @@ final class PaymentRun {
         }
     }
 
+    static boolean hasSigned(String name, PaymentJournal journal) {
+        return journal.signed(name + "/0").isPresent();
+    }
+
     Reconciliation tally(List<PaymentRow> rows) {
         return new Reconciliation(rows, attempts.values());
     }

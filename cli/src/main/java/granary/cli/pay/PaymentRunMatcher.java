@@ -26,6 +26,7 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recognises a payment file that was submitted before, so that paying it again resumes the earlier run. The same
@@ -65,6 +66,33 @@ final class PaymentRunMatcher {
         return Files.isDirectory(folder) && !files(folder).isEmpty();
     }
 
+    /**
+     * Whether an earlier run may have sent these payments, as far as can be told without the journal or the rows. A file
+     * that does not exist can only be known by its run's name or by its path.
+     */
+    static boolean mayHaveRunOf(Path folder, Path file, @Nullable String name) {
+        try {
+            if (Files.notExists(folder)) {
+                return false;
+            }
+            var runs = new PaymentRunMatcher(folder, file, List.of());
+            return !Files.notExists(file) || (name == null ? runs.resemblesARun() : runs.has(name));
+        } catch (SetupException _) {
+            return true;
+        }
+    }
+
+    boolean has(String name) {
+        return NAME.matcher(name).matches() && !Files.notExists(folder.resolve(name + SUFFIX));
+    }
+
+    /** A file with no readable row resembles the runs that were read from its path. */
+    boolean resemblesARun() {
+        return payments.isEmpty()
+                ? files(folder).stream().anyMatch(file -> read(file).source().equals(source))
+                : !alike().isEmpty();
+    }
+
     static String requireName(String name) {
         if (!NAME.matcher(name).matches()) {
             throw new SetupException("a run's name has up to 64 letters, digits, dots and dashes");
@@ -89,7 +117,7 @@ final class PaymentRunMatcher {
             return nearest.name();
         }
         throw new SetupException("""
-                this file is like that of the %s run %s, read from %s, but not the same. Nothing was sent.
+                this file is like that of the %s run %s, read from %s, but not the same, so nothing more was signed.
                 If it is that file, edited, add --run %s: what was paid then is not paid again.
                 If these are all new payments, add --run and a new name.""".formatted(
                         nearest.finished() ? "finished" : "unfinished",

@@ -7,6 +7,7 @@ import granary.cli.folder.MemberOption;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.ProgressPrinter;
+import granary.cli.terminal.Resumable;
 import granary.cli.terminal.TimeoutOption;
 import granary.client.answer.Answer;
 import granary.client.journal.PaymentJournal;
@@ -18,6 +19,7 @@ import granary.member.accounts.ImportRow;
 import granary.protocol.crypto.Signer;
 import granary.protocol.transaction.Keyring;
 import granary.runtime.SetupException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -46,7 +48,8 @@ import picocli.CommandLine.Parameters;
             "",
             "If it is interrupted, run it again from the same --dir, at any time."
         })
-final class ImportCommand extends BaseCommand implements Callable<Integer> {
+final class ImportCommand extends BaseCommand implements Callable<Integer>, Resumable {
+    private static final String JOURNAL = "imports";
     private static final String RUN_AGAIN = "Run this again: no balance is issued twice.";
 
     @Parameters(paramLabel = "FILE", description = "The accounts.")
@@ -68,13 +71,18 @@ final class ImportCommand extends BaseCommand implements Callable<Integer> {
     TimeoutOption timeout;
 
     @Override
+    public boolean mayResume(Path dir) {
+        return !Files.notExists(path) && !Files.notExists(dir.resolve(JOURNAL));
+    }
+
+    @Override
     public Integer call() {
         try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                 var session = new ClientSession(ledger, member.orSelf(ledger));
-                PaymentJournal journal = PaymentJournal.open(common.dir().resolve("imports"), ledger.genesis())) {
-            session.remember(journal.floor());
+                PaymentJournal journal = PaymentJournal.open(common.dir().resolve(JOURNAL), ledger.genesis())) {
+            session.rememberOrWarn(journal.floor(), common::progress);
             int exitCode = run(ledger, session, journal);
-            session.remember(journal.floor());
+            session.rememberOrWarn(journal.floor(), common::progress);
             return exitCode;
         } catch (CompletionException e) {
             throw e.getCause() instanceof TimeoutException ? unanswered("No executor proved the accounts in time.") : e;
@@ -82,6 +90,8 @@ final class ImportCommand extends BaseCommand implements Callable<Integer> {
     }
 
     private int run(LedgerAccess ledger, ClientSession session, PaymentJournal journal) {
+        var earlier = new ImportJournal(journal, session.client(), timeout.duration());
+        common.sending().earlierTryMayHaveSent(earlier.mayHaveOpened(_ -> true));
         int self = member.orSelf(ledger);
         Wallet wallet = ledger.wallet().with(new KeyNames(common).signers(keys));
         Signer memberKey = wallet.memberKey(self)
@@ -89,7 +99,7 @@ final class ImportCommand extends BaseCommand implements Callable<Integer> {
         ProofBundle proofBundle = ProofBundle.from(ledger.genesis(), session.client(), timeout.duration());
         var file = new ImportFile(
                 path, self, number -> Keyring.of(ledger.accountKey(number).publicKey()), proofBundle);
-        var earlier = new ImportJournal(journal, session.client(), timeout.duration());
+        common.sending().earlierTryMayHaveSent(earlier.mayHaveOpened(file::lists));
         if (!earlier.resolve(file, !onlyCheck)) {
             throw unanswered("Some rows that an earlier run signed may still run, for five minutes from then.");
         }
@@ -110,6 +120,7 @@ final class ImportCommand extends BaseCommand implements Callable<Integer> {
         common.progress("The file is sound. Accounts: %,d. Still to import: %,d.".formatted(file.size(), rows.size()));
         var progress = new ProgressPrinter(common, before, file.size());
         int known = earlier.imported().size();
+        common.sending().beginSending();
         Optional<ImportJournal.Failure> failure =
                 earlier.send(new ImportSigner(self, memberKey, wallet, proofBundle).lots(rows), progress::advance);
         progress.end();

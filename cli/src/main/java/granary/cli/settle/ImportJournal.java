@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -58,6 +59,15 @@ final class ImportJournal {
         return Collections.unmodifiableMap(imported);
     }
 
+    /** Whether an earlier run has opened one of these accounts, or has signed for one and not learnt the outcome. */
+    boolean mayHaveOpened(Predicate<Long> account) {
+        return imported.keySet().stream().anyMatch(account)
+                || unanswered.stream()
+                        .flatMap(transaction -> rowsOf(transaction).stream())
+                        .map(ImportRow::account)
+                        .anyMatch(account);
+    }
+
     /**
      * Learns the outcomes that an earlier run left unknown, and that concern this file. A transaction is sent again only
      * if {@code mayResend}, and all its rows are still in the file. Returns false if an outcome is still unknown.
@@ -83,7 +93,7 @@ final class ImportJournal {
      * Signs, journals and sends each lot. It signs no more once a transaction has not settled.
      *
      * @param settled is told after each settled transaction how many rows it had
-     * @return the first transaction that did not settle
+     * @return the first transaction whose outcome is unknown, or else the first that did not settle
      */
     Optional<Failure> send(Stream<Supplier<List<Transaction>>> unsigned, IntConsumer settled) {
         var stopped = new AtomicBoolean();
@@ -100,7 +110,10 @@ final class ImportJournal {
                         failures.add(new Failure(rowsOf(sent.transaction()), sent.answer()));
                     }
                 });
-        return failures.stream().findFirst();
+        return failures.stream()
+                .filter(failure -> failure.answer() instanceof Answer.Unknown)
+                .findFirst()
+                .or(() -> failures.stream().findFirst());
     }
 
     private List<Sent> send(List<Transaction> lot, AtomicBoolean stopped) {

@@ -6,6 +6,7 @@ import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.AtomicFile;
 import granary.cli.terminal.CommandDeadline;
 import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.Resumable;
 import granary.cli.terminal.TimeoutOption;
 import granary.client.trade.Draft;
 import granary.client.trade.OperationJson;
@@ -36,7 +37,7 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Signs and submits a command's one operation, or writes it as a draft. It holds the options that such commands share.
  */
-final class OperationSubmitter {
+final class OperationSubmitter implements Resumable {
     /** A retry may differ in these options, since they do not change what is asked of the ledger. */
     private static final Set<String> INCIDENTAL =
             Set.of("--dir", "--json", "--id", "--timeout", "--receipt", "--executor");
@@ -76,6 +77,15 @@ final class OperationSubmitter {
 
     static ObjectNode operation(String type) {
         return JsonNodeFactory.instance.objectNode().put("type", type);
+    }
+
+    @Override
+    public boolean mayResume(Path dir) {
+        try {
+            return givenId != null && new SentOrders(dir).mayHave(TransactionId.parse(givenId));
+        } catch (MalformedException _) {
+            return false;
+        }
     }
 
     /** Submits or drafts an operation, which is given in the form that {@link OperationJson} reads. */
@@ -172,7 +182,7 @@ final class OperationSubmitter {
         }
         if (id.opensMillis(ledger.genesis().timing())
                 > System.currentTimeMillis() + timeout.duration().toMillis()) {
-            throw new SetupException("the id's time, %s, is in the future, so nothing was sent"
+            throw new SetupException("the id's time, %s, is in the future, so it cannot be sent yet"
                     .formatted(Instant.ofEpochMilli(id.timeMillis())));
         }
         if (receiptFile != null) {

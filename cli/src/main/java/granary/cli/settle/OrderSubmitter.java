@@ -35,12 +35,20 @@ record OrderSubmitter(
         // The id is printed before the transaction is sent, so that a user who interrupts the command can still learn
         // the outcome.
         common.progress(announcement(order.transaction().key().id()));
+        common.sending().beginSending();
         Answer answer = session.submit(order.transaction(), deadline.remaining());
         ObjectNode json = fields(answer.key().id(), answer.toString());
         var lines = new ArrayList<>(List.of(answer + ": " + explain(order.transaction(), answer)));
         if (answer instanceof Answer.Saved saved) {
             keep(order.transaction(), saved);
-            json.put("height", saved.height()).put("position", saved.position());
+            // A conflict that was never ordered has no place, and its receipt is that of the rival.
+            (saved.proof().isOwn() ? json : json.putObject("rival"))
+                    .put("height", saved.height())
+                    .put("position", saved.position());
+        }
+        if (answer instanceof Answer.Refused refused && !refused.outcome().usesId()) {
+            lines.add(
+                    "Another transaction under this id may have done the same. Find out before you try with a new id.");
         }
         if (answer instanceof Answer.Settled) {
             order.sentences().forEach(sentence -> lines.add("  " + sentence));
@@ -75,7 +83,7 @@ record OrderSubmitter(
                 + id;
     }
 
-    /** The height and the position stay null unless the transaction was saved. */
+    /** The height and the position stay null unless the transaction has a place of its own. */
     private static ObjectNode fields(TransactionId id, String outcome) {
         return JsonNodeFactory.instance
                 .objectNode()

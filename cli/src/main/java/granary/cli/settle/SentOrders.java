@@ -25,8 +25,12 @@ record SentOrders(Path dir) {
 
     private record Stored(String request, List<String> sentences, byte[] transaction) {}
 
+    boolean mayHave(TransactionId id) {
+        return !Files.notExists(file(id));
+    }
+
     Optional<Sent> find(TransactionId id) {
-        if (Files.notExists(file(id))) {
+        if (!mayHave(id)) {
             return Optional.empty();
         }
         try {
@@ -34,7 +38,7 @@ record SentOrders(Path dir) {
             var order = new SignedOrder(Transaction.parse(Bytes.wrap(stored.transaction())), stored.sentences());
             return Optional.of(new Sent(stored.request(), order));
         } catch (JacksonException | MalformedException e) {
-            throw new SetupException(file(id) + " is damaged, so nothing was sent", e);
+            throw new SetupException(file(id) + " is damaged, and it alone has what was sent under this id", e);
         }
     }
 

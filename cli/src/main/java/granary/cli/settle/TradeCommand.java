@@ -7,6 +7,7 @@ import granary.cli.terminal.AtomicFile;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.CommandDeadline;
 import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.Resumable;
 import granary.cli.terminal.TimeArgument;
 import granary.cli.terminal.TimeoutOption;
 import granary.client.answer.Answer;
@@ -20,6 +21,7 @@ import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.SetupException;
 import java.io.Console;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -175,7 +177,7 @@ public final class TradeCommand extends BaseCommand {
     @Command(
             name = "submit",
             description = "Send a draft that all have signed. Anybody may, and again: it runs at most once.")
-    static final class Submit extends BaseCommand implements Callable<Integer> {
+    static final class Submit extends BaseCommand implements Callable<Integer>, Resumable {
         private static final long CLOCK_CHECK_MILLIS = 1000;
 
         @Parameters(paramLabel = "FILE", description = "The draft.")
@@ -191,18 +193,37 @@ public final class TradeCommand extends BaseCommand {
         @Mixin
         TimeoutOption timeout;
 
+        /** Anybody may have submitted a draft, and no folder has a record of that. */
+        @Override
+        public boolean mayResume(Path dir) {
+            return !Files.notExists(file);
+        }
+
         @Override
         public Integer call() throws InterruptedException {
-            if (receiptFile != null) {
-                AtomicFile.requireWritable(receiptFile);
-            }
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
-                Draft draft = DraftFiles.read(file, ledger.genesis());
+                Draft draft = read(ledger);
+                common.sending()
+                        .earlierTryMayHaveSent(
+                                draft.missing().isEmpty() && draft.opensMillis() <= System.currentTimeMillis());
                 SignedOrder order = SignedOrder.of(draft);
+                if (receiptFile != null) {
+                    AtomicFile.requireWritable(receiptFile);
+                }
                 awaitWindow(draft.opensMillis());
+                common.sending().earlierTryMayHaveSent(true);
                 return new OrderSubmitter(common, ledger, receiptFile, "submit this same file again.")
                         .send(order, session, timeout.deadline());
+            }
+        }
+
+        private Draft read(LedgerAccess ledger) {
+            try {
+                return DraftFiles.read(file, ledger.genesis());
+            } catch (TradeException notADraft) {
+                common.sending().earlierTryMayHaveSent(false);
+                throw notADraft;
             }
         }
 

@@ -29,6 +29,9 @@ final class OutcomeJson {
         ObjectNode json = putKey(Json.object(), answer.key()).put("outcome", answer.toString());
         if (answer instanceof Answer.Saved saved) {
             json.put("height", saved.height()).put("position", saved.position());
+            if (!saved.proof().isOwn()) {
+                json.put("displaced", true);
+            }
         }
         return json;
     }
@@ -97,6 +100,8 @@ final class OutcomeJson {
         return switch (refused.outcome()) {
             case CONFLICT ->
                 "another transaction has used this id, and may have made this very payment: find out before you pay again";
+            case WRONG_KEY, UNKNOWN_ORIGIN ->
+                "this transaction moved nothing. If you chose its id, another may have used that id: find out before you pay again";
             case WRONG_ASSET ->
                 "the accounts hold different assets, and nothing moved. To pay from one bank's money into another's, the gateway's operator adds a route: granary route --help";
             default -> "the ledger refused it, and nothing moved";

@@ -46,6 +46,11 @@ public record PaymentFileRoutes(
         public void signed(List<TransactionKey> transactions) {
             call.logSignatures(transactions);
         }
+
+        @Override
+        public void beginSending() {
+            call.beginSending();
+        }
     }
 
     @Override

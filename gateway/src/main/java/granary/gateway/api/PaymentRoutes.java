@@ -165,6 +165,7 @@ public final class PaymentRoutes implements RouteGroup {
     }
 
     private List<Answer> send(ApiCall call, List<Transaction> signed) {
+        call.beginSending();
         List<Answer> answers = services.journal().send(services.client(), signed, call.timeLeft());
         answers.forEach(payers::invalidateOn);
         answers.forEach(call::count);

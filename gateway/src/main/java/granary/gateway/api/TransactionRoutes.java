@@ -33,6 +33,7 @@ public record TransactionRoutes(GatewayServices services) implements RouteGroup 
 
     private void submit(ApiCall call) {
         Transaction transaction = verified(call.body(List.of("transaction")).text("transaction"));
+        call.beginSending();
         Answer answer = ask(transaction.key(), () -> services.client().submit(transaction, call.timeLeft()));
         call.count(answer);
         OutcomeJson.report(call, answer, transaction, services.genesis());

@@ -82,6 +82,11 @@ public final class ApiCall {
         admission.logSignature(line);
     }
 
+    /** Must be called before anything is sent to the ledger. No error can then say that the request did nothing. */
+    public void beginSending() {
+        notes.beginSending();
+    }
+
     /** Counts the outcome of a transaction that this request sent. */
     public void count(Answer answer) {
         admission.count(answer);

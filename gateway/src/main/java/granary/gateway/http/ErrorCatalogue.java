@@ -17,8 +17,10 @@ public final class ErrorCatalogue {
                 .toList();
     }
 
+    /** Only a refusal that has used up its id shows that no other transaction has run under that id, or ever will. */
     public static ProblemType refusal(Outcome outcome) {
-        return new ProblemType(outcome.toString(), 422, RetryAdvice.NEW_KEY, title(outcome));
+        RetryAdvice retry = outcome.usesId() ? RetryAdvice.NEW_KEY : RetryAdvice.LOOK_UP;
+        return new ProblemType(outcome.toString(), 422, retry, title(outcome));
     }
 
     private static String title(Outcome outcome) {

@@ -9,6 +9,7 @@ import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.UnreadableDataException;
 import granary.runtime.disk.DiskFailedException;
 import io.javalin.config.JavalinConfig;
+import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.MethodNotAllowedResponse;
 import java.nio.ByteBuffer;
@@ -33,7 +34,8 @@ public final class ErrorMapper {
     private final AtomicLong loggedNanos = new AtomicLong(System.nanoTime() - QUIET_NANOS);
 
     public void addTo(JavalinConfig config) {
-        config.routes.exception(Exception.class, (e, context) -> problem(e).answer(context));
+        config.routes.exception(
+                Exception.class, (e, context) -> problem(e, context).answer(context));
         config.routes.exception(HttpResponseException.class, (e, context) -> {
             if (e instanceof MethodNotAllowedResponse) {
                 e.getDetails().values().forEach(methods -> context.header("Allow", methods));
@@ -57,6 +59,17 @@ public final class ErrorMapper {
             case TimeoutException _ -> Optional.of(Problem.UNANSWERED.because(detail));
             default -> Optional.empty();
         };
+    }
+
+    /** Once a request may have sent something, no failure may tell its caller that it did nothing. */
+    private ProblemException problem(Throwable failure, Context context) {
+        ProblemException problem = problem(failure);
+        boolean mayHaveSent = RequestLogContext.find(context)
+                .filter(RequestLogContext::mayHaveSent)
+                .isPresent();
+        return mayHaveSent && problem.retry() == RetryAdvice.CORRECTED
+                ? Problem.UNANSWERED.because("something was sent before this went wrong: " + problem.getMessage())
+                : problem;
     }
 
     private ProblemException problem(Throwable failure) {

@@ -35,6 +35,10 @@ public final class ProblemException extends RuntimeException {
         return new ProblemException(type, place + ": " + getMessage());
     }
 
+    RetryAdvice retry() {
+        return type.retry();
+    }
+
     ObjectNode toJson() {
         return type.toJson().put("detail", getMessage()).setAll(extensions);
     }

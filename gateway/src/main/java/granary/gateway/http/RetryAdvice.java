@@ -9,7 +9,12 @@ public enum RetryAdvice {
     /** This request did nothing, and will not until something is corrected. */
     CORRECTED,
     /** The outcome is final, and nothing moved. Another attempt needs a new idempotency key. */
-    NEW_KEY;
+    NEW_KEY,
+    /**
+     * This transaction is refused for good, but its id was not its to use. Another under that id may have made the same
+     * payment, so the caller must look the id up before it tries again.
+     */
+    LOOK_UP;
 
     @Override
     public String toString() {

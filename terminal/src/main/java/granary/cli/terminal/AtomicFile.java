@@ -42,7 +42,7 @@ public final class AtomicFile {
         Path folder = file.toAbsolutePath().getParent();
         boolean replaceable = Files.notExists(file) || Files.isRegularFile(file);
         if (!replaceable || folder == null || !Files.isDirectory(folder) || !Files.isWritable(folder)) {
-            throw new SetupException("cannot write to " + file + ", so nothing was sent");
+            throw new SetupException("cannot write to " + file);
         }
     }
 

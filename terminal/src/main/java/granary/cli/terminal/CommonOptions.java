@@ -30,6 +30,12 @@ public final class CommonOptions {
             description = "Show this help.")
     boolean help;
 
+    private final SendingState sending = new SendingState();
+
+    public SendingState sending() {
+        return sending;
+    }
+
     public Path dir() {
         return givenDir().orElse(Path.of(".granary")).toAbsolutePath().normalize();
     }
