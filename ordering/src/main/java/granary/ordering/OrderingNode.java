@@ -17,6 +17,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage.BlocksRequest;
+import granary.protocol.message.ChainMessage.HeadersRequest;
 import granary.protocol.message.ChainMessage.TipRequest;
 import granary.protocol.message.ExecutionMessage.Progress;
 import granary.protocol.message.Message;
@@ -95,6 +96,7 @@ public final class OrderingNode implements NodeMachine {
             case Progress progress
             when sender instanceof NodeId node && node.layer() == Layer.EXECUTION -> simplex.onProgress(node, progress);
             case BlocksRequest request -> server.onBlocksRequest(sender, request);
+            case HeadersRequest request -> server.onHeadersRequest(sender, request);
             case TipRequest request -> {
                 if (simplex.hasCaughtUp()) {
                     server.onTipRequest(sender, request);

@@ -55,6 +55,7 @@
  *       an earlier block names.
  *   <li>No final block overdraws a reservation or the spare, so the chain grows no faster than genesis allows.
  *   <li>Final blocks are kept for ever, and a node that lacks any is not ready.
+ *   <li>Every final block that a node holds can be served and proven, however far it lies below a finalization.
  * </ul>
  *
  * <h2>Limits</h2>

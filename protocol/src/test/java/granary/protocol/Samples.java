@@ -175,6 +175,8 @@ public final class Samples {
                 new OrderingMessage.StartAnswer(-7, true, List.of(FINALIZATION), List.of(vote)),
                 new ChainMessage.BlocksRequest(1),
                 new ChainMessage.Blocks(SEGMENT),
+                new ChainMessage.HeadersRequest(1, 2),
+                new ChainMessage.Headers(List.of(BLOCK_1.header(), BLOCK_2.header())),
                 new ChainMessage.TipRequest(-7),
                 new ChainMessage.Tip(-7, BLOCK_2.header(), FINALIZATION),
                 new ChainMessage.Tip(0, BlockHeader.first(GENESIS), null),

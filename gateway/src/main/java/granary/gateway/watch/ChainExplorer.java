@@ -53,11 +53,11 @@ public final class ChainExplorer {
     private final NodeQueries queries;
     private final Verifier verifier;
     private final RecentChain chain;
-    private final BlockSource blocks;
+    private final SegmentSearch blocks;
     private final BatchSource batches;
     private final ReentrantLock turn = new ReentrantLock(true);
 
-    ChainExplorer(NodeQueries queries, RecentChain chain, BlockSource blocks, BatchSource batches) {
+    ChainExplorer(NodeQueries queries, RecentChain chain, SegmentSearch blocks, BatchSource batches) {
         this.queries = queries;
         this.chain = chain;
         this.blocks = blocks;
@@ -140,11 +140,7 @@ public final class ChainExplorer {
         List<Boolean> certified = block.batches().stream()
                 .map(batch -> holds && batch.mayBeOrderedAt(block.header().timeMillis()))
                 .toList();
-        return new FinalBlock(
-                block,
-                segment.finalization(),
-                segment.last().height() + segment.bridge().size(),
-                certified);
+        return new FinalBlock(block, segment.finalization(), segment.finalized().height(), certified);
     }
 
     private ChainSegment segment(long height, long deadlineNanos) throws InterruptedException, TimeoutException {

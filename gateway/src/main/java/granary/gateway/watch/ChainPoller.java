@@ -16,7 +16,7 @@ final class ChainPoller {
 
     private final NodeQueries queries;
     private final RoundRobin orderers;
-    private final BlockSource blocks;
+    private final SegmentSearch blocks;
     private final RecentChain chain;
     private final LatencySampler sampler;
     private long nextHeight;
@@ -24,7 +24,7 @@ final class ChainPoller {
     ChainPoller(
             NodeQueries queries,
             NodeStatusPoller statusPoller,
-            BlockSource blocks,
+            SegmentSearch blocks,
             RecentChain chain,
             LatencySampler sampler) {
         this.sampler = sampler;

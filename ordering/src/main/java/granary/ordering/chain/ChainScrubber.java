@@ -1,6 +1,8 @@
 package granary.ordering.chain;
 
+import granary.protocol.chain.Block;
 import granary.protocol.chain.ChainSegment;
+import granary.protocol.crypto.Hash;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.UnreadableDataException;
@@ -42,18 +44,30 @@ public final class ChainScrubber {
             long topHeight = chain.writtenHeight();
             host.workers()
                     .runInBackground(
-                            () -> checkSlice(stored, scrubbedHeight + 1).filter(height -> height < topHeight),
+                            () -> Optional.of(checkSlice(stored, scrubbedHeight + 1)
+                                            .orElse(scrubbedHeight))
+                                    .filter(height -> height < topHeight),
                             this::onChecked);
         });
     }
 
-    /** Runs as a task. Returns the last height that it checked, or nothing at the head or at a gap. */
+    /** Runs as a task. Returns the last height that it checked, or nothing at a gap, where the pass waits for the blocks. */
     private Optional<Long> checkSlice(FinalBlocks stored, long fromHeight) {
         Optional<ChainSegment> slice = stored.segmentFrom(fromHeight);
-        if (slice.isPresent() && !verifier.ordering().segment(slice.get()).holds()) {
+        if (slice.isPresent() && !holds(stored, slice.get())) {
             throw new UnreadableDataException("the blocks from height " + fromHeight + " do not verify as finalized");
         }
         return slice.map(segment -> segment.last().height());
+    }
+
+    /** A detached slice is checked against the block above it, so the pass links every block to a finalization. */
+    private boolean holds(FinalBlocks stored, ChainSegment slice) {
+        if (!slice.isDetached()) {
+            return verifier.ordering().segment(slice).holds();
+        }
+        Block above = stored.block(slice.last().height() + 1);
+        Hash top = above == null ? slice.last().digest() : above.header().parent();
+        return verifier.ordering().segmentEndingOn(top, slice).holds();
     }
 
     private void onChecked(Optional<Long> scrubbedHeight) {

@@ -181,7 +181,7 @@ public final class FinalizedChain {
         Gap gap = gaps.lastEntry().getValue();
         var writes = new Writes();
         // The finalization is kept so that this stretch can be served without a bridge all the way to the head.
-        long finalizedHeight = segment.last().height() + segment.bridge().size();
+        long finalizedHeight = segment.finalized().height();
         if (finalizedHeight < head.height()) {
             writes.put(
                     OrderingTable.FINALIZATIONS.key(finalizedHeight),

@@ -7,6 +7,7 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,19 @@ public enum OrderingTable {
     public <T> @Nullable T lastBelow(Disk disk, long number, Function<LayoutReader, T> read) {
         Disk.Entry entry = disk.last(key(), key(number));
         return entry == null ? null : entry.decode(read);
+    }
+
+    /** Returns the lowest number, from this one up, under which the table has an entry. */
+    OptionalLong firstNumberFrom(Disk disk, long number) {
+        return disk.scan(key(number), key(Long.MAX_VALUE), 1).stream()
+                .mapToLong(entry ->
+                        UnreadableDataException.decodeStored(entry.key().array(), OrderingTable::numberInKey))
+                .findFirst();
+    }
+
+    private static long numberInKey(LayoutReader key) {
+        var _ = key.u8();
+        return key.i64();
     }
 
     /** Reads the whole table, so it is only for tables that are pruned as the chain grows. */

@@ -6,6 +6,7 @@ import granary.protocol.crypto.Hash;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -56,5 +57,13 @@ public final class RecentBlocks implements FinalBlocks {
     public @Nullable VoteCertificate finalization(long height) {
         Entry entry = byHeight.get(height);
         return entry == null ? null : entry.finalization();
+    }
+
+    @Override
+    public OptionalLong finalizedHeightFrom(long height) {
+        return byHeight.tailMap(height).values().stream()
+                .filter(entry -> entry.finalization() != null)
+                .mapToLong(entry -> entry.block().height())
+                .findFirst();
     }
 }

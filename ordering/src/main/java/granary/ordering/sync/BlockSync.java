@@ -14,11 +14,13 @@ import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.OrderingVerifier;
 import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Fetches final blocks from peers when this node is behind: up to the tip, then the gaps below, newest first. */
 public final class BlockSync {
@@ -91,13 +93,23 @@ public final class BlockSync {
             return;
         }
         checking.set(sender.index());
-        host.workers().run(() -> verifier.ordering().segment(segment), verdict -> {
+        host.workers().run(checkOf(segment), verdict -> {
             checking.clear(sender.index());
             switch (verdict) {
                 case Verified<ChainSegment> verified -> take(sender, verified);
                 case Rejected<ChainSegment>(Fault fault) -> host.monitor().blame(sender, fault);
             }
         });
+    }
+
+    /** A detached segment can only fill a gap, and the block above the gap proves it. */
+    private Supplier<Verdict<ChainSegment>> checkOf(ChainSegment segment) {
+        if (!segment.isDetached()) {
+            return () -> verifier.ordering().segment(segment);
+        }
+        FinalizedChain.Gap gap = chain.highestGap().orElseThrow();
+        return () ->
+                verifier.ordering().segmentEndingOn(gap.above().parent(), segment.detachedThrough(gap.throughHeight()));
     }
 
     private void onWritten() {

@@ -11,8 +11,11 @@ import granary.protocol.limit.MeteredDisk;
 import granary.protocol.limit.SharedRate;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.ChainMessage.BlocksRequest;
+import granary.protocol.message.ChainMessage.Headers;
+import granary.protocol.message.ChainMessage.HeadersRequest;
 import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.message.ChainMessage.TipRequest;
+import granary.protocol.message.Message;
 import granary.protocol.message.OrderingMessage.History;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
 import granary.protocol.port.Host;
@@ -34,6 +37,7 @@ public final class ChainServer {
     private static final long MEMBERS_BYTES_PER_SECOND = 16 << 20;
     private static final long NODES_BYTES_PER_SECOND = 64 << 20;
     private static final long BURST_BYTES = FinalBlocks.MAX_SEGMENT_BYTES;
+    private static final long HEADER_BYTES = 128;
 
     /** A request costs this much beyond its answer, which bounds the rate of requests too. */
     private static final long REQUEST_COST_BYTES = 8 << 10;
@@ -48,12 +52,19 @@ public final class ChainServer {
     /** The payers for whom the disk is being read. Each has one read at a time, since it is charged only afterwards. */
     private final Set<Peer> reading = new HashSet<>();
 
-    /**
-     * A pending request for a range of heights.
-     *
-     * @param history whether the highest blocks are sent first, and not the lowest
-     */
-    private record Request(long fromHeight, long throughHeight, boolean history) {}
+    private enum Kind {
+        /** Blocks, from the lowest up. */
+        BLOCKS,
+        /** Blocks, from the highest down. */
+        HISTORY,
+        /** Headers, from the highest down. */
+        HEADERS
+    }
+
+    /** A pending request for a range of heights. */
+    private record Request(long fromHeight, long throughHeight, Kind kind) {}
+
+    private record Answer(Message message, long bytes) {}
 
     public ChainServer(Host host, FinalizedChain chain) {
         this.host = host;
@@ -64,14 +75,21 @@ public final class ChainServer {
     }
 
     public void onBlocksRequest(Peer peer, BlocksRequest request) {
-        park(peer, new Request(Math.max(1, request.fromHeight()), Long.MAX_VALUE, false));
+        park(peer, new Request(Math.max(1, request.fromHeight()), Long.MAX_VALUE, Kind.BLOCKS));
     }
 
     public void onHistoryRequest(NodeId peer, HistoryRequest request) {
         long fromHeight = Math.max(1, request.fromHeight());
         long throughHeight = Math.min(request.throughHeight(), chain.writtenHeight());
         if (fromHeight <= throughHeight) {
-            park(peer, new Request(fromHeight, throughHeight, true));
+            park(peer, new Request(fromHeight, throughHeight, Kind.HISTORY));
+        }
+    }
+
+    public void onHeadersRequest(Peer peer, HeadersRequest request) {
+        long fromHeight = Math.max(1, request.fromHeight());
+        if (fromHeight <= request.throughHeight() && request.throughHeight() <= chain.writtenHeight()) {
+            park(peer, new Request(fromHeight, request.throughHeight(), Kind.HEADERS));
         }
     }
 
@@ -104,9 +122,9 @@ public final class ChainServer {
                 || !isAffordable(peer)) {
             return;
         }
-        if (!request.history() && chain.recent().reachesBackTo(request.fromHeight())) {
+        if (request.kind() == Kind.BLOCKS && chain.recent().reachesBackTo(request.fromHeight())) {
             parked.remove(peer);
-            answer(peer, request, chain.recent().segmentFrom(request.fromHeight()), 0);
+            answer(peer, read(chain.recent(), request), 0);
         } else if (reading.size() < MAX_READS_AT_ONCE && request.fromHeight() <= chain.writtenHeight()) {
             parked.remove(peer);
             readFromDisk(peer, request);
@@ -117,29 +135,41 @@ public final class ChainServer {
         var metered = new MeteredDisk(chain.onDisk().disk());
         var disk = new FinalBlocks.OnDisk(metered);
         reading.add(SharedRate.payerOf(peer));
-        host.workers()
-                .runInBackground(
-                        () -> request.history()
-                                ? disk.segmentThrough(request.fromHeight(), request.throughHeight())
-                                : disk.segmentFrom(request.fromHeight()),
-                        segment -> {
-                            reading.remove(SharedRate.payerOf(peer));
-                            answer(peer, request, segment, metered.costBytes());
-                            serveParked();
-                        });
+        host.workers().runInBackground(() -> read(disk, request), found -> {
+            reading.remove(SharedRate.payerOf(peer));
+            answer(peer, found, metered.costBytes());
+            serveParked();
+        });
+    }
+
+    private static Optional<Answer> read(FinalBlocks blocks, Request request) {
+        return switch (request.kind()) {
+            case BLOCKS ->
+                blocks.segmentFrom(request.fromHeight())
+                        .map(segment -> new Answer(new Blocks(segment), bytesOf(segment)));
+            case HISTORY ->
+                blocks.segmentThrough(request.fromHeight(), request.throughHeight())
+                        .map(segment -> new Answer(new History(segment), bytesOf(segment)));
+            case HEADERS ->
+                Optional.of(blocks.headersThrough(request.fromHeight(), request.throughHeight()))
+                        .filter(page -> !page.isEmpty())
+                        .map(page -> new Answer(new Headers(page), HEADER_BYTES * page.size()));
+        };
+    }
+
+    private static long bytesOf(ChainSegment segment) {
+        return segment.blocks().stream().mapToLong(Block::bytes).sum()
+                + HEADER_BYTES * segment.bridge().size();
     }
 
     /** Blocks in one of this node's own gaps get no answer, and the peer turns to another orderer. */
-    private void answer(Peer peer, Request request, Optional<ChainSegment> found, long bytesRead) {
-        long bytes = 0;
-        if (found.isPresent()) {
-            ChainSegment segment = found.get();
-            bytes = segment.blocks().stream().mapToLong(Block::bytes).sum()
-                    + 128L * segment.bridge().size();
-            host.network().send(peer, request.history() ? new History(segment) : new Blocks(segment));
-        }
-        // A bridge sends only headers, but whole blocks are read for it.
-        rateOf(peer).charge(peer, REQUEST_COST_BYTES + Math.max(bytes, bytesRead));
+    private void answer(Peer peer, Optional<Answer> found, long bytesRead) {
+        found.ifPresent(answer -> host.network().send(peer, answer.message()));
+        // Whole blocks are read even where only their headers are sent.
+        rateOf(peer)
+                .charge(
+                        peer,
+                        REQUEST_COST_BYTES + Math.max(found.map(Answer::bytes).orElse(0L), bytesRead));
     }
 
     /** If the peer must wait, the timer is set for the end of the wait. */

@@ -9,6 +9,9 @@ import java.util.List;
 /**
  * Consecutive blocks with a proof of finality: the finalization of the last one, or of a descendant that the headers in
  * {@code bridge} lead to.
+ *
+ * <p>Nothing bounds the distance between finalizations, so a bridge may not fit. The segment is then <b>detached</b>: its
+ * bridge is the finalized header alone, and its receiver must follow the parent hashes down from there by itself.
  */
 public record ChainSegment(List<Block> blocks, List<BlockHeader> bridge, VoteCertificate finalization)
         implements Encodable {
@@ -25,6 +28,21 @@ public record ChainSegment(List<Block> blocks, List<BlockHeader> bridge, VoteCer
 
     public BlockHeader last() {
         return blocks.getLast().header();
+    }
+
+    /** The header that the finalization claims to name. */
+    public BlockHeader finalized() {
+        return bridge.isEmpty() ? last() : bridge.getLast();
+    }
+
+    public boolean isDetached() {
+        return bridge.size() == 1 && finalized().height() > last().height() + 1;
+    }
+
+    /** Returns a detached segment without the blocks that it has above this height. The first block always stays. */
+    public ChainSegment detachedThrough(long height) {
+        int count = Math.clamp(height - blocks.getFirst().height() + 1, 1, blocks.size());
+        return new ChainSegment(blocks.subList(0, count), List.of(finalized()), finalization);
     }
 
     @Override

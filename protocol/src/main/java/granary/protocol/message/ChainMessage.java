@@ -3,6 +3,8 @@ package granary.protocol.message;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.VoteCertificate;
+import granary.protocol.codec.MalformedException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The messages with which nodes and clients follow the finalized chain. Anybody may ask an orderer. */
@@ -15,6 +17,26 @@ public sealed interface ChainMessage extends Message {
 
     /** Carries as many blocks as fit in about a megabyte. */
     record Blocks(ChainSegment segment) implements ChainMessage {}
+
+    /** Asks for the headers of the final blocks between these heights. If they do not all fit, the highest come first. */
+    record HeadersRequest(long fromHeight, long throughHeight) implements ChainMessage {}
+
+    /** Carries consecutive headers, lowest first. Only a header above them that is known to be final can prove them. */
+    record Headers(List<BlockHeader> headers) implements ChainMessage {
+        public static final int MAX_HEADERS = 4096;
+
+        public Headers {
+            headers = List.copyOf(headers);
+            MalformedException.require(
+                    !headers.isEmpty() && headers.size() <= MAX_HEADERS, "a page has no headers, or too many");
+        }
+
+        /** Returns the headers below that one, or none if the page does not reach up to its parent. */
+        public List<BlockHeader> below(BlockHeader above) {
+            long count = above.height() - headers.getFirst().height();
+            return count > 0 && count <= headers.size() ? headers.subList(0, (int) count) : List.of();
+        }
+    }
 
     record TipRequest(long nonce) implements ChainMessage {}
 

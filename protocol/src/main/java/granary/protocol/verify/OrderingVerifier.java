@@ -1,5 +1,6 @@
 package granary.protocol.verify;
 
+import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.Vote;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies orderers' votes, quorum certificates and finalized chain segments. */
@@ -59,14 +61,32 @@ public final class OrderingVerifier {
         var headers = new ArrayList<BlockHeader>();
         segment.blocks().forEach(block -> headers.add(block.header()));
         headers.addAll(segment.bridge());
-        BlockHeader last = headers.getFirst();
-        for (BlockHeader header : headers.subList(1, headers.size())) {
-            if (!header.follows(last)) {
-                return new Rejected<>(Fault.BROKEN_CHAIN);
-            }
-            last = header;
-        }
-        return Verified.unless(faultInFinality(last.digest(), segment.finalization()), segment);
+        return isLinked(headers) ? withFinalization(segment) : new Rejected<>(Fault.BROKEN_CHAIN);
+    }
+
+    /**
+     * Checks a segment that need not prove itself, because it ends on a block that the caller knows to be final. Its
+     * finalization is checked too, since the caller may keep that or pass it on.
+     */
+    public Verdict<ChainSegment> segmentEndingOn(Hash knownFinal, ChainSegment segment) {
+        return segment.last().digest().equals(knownFinal)
+                        && isLinked(segment.blocks().stream().map(Block::header).toList())
+                ? withFinalization(segment)
+                : new Rejected<>(Fault.BROKEN_CHAIN);
+    }
+
+    /** Checks that the headers, lowest first, lead up to one that the caller knows to be final. */
+    public Verdict<List<BlockHeader>> ancestors(List<BlockHeader> headers, BlockHeader knownFinal) {
+        return Verified.unless(
+                knownFinal.follows(headers.getLast()) && isLinked(headers) ? null : Fault.BROKEN_CHAIN, headers);
+    }
+
+    private Verdict<ChainSegment> withFinalization(ChainSegment segment) {
+        return Verified.unless(faultInFinality(segment.finalized().digest(), segment.finalization()), segment);
+    }
+
+    private static boolean isLinked(List<BlockHeader> headers) {
+        return IntStream.range(1, headers.size()).allMatch(i -> headers.get(i).follows(headers.get(i - 1)));
     }
 
     public static Verified<VoteCertificate> finalizationOf(Verified<ChainSegment> segment) {

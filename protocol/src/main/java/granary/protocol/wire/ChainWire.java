@@ -1,7 +1,9 @@
 package granary.protocol.wire;
 
 import static granary.protocol.wire.ProtobufFields.pack;
+import static granary.protocol.wire.ProtobufFields.packAll;
 import static granary.protocol.wire.ProtobufFields.unpack;
+import static granary.protocol.wire.ProtobufFields.unpackAll;
 import static granary.protocol.wire.ProtobufFields.unpackIfAny;
 
 import granary.protocol.chain.BlockHeader;
@@ -10,6 +12,8 @@ import granary.protocol.chain.VoteCertificate;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.ChainMessage.BlocksRequest;
+import granary.protocol.message.ChainMessage.Headers;
+import granary.protocol.message.ChainMessage.HeadersRequest;
 import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.message.ChainMessage.TipRequest;
 import granary.protocol.wire.generated.ChainProto.Chain;
@@ -23,6 +27,12 @@ final class ChainWire {
         return switch (message) {
             case BlocksRequest(var fromHeight) -> out.setBlocksRequest(fromHeight);
             case Blocks(var segment) -> out.setBlocks(pack(segment));
+            case HeadersRequest(var fromHeight, var throughHeight) ->
+                out.setHeadersRequest(Chain.HeadersRequest.newBuilder()
+                        .setFromHeight(fromHeight)
+                        .setThroughHeight(throughHeight));
+            case Headers(var headers) ->
+                out.setHeaders(Chain.Headers.newBuilder().addAllHeaders(packAll(headers)));
             case TipRequest(var nonce) -> out.setTipRequest(nonce);
             case Tip(var nonce, var header, var finalization) ->
                 out.setTip(Chain.Tip.newBuilder()
@@ -36,6 +46,11 @@ final class ChainWire {
         return switch (in.getKindCase()) {
             case BLOCKS_REQUEST -> new BlocksRequest(in.getBlocksRequest());
             case BLOCKS -> new Blocks(unpack(in.getBlocks(), ChainSegment::read));
+            case HEADERS_REQUEST ->
+                new HeadersRequest(
+                        in.getHeadersRequest().getFromHeight(),
+                        in.getHeadersRequest().getThroughHeight());
+            case HEADERS -> new Headers(unpackAll(in.getHeaders().getHeadersList(), BlockHeader::read));
             case TIP_REQUEST -> new TipRequest(in.getTipRequest());
             case TIP ->
                 new Tip(

@@ -92,6 +92,7 @@ public final class OneChain implements Observer {
                 segment.blocks().forEach(block -> checkServed(from, block.header()));
             case OrderingMessage.History(ChainSegment segment) ->
                 segment.blocks().forEach(block -> checkServed(from, block.header()));
+            case ChainMessage.Headers(List<BlockHeader> page) -> page.forEach(header -> checkServed(from, header));
             case ChainMessage.Tip tip -> checkServed(from, tip.header());
             default -> {}
         }
