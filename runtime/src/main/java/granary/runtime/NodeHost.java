@@ -45,7 +45,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li><b>Running</b> to <b>halted</b>, when the disk fails or the data is damaged.
- *   <li><b>Halted</b> to <b>running</b>, when the disk can be opened again, which is tried every second.
+ *   <li><b>Halted</b> to <b>running</b>, when the disk can be opened again, which is tried every second. If the
+ *       data folder has gone, the node waits for it, and never makes another.
  *   <li><b>Running</b> to <b>failed</b>, when the machine throws anything else. No other incarnation starts.
  *   <li>Any state to <b>closed</b>, which is final.
  * </ul>
@@ -195,6 +196,11 @@ public final class NodeHost implements AutoCloseable {
         var next = new Incarnation(loop, pools, cause -> later(0, () -> onMachineFailed(cause)));
         incarnation = next;
         try {
+            if (folder.regain()) {
+                // What was found wrong with the last folder says nothing of this one.
+                damaged = false;
+                checkDiskHeaderWithoutWriting();
+            }
             if (damaged) {
                 LOG.error(
                         "the damaged data is now in {}; starting with an empty disk. Delete it once this node is ready",
@@ -221,7 +227,7 @@ public final class NodeHost implements AutoCloseable {
             try (BlockingStore store = folder.openToRead()) {
                 var _ = hasDiskHeader(store::get);
             } catch (DiskFailedException | DiskDamagedException e) {
-                LOG.debug("the first incarnation will meet this too, and deal with it: {}", e.getMessage());
+                LOG.debug("the incarnation will meet this too, and deal with it: {}", e.getMessage());
             }
         }
     }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Locks the data folder of a node or client for this process, opens the database in it, and sets a damaged database
  * aside. The lock lasts until it is closed or the process dies.
+ *
+ * <p>Only the folder that was locked is ever changed, even if its path leads elsewhere by then: see {@link
+ * PinnedFolder}.
  */
 public final class DataFolder implements AutoCloseable {
     /** This is enough to recover the log and go on for a while, so that a node on a nearly full disk does not flap. */
@@ -27,27 +30,41 @@ public final class DataFolder implements AutoCloseable {
 
     private final Path path;
     private final Layer layer;
-    private final FileChannel lock;
+    private final Path descriptors;
+    /** This is null while the folder is away. */
+    private @Nullable Locked locked;
 
-    private DataFolder(Path path, Layer layer, FileChannel lock) {
+    private boolean closed;
+
+    private record Locked(PinnedFolder folder, FileChannel lock) {}
+
+    private DataFolder(Path path, Layer layer, Path descriptors) {
         this.path = path;
         this.layer = layer;
-        this.lock = lock;
+        this.descriptors = descriptors;
     }
 
     /** Locks the folder, and creates it if it is missing. */
     public static DataFolder hold(Path folder, Layer layer) {
-        return hold(folder, layer, "another node");
+        return hold(folder, layer, "another node", PinnedFolder.DESCRIPTORS);
     }
 
-    private static DataFolder hold(Path folder, Layer layer, String rival) {
+    static DataFolder hold(Path folder, Layer layer, String rival, Path descriptors) {
         try {
-            Path path = Files.createDirectories(folder).toRealPath();
-            FileChannel lock = HELD.add(path) ? tryLock(path) : null;
-            if (lock == null) {
+            var held = new DataFolder(Files.createDirectories(folder).toRealPath(), layer, descriptors);
+            if (HELD.add(held.path)) {
+                try {
+                    held.locked = tryLock(PinnedFolder.of(held.path, descriptors));
+                } finally {
+                    if (held.locked == null) {
+                        held.close();
+                    }
+                }
+            }
+            if (held.locked == null) {
                 throw new DiskFailedException("the data folder " + folder + " is in use by " + rival);
             }
-            return new DataFolder(path, layer, lock);
+            return held;
         } catch (IOException e) {
             throw new DiskFailedException("cannot use the data folder " + folder + ": " + e, e);
         }
@@ -55,7 +72,7 @@ public final class DataFolder implements AutoCloseable {
 
     /** Locks a folder for a client's own data, which gets the small buffers of a storage node. */
     public static DataFolder holdForClient(Path folder) {
-        return hold(folder, Layer.STORAGE, "another process");
+        return hold(folder, Layer.STORAGE, "another process", PinnedFolder.DESCRIPTORS);
     }
 
     /**
@@ -86,23 +103,56 @@ public final class DataFolder implements AutoCloseable {
     }
 
     public boolean isEmpty() {
-        return Files.notExists(database());
+        return Files.notExists(pinned().path().resolve(DATABASE));
+    }
+
+    /**
+     * Makes sure that the folder at the path is locked, and returns whether it had to be locked anew. If the old one has
+     * gone, this lets go of it, so that its file system can be mended, and throws until a folder with a database is
+     * there. An empty one is never taken, since a bare mount point is empty. The store must be closed.
+     */
+    public boolean regain() {
+        if (closed) {
+            throw away();
+        }
+        if (locked != null && locked.folder().isInPlace()) {
+            return false;
+        }
+        try {
+            release();
+            if (!Files.isDirectory(path.resolve(DATABASE))) {
+                throw away();
+            }
+            var found = PinnedFolder.of(path, descriptors);
+            if (!Files.isDirectory(found.path().resolve(DATABASE))) {
+                found.close();
+                throw away();
+            }
+            locked = tryLock(found);
+            if (locked == null) {
+                throw new DiskFailedException("the data folder " + path + " is in use by another process");
+            }
+            return true;
+        } catch (IOException e) {
+            throw new DiskFailedException("cannot use the data folder " + path + ": " + e, e);
+        }
     }
 
     /** Opens the store, and creates an empty one if the folder holds none. */
     public BlockingStore open() {
         try {
-            long freeBytes = Files.createDirectories(path).toFile().getUsableSpace();
+            PinnedFolder folder = pinned();
+            long freeBytes = folder.path().toFile().getUsableSpace();
             if (freeBytes < ROOM_TO_START_BYTES) {
                 throw new DiskFailedException("the disk is full: %d MiB are free under %s, and the node needs %d"
                         .formatted(freeBytes >> 20, path, ROOM_TO_START_BYTES >> 20));
             }
             if (isEmpty()) {
-                Files.createDirectories(database());
-                Folders.sync(path);
-                Folders.sync(path.resolve(".."));
+                Files.createDirectory(folder.path().resolve(DATABASE));
+                Folders.sync(folder.path());
+                Folders.sync(folder.path().resolve(".."));
             }
-            return RocksStore.open(database(), layer);
+            return RocksStore.open(folder.child(DATABASE), layer);
         } catch (IOException e) {
             throw new DiskFailedException(e.toString(), e);
         }
@@ -111,7 +161,7 @@ public final class DataFolder implements AutoCloseable {
     /** Opens the store that {@link #holdsData} has found, without changing any file. */
     public BlockingStore openToRead() {
         try {
-            return RocksStore.openToRead(database());
+            return RocksStore.openToRead(path.resolve(DATABASE));
         } catch (IOException e) {
             throw new DiskFailedException(e.toString(), e);
         }
@@ -123,14 +173,14 @@ public final class DataFolder implements AutoCloseable {
      */
     public Path setAside() {
         try {
-            Path first = path.resolve("damaged-first");
-            Path aside = Files.exists(first) ? path.resolve("damaged-latest") : first;
+            Path folder = pinned().path();
+            String aside = Files.exists(folder.resolve("damaged-first")) ? "damaged-latest" : "damaged-first";
             if (!isEmpty()) {
-                Folders.delete(aside);
-                Files.move(database(), aside, StandardCopyOption.ATOMIC_MOVE);
-                Folders.sync(path);
+                Folders.delete(folder.resolve(aside));
+                Files.move(folder.resolve(DATABASE), folder.resolve(aside), StandardCopyOption.ATOMIC_MOVE);
+                Folders.sync(folder);
             }
-            return aside;
+            return path.resolve(aside);
         } catch (IOException e) {
             throw new DiskFailedException("cannot set the damaged data aside: " + e, e);
         }
@@ -138,13 +188,16 @@ public final class DataFolder implements AutoCloseable {
 
     @Override
     public void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
         try {
-            if (lock.isOpen()) {
-                lock.close();
-                HELD.remove(path);
-            }
+            release();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } finally {
+            HELD.remove(path);
         }
     }
 
@@ -153,23 +206,45 @@ public final class DataFolder implements AutoCloseable {
         return path.toString();
     }
 
-    private Path database() {
-        return path.resolve(DATABASE);
+    private PinnedFolder pinned() {
+        if (locked == null || !locked.folder().isInPlace()) {
+            throw away();
+        }
+        return locked.folder();
     }
 
-    private static @Nullable FileChannel tryLock(Path path) throws IOException {
+    private DiskFailedException away() {
+        return new DiskFailedException(
+                "the data folder " + path
+                        + " has been moved or unmounted. Put it back; or, if its data is really lost, restart on an empty folder");
+    }
+
+    private void release() throws IOException {
+        Locked last = locked;
+        locked = null;
+        if (last != null) {
+            last.folder().close();
+            last.lock().close();
+        }
+    }
+
+    /** Closes the folder unless it has locked it. */
+    private static @Nullable Locked tryLock(PinnedFolder folder) throws IOException {
         FileChannel file = null;
-        boolean locked = false;
+        Locked locked = null;
         try {
-            file = FileChannel.open(path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-            locked = file.tryLock() != null;
-            return locked ? file : null;
+            file = FileChannel.open(folder.path().resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            if (file.tryLock() != null) {
+                folder.deleteOtherLinks();
+                locked = new Locked(folder, file);
+            }
+            return locked;
         } finally {
-            if (!locked) {
+            if (locked == null) {
+                folder.close();
                 if (file != null) {
                     file.close();
                 }
-                HELD.remove(path);
             }
         }
     }

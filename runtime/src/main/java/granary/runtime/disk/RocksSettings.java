@@ -17,6 +17,7 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.UInt64AddOperator;
 import org.rocksdb.WALRecoveryMode;
 
 /** The RocksDB options for a node of one layer. The native objects here must outlive the database. */
@@ -26,6 +27,8 @@ final class RocksSettings implements AutoCloseable {
     private static final long BLOB_BYTES = 2048;
 
     private final BloomFilter filter = new BloomFilter(10);
+    private final UInt64AddOperator addition = new UInt64AddOperator();
+    private final GaplessReplay replay = new GaplessReplay();
     private final Options options = new Options();
     private final LRUCache cache;
     private final DBOptions database;
@@ -37,8 +40,9 @@ final class RocksSettings implements AutoCloseable {
         options.setCreateIfMissing(true)
                 .setCreateMissingColumnFamilies(true)
                 .setParanoidChecks(true)
-                // Only a log that ends in mid-record is taken for a crash. Any bad checksum is damage.
-                .setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords)
+                // The replay ends at the first bad record. The OpeningCheck says whether that lost a confirmed write.
+                .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+                .setMergeOperator(addition)
                 // What a killed process wrote without syncing is made durable before anybody reads it.
                 .setAvoidFlushDuringRecovery(false)
                 .setAllowFAllocate(false)
@@ -63,7 +67,7 @@ final class RocksSettings implements AutoCloseable {
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0)
                 .setTableFormatConfig(tableFormat());
-        database = new DBOptions(options);
+        database = new DBOptions(options).setWalFilter(replay);
         family = new ColumnFamilyOptions(options);
     }
 
@@ -106,6 +110,8 @@ final class RocksSettings implements AutoCloseable {
         family.close();
         database.close();
         options.close();
+        replay.close();
+        addition.close();
         filter.close();
         cache.close();
     }

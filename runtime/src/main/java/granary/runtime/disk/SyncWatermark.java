@@ -1,44 +1,104 @@
 package granary.runtime.disk;
 
+import granary.protocol.port.UnreadableDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+import org.rocksdb.RocksDB;
 
 /**
- * Records how far RocksDB's write-ahead log has been synced, in a file outside the log. RocksDB cannot tell a log that
- * was cut short, or is missing, from one whose writer crashed, and would quietly forget confirmed writes. The mark is
- * written after each sync and is not synced itself, so it may be behind the truth but is never ahead of it.
+ * Records the number of the last synced commit, in a file outside RocksDB's log. A log that has lost the end of a
+ * confirmed write looks exactly like one in which a power cut tore a write that was never confirmed. So the mark is
+ * synced after the log, and before the write is confirmed: it is never ahead of the log, and never behind a promise.
+ *
+ * <p>The file holds its format, the version of RocksDB that writes the store, the commit's number, and a checksum. It
+ * is overwritten in place, within one sector, which a disk writes whole or not at all. Every later format must also
+ * begin with its number and end with that checksum, so that this release does not take it for damage.
  */
 final class SyncWatermark implements AutoCloseable {
     static final String FILE = "SYNCED";
 
-    private static final int BYTES = 2 * Long.BYTES;
+    private static final int FORMAT = 1;
+    private static final int BYTES = 3 * Integer.BYTES + Long.BYTES;
 
     private final FileChannel file;
 
-    SyncWatermark(Path folder) throws IOException {
-        file = FileChannel.open(
-                folder.resolve(FILE), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    /** @param ofThisRocksDb whether this version of RocksDB was the last to open the store for writing */
+    record Reading(long commit, boolean ofThisRocksDb) {}
+
+    private SyncWatermark(FileChannel file) {
+        this.file = file;
     }
 
-    /** Returns zero if the mark is missing or torn. */
-    static long sequenceIn(Path folder) throws IOException {
+    /** Returns nothing if the mark is missing or fails its checksum. */
+    static Optional<Reading> in(Path folder) throws IOException {
         Path path = folder.resolve(FILE);
         ByteBuffer mark = ByteBuffer.wrap(Files.notExists(path) ? new byte[0] : Files.readAllBytes(path));
-        boolean whole = mark.capacity() >= BYTES && mark.getLong(0) == ~mark.getLong(Long.BYTES);
-        return whole ? mark.getLong(0) : 0;
+        int end = mark.capacity() - Integer.BYTES;
+        if (end < Integer.BYTES || mark.getInt(end) != checksum(mark, end)) {
+            return Optional.empty();
+        }
+        int format = mark.getInt();
+        if (format != FORMAT || mark.capacity() != BYTES) {
+            throw new UnreadableDataException(
+                    "the store is in format %d, and this release reads format %d".formatted(format, FORMAT));
+        }
+        boolean ofThisRocksDb = mark.getInt() == rocksDbVersion();
+        return Optional.of(new Reading(mark.getLong(), ofThisRocksDb));
     }
 
-    void advanceTo(long sequence) throws IOException {
-        file.write(
-                ByteBuffer.allocate(BYTES).putLong(sequence).putLong(~sequence).flip(), 0);
+    /**
+     * Opens the mark of a store that is new or has been checked. It is called before RocksDB writes anything, so a store
+     * never lacks its mark, and the mark always names the last version that wrote.
+     */
+    static SyncWatermark open(Path folder) throws IOException {
+        Optional<Reading> found = in(folder);
+        if (found.filter(Reading::ofThisRocksDb).isEmpty()) {
+            Path draft = folder.resolve(FILE + ".new");
+            Files.write(draft, encode(found.map(Reading::commit).orElse(0L)).array());
+            Folders.sync(draft);
+            Files.move(draft, folder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
+            Folders.sync(folder);
+        }
+        return new SyncWatermark(FileChannel.open(folder.resolve(FILE), StandardOpenOption.WRITE));
+    }
+
+    /** The commit must be durable already. The mark is durable when this returns. */
+    void advanceTo(long commit) throws IOException {
+        ByteBuffer mark = encode(commit);
+        while (mark.hasRemaining()) {
+            file.write(mark, mark.position());
+        }
+        file.force(false);
     }
 
     @Override
     public void close() throws IOException {
         file.close();
+    }
+
+    private static ByteBuffer encode(long commit) {
+        ByteBuffer mark = ByteBuffer.allocate(BYTES)
+                .putInt(FORMAT)
+                .putInt(rocksDbVersion())
+                .putLong(commit);
+        return mark.putInt(checksum(mark, mark.position())).flip();
+    }
+
+    private static int checksum(ByteBuffer mark, int bytes) {
+        var crc = new CRC32C();
+        crc.update(mark.array(), 0, bytes);
+        return (int) crc.getValue();
+    }
+
+    private static int rocksDbVersion() {
+        RocksDB.Version version = RocksDB.rocksdbVersion();
+        return version.getMajor() << 16 | version.getMinor() << 8 | version.getPatch();
     }
 }
