@@ -72,8 +72,14 @@ final class OpeningCheck {
         }
     }
 
-    RuntimeException diagnose(RocksDBException e) {
+    /** This version has opened the store before, so a store that it cannot open now has changed. */
+    RuntimeException diagnoseOpening(RocksDBException e) {
         return RocksErrors.diagnose(e, mark != null && mark.ofThisRocksDb());
+    }
+
+    /** A read may reach an old table that no opening has touched, so it matters who wrote the store earlier, too. */
+    RuntimeException diagnoseLater(RocksDBException e) {
+        return RocksErrors.diagnose(e, mark != null && !mark.inherited());
     }
 
     /** Another version of RocksDB may have written records that this one passes over, so its data is kept. */

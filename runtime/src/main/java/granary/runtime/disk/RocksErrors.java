@@ -15,7 +15,7 @@ final class RocksErrors {
     /** How RocksDB words what no format can explain: a failed checksum, and a file of the wrong length or kind. */
     private static final Pattern DAMAGE = Pattern.compile(
             "checksum mismatch|CRC mismatch|file size mismatch|truncated block read|Failed to read data from blob file"
-                    + "|Magic number mismatch",
+                    + "|blob log footer: Magic number mismatch",
             Pattern.CASE_INSENSITIVE);
 
     private static final Pattern OTHER_FORMAT = Pattern.compile("unsupported format_version");

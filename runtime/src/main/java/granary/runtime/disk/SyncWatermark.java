@@ -17,23 +17,29 @@ import org.rocksdb.RocksDB;
  * confirmed write looks exactly like one in which a power cut tore a write that was never confirmed. So the mark is
  * synced after the log, and before the write is confirmed: it is never ahead of the log, and never behind a promise.
  *
- * <p>The file holds its format, the version of RocksDB that writes the store, the commit's number, and a checksum. It
- * is overwritten in place, within one sector, which a disk writes whole or not at all. Every later format must also
- * begin with its number and end with that checksum, so that this release does not take it for damage.
+ * <p>The file holds its format, the version of RocksDB that writes the store, whether another ever did, the commit's
+ * number, and a checksum. It is overwritten in place, within one sector, which a disk writes whole or not at all. Every
+ * later format must also begin with its number and end with that checksum, so that this release does not take it for
+ * damage.
  */
 final class SyncWatermark implements AutoCloseable {
     static final String FILE = "SYNCED";
 
     private static final int FORMAT = 1;
-    private static final int BYTES = 3 * Integer.BYTES + Long.BYTES;
+    private static final int BYTES = 3 * Integer.BYTES + 1 + Long.BYTES;
 
     private final FileChannel file;
+    private final boolean inherited;
 
-    /** @param ofThisRocksDb whether this version of RocksDB was the last to open the store for writing */
-    record Reading(long commit, boolean ofThisRocksDb) {}
+    /**
+     * @param ofThisRocksDb whether this version of RocksDB was the last to open the store for writing
+     * @param inherited whether any other version has ever written to it
+     */
+    record Reading(long commit, boolean ofThisRocksDb, boolean inherited) {}
 
-    private SyncWatermark(FileChannel file) {
+    private SyncWatermark(FileChannel file, boolean inherited) {
         this.file = file;
+        this.inherited = inherited;
     }
 
     /** Returns nothing if the mark is missing or fails its checksum. */
@@ -50,7 +56,8 @@ final class SyncWatermark implements AutoCloseable {
                     "the store is in format %d, and this release reads format %d".formatted(format, FORMAT));
         }
         boolean ofThisRocksDb = mark.getInt() == rocksDbVersion();
-        return Optional.of(new Reading(mark.getLong(), ofThisRocksDb));
+        boolean inherited = mark.get() != 0 || !ofThisRocksDb;
+        return Optional.of(new Reading(mark.getLong(), ofThisRocksDb, inherited));
     }
 
     /**
@@ -59,19 +66,22 @@ final class SyncWatermark implements AutoCloseable {
      */
     static SyncWatermark open(Path folder) throws IOException {
         Optional<Reading> found = in(folder);
+        boolean inherited = found.filter(Reading::inherited).isPresent();
         if (found.filter(Reading::ofThisRocksDb).isEmpty()) {
             Path draft = folder.resolve(FILE + ".new");
-            Files.write(draft, encode(found.map(Reading::commit).orElse(0L)).array());
+            Files.write(
+                    draft,
+                    encode(found.map(Reading::commit).orElse(0L), inherited).array());
             Folders.sync(draft);
             Files.move(draft, folder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
             Folders.sync(folder);
         }
-        return new SyncWatermark(FileChannel.open(folder.resolve(FILE), StandardOpenOption.WRITE));
+        return new SyncWatermark(FileChannel.open(folder.resolve(FILE), StandardOpenOption.WRITE), inherited);
     }
 
     /** The commit must be durable already. The mark is durable when this returns. */
     void advanceTo(long commit) throws IOException {
-        ByteBuffer mark = encode(commit);
+        ByteBuffer mark = encode(commit, inherited);
         while (mark.hasRemaining()) {
             file.write(mark, mark.position());
         }
@@ -83,10 +93,11 @@ final class SyncWatermark implements AutoCloseable {
         file.close();
     }
 
-    private static ByteBuffer encode(long commit) {
+    private static ByteBuffer encode(long commit, boolean inherited) {
         ByteBuffer mark = ByteBuffer.allocate(BYTES)
                 .putInt(FORMAT)
                 .putInt(rocksDbVersion())
+                .put((byte) (inherited ? 1 : 0))
                 .putLong(commit);
         return mark.putInt(checksum(mark, mark.position())).flip();
     }
