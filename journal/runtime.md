@@ -68,14 +68,12 @@ RocksDB's recovery modes each have a gap:
 - Absolute consistency calls the torn tail of an ordinary crash damage. A power cut would wipe every node at once.
 - Tolerating a torn tail is what we want, but a log that was cut short, or deleted, looks just the same.
 
-We use the last, and close its gap with a mark: after each sync, the sequence number is written to a file beside the log,
-unsynced. It can lag but never lead, so a database that recovers to less than its mark has lost confirmed writes.
-`RocksStoreTest` flips, zeroes, cuts and deletes. Two limits remain. After a power cut the mark may be half a minute old.
-And a file system that can leave garbage, rather than nothing, past the last sync (ext4 with `data=writeback`) turns a power
-cut into damage. No real power cut has been tested.
+We first used the last, with an unsynced mark beside the log. That missed [a hole in the middle](bugs/B4-hole-in-the-store.md), and took
+[an ordinary power cut on ext4](bugs/B6-torn-write-taken-for-damage.md) for damage. Now the replay stops at the first bad record, and the store decides for
+itself whether anything confirmed is gone: it counts its commits, and syncs the mark before it confirms one. `DamageSweepTest` flips, zeroes, cuts and deletes.
 
-Recycling log files would make each sync cheaper, since the file's size would not change. RocksDB does not allow it
-with this recovery mode, and it hides where a log ends, so it is off, as is preallocation. On a full network that had just
+Recycling log files would make each sync cheaper, since the file's size would not change. It
+hides where a log ends, so it is off, as is preallocation. On a full network that had just
 started, one orderer's 45 syncs took 4 ms at the median and 41 ms at most.
 
 Values of 2 KiB and more go to blob files. RocksDB's own collection of them rewrites the oldest quarter at every

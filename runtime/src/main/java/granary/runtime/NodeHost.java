@@ -211,7 +211,7 @@ public final class NodeHost implements AutoCloseable {
             disk = opened;
             if (!hasDiskHeader(opened::get)) {
                 LOG.warn(
-                        "{} holds no data, so {} has lost its disk and will recover it. If the disk is merely not mounted, stop the node",
+                        "{} holds no data, so {} has lost its disk and will recover it. If the disk is merely not mounted, mount it",
                         folder,
                         identity.self());
             }

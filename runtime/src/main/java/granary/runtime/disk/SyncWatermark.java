@@ -104,7 +104,7 @@ final class SyncWatermark implements AutoCloseable {
 
     private static int checksum(ByteBuffer mark, int bytes) {
         var crc = new CRC32C();
-        crc.update(mark.array(), 0, bytes);
+        crc.update(mark.slice(0, bytes));
         return (int) crc.getValue();
     }
 
