@@ -1,0 +1,28 @@
+# B4: one flipped bit in a MANIFEST dropped synced writes unnoticed
+
+## How it showed
+
+A bit in the length of a late record of the `MANIFEST`, or a cut in it, left a store that opened without one of its tables, which RocksDB then deleted.
+A gateway paid one idempotency key twice, and nodes were `ready` with blocks and pieces missing. `inspect` found nothing.
+
+## Cause
+
+RocksDB takes such a file for a crash, and goes on from the list before. The store compared only its last sequence number with its mark, so a hole in the middle passed.
+
+## Fix
+
+A store is whole if it has every commit from the first up to the mark. Each commit stores its own number, and has RocksDB add one to a count (`CommitTally`).
+Those additions travel with the data, so any log or table that drops out leaves the count short. That needs no knowledge of RocksDB's files or of its messages.
+`OpeningCheck` compares the two, and looks for every listed file, in an opening that writes nothing. Only then is the store opened to write.
+
+## Cost
+
+Each commit has two more small records, or four. Each opening replays the log once more. The store has a new format, and an older one is unreadable and left untouched.
+
+Rot inside a table or a blob file is still found only when that part is read. A changed version number in a table's footer cannot be told from a newer release's table,
+so it stops the node with its data untouched.
+
+## Tests
+
+`ManifestDamageTest`, which failed before. `DamageSweepTest` flips, cuts, zeroes and deletes each file of a store: it must give all its data, or report damage and change nothing.
+On real processes, the gateway with the flipped bit now refuses to start.
