@@ -25,3 +25,5 @@ The mark relies on a disk writing one sector whole or not at all.
 ## Tests
 
 `PowerCutTest`, whose first case failed before. On real processes, two of four orderers with that tail came back `ready`, and a transfer settled.
+
+Eight stores wrote to one ext4 file system, which was shut down under them 60 times. The old code refused 15 of the 480 as damaged. The new code opened all 480, with every confirmed write.
