@@ -6,6 +6,7 @@ import granary.cli.terminal.ExitCode;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.disk.Folders;
+import granary.testbed.bench.fault.DiskImage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +65,7 @@ class CeremonyIT {
         whatTwoMembersMustSignGoesFromFolderToFolder();
         aLostMachineIsReplaced(NodeId.ordering(1));
         aRestoredOrdererIsFenced(NodeId.ordering(2));
+        halfTheOrderersLoseTheirDisksAndAllRecoverJointly();
         assertThat(transfer("silo", "--from 3 --to 2 --amount 1", ExitCode.DONE))
                 .isEqualTo("settled");
         assertThat(granary("audit --timeout 150 --dir ~/mill").get("ok").asBoolean())
@@ -156,6 +159,46 @@ class CeremonyIT {
         start(orderer);
 
         assertThat(diskLosses(awaitReady().get(orderer.index()))).isOne();
+    }
+
+    private void halfTheOrderersLoseTheirDisksAndAllRecoverJointly() throws IOException, InterruptedException {
+        List<NodeId> orderers = IntStream.range(0, 4).mapToObj(NodeId::ordering).toList();
+        List<NodeId> lost = orderers.subList(0, 2);
+        for (NodeId orderer : lost) {
+            stop(orderer);
+            DiskImage.copy(home(orderer).resolve("data"), home(orderer).resolve("backup"));
+            start(orderer);
+        }
+        assertThat(transfer("silo", "--from 3 --to 2 --amount 1", ExitCode.DONE))
+                .isEqualTo("settled");
+        awaitReady();
+        granary(onOrderer("report", orderers.getLast()) + " --out ~/early.json", ExitCode.BAD_INPUT);
+
+        var reports = new StringBuilder();
+        for (NodeId orderer : orderers) {
+            stop(orderer);
+            if (lost.contains(orderer)) {
+                DiskImage.delete(home(orderer).resolve("data"));
+                DiskImage.copy(home(orderer).resolve("backup"), home(orderer).resolve("data"));
+            }
+            String file = " ~/report-" + orderer.index() + ".json";
+            assertThat(granary(onOrderer("report", orderer) + " --out" + file)
+                            .get("whole")
+                            .asBoolean())
+                    .isEqualTo(!lost.contains(orderer));
+            reports.append(file);
+        }
+        granary(onOrderer("recover", lost.getFirst()) + " ~/report-0.json ~/report-3.json", ExitCode.BAD_INPUT);
+        for (NodeId orderer : orderers) {
+            granary(onOrderer("recover", orderer) + reports);
+            start(orderer);
+        }
+
+        awaitReady();
+    }
+
+    private String onOrderer(String verb, NodeId orderer) {
+        return "node %s --config %s".formatted(verb, home(orderer).resolve("node.toml"));
     }
 
     private void makeFolder(String verb, NodeId node) {

@@ -63,7 +63,8 @@
  * A snapshot of the whole machine takes the vote mark back too. If no peer can show a lost vote, the node is then one of
  * the f faults until the chain has passed those votes; an operator who knows of it calls for
  * {@link granary.ordering.OrderingNode#forceFence}. More than f disks lost at once
- * halt ordering for good. No timer exceeds four seconds, so a network slower than that orders nothing.
+ * halt ordering until the operators make a {@code JointRecovery}, which needs f + 1 whole disks.
+ * No timer exceeds four seconds, so a network slower than that orders nothing.
  */
 @NullMarked
 package granary.ordering;

@@ -3,10 +3,10 @@ package granary.cli.operate;
 import granary.cli.terminal.BaseCommand;
 import picocli.CommandLine.Command;
 
-/** The {@code node} command groups the subcommands that create, start, stop, run or fence a single node. */
+/** The {@code node} command groups the subcommands that create, start, stop, run, fence or recover a single node. */
 @Command(
         name = "node",
-        description = "Make, start, stop, run or fence a single node.",
+        description = "Make, start, stop, run, fence or recover a single node.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             NodeStartCommand.class,
@@ -14,6 +14,8 @@ import picocli.CommandLine.Command;
             NodeFolderCommands.Create.class,
             NodeFolderCommands.Replace.class,
             NodeRunCommand.class,
-            NodeFenceCommand.class
+            NodeFenceCommand.class,
+            NodeRecoveryCommands.Report.class,
+            NodeRecoveryCommands.Recover.class
         })
 public final class NodeCommand extends BaseCommand {}

@@ -18,6 +18,7 @@ public final class OrderingCheckers {
     final OneChain chain;
     final OrderedCertificates ordered;
     final HonestVotes honestVotes;
+    private final ObservedVotes votes;
 
     /** What the design lets happen to an honest node, and a scenario may nevertheless rule out. */
     enum Excuse {
@@ -26,7 +27,7 @@ public final class OrderingCheckers {
     }
 
     OrderingCheckers(SimWorld world, Set<Excuse> excuses) {
-        var votes = new ObservedVotes(world.keys().verifier());
+        votes = new ObservedVotes(world.keys().verifier());
         chain = new OneChain(world.genesis());
         ordered = new OrderedCertificates(world.keys().verifier());
         honestVotes = new HonestVotes(world, disks, chain);
@@ -53,6 +54,16 @@ public final class OrderingCheckers {
     /** The votes that an honest orderer has sent in a view, before and after any restart or loss of its disk. */
     public Set<Vote> votesOf(NodeId voter, long view) {
         return honestVotes.votesOf(voter, view);
+    }
+
+    /**
+     * Tells the checkers that all orderers are stopped for a joint recovery, after which these may vote anew above the
+     * view. Nothing may have been finalized there.
+     */
+    public void onJointRecovery(List<NodeId> recovered, long view) {
+        chain.forgetAbove(view);
+        votes.forgetAbove(view);
+        recovered.forEach(voter -> honestVotes.forgetAbove(voter, view));
     }
 
     private final class ServedBlocks implements Observer {

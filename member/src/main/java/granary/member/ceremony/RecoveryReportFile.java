@@ -1,0 +1,42 @@
+package granary.member.ceremony;
+
+import granary.ordering.vote.JointRecovery.Report;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+
+/** Reads and writes the file that carries one stopped orderer's report to the other operators of a joint recovery. */
+public final class RecoveryReportFile {
+    /** A report that is left over from an earlier recovery names too low a view, and must not be used again. */
+    private static final Duration LIFETIME = Duration.ofHours(24);
+
+    record Document(String network, int orderer, long certifiedView, boolean whole, long madeAtMillis) {}
+
+    private RecoveryReportFile() {}
+
+    public static void write(Genesis genesis, Report report, Instant now, Path file) {
+        PublicFiles.writeJson(
+                file,
+                new Document(
+                        genesis.network().toString(),
+                        report.node().index(),
+                        report.certifiedView(),
+                        report.whole(),
+                        now.toEpochMilli()));
+    }
+
+    public static Report read(Genesis genesis, Instant now, Path file) {
+        return PublicFiles.readJson(file, "report", Document.class, document -> {
+            MalformedException.require(
+                    document.network().equals(genesis.network().toString()), "it is for another network");
+            MalformedException.require(genesis.ordering().has(document.orderer()), "it is no orderer's");
+            MalformedException.require(
+                    Instant.ofEpochMilli(document.madeAtMillis()).isAfter(now.minus(LIFETIME)),
+                    "it is over a day old. Its operator must make a new one");
+            return new Report(NodeId.ordering(document.orderer()), document.certifiedView(), document.whole());
+        });
+    }
+}

@@ -1,0 +1,89 @@
+package granary.ordering.vote;
+
+import granary.ordering.chain.BlockTree;
+import granary.ordering.chain.OrderingTable;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.port.Disk;
+import granary.protocol.port.DiskHeader;
+import granary.protocol.port.VoteMark.Stamp;
+import granary.protocol.port.Writes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way back when more than f orderers have lost data, so that none of them can take a fence. No node takes it by
+ * itself: the operators stop every orderer, exchange reports on their disks, and fence those that have lost data through
+ * H, the highest view of which any disk holds a certificate. <b>It is safe only if nobody lies.</b>
+ *
+ * <ul>
+ *   <li>More than f orderers must be whole, so that every quorum that ever voted has one. It stored a block's
+ *       notarization before it voted to finalize it, so no view above H was finalized. It also holds every block that it
+ *       voted for, and the certificates that lead to it.
+ *   <li>Through H the others sign nothing more, so whatever was decided there stands.
+ *   <li>Above H they may vote anew. The votes that they forgot there are in no stored certificate, and went from every
+ *       memory when the orderers stopped.
+ * </ul>
+ */
+public final class JointRecovery {
+    private JointRecovery() {}
+
+    /**
+     * What one stopped orderer's disk holds.
+     *
+     * @param whole whether it has lost nothing, or has since recovered all that it lost
+     */
+    public record Report(NodeId node, long certifiedView, boolean whole) {
+        /** Reads a stopped orderer's disk, beside the stamp in its vote mark. */
+        public static Report of(Genesis genesis, NodeId node, Disk disk, @Nullable Stamp marked) {
+            var tree = BlockTree.on(disk, genesis);
+            long fence = OrderingTable.FENCE.number(disk);
+            boolean hasRefilled = fence == 0
+                    || (tree.chain().head().view() >= fence && tree.chain().missingBlocks() == 0);
+            boolean whole = DiskHeader.isOn(disk, genesis, node)
+                    && OrderingTable.LOSS.number(disk) == 0
+                    && StampRange.on(disk).admits(marked)
+                    && hasRefilled;
+            return new Report(node, tree.certificates().highestView(), whole);
+        }
+    }
+
+    /** Whether the reports allow a recovery. */
+    public sealed interface Plan {
+        record FenceThrough(long view) implements Plan {}
+
+        record Refused(String reason) implements Plan {}
+    }
+
+    public static Plan plan(Committee orderers, List<Report> reports) {
+        List<NodeId> reported = reports.stream().map(Report::node).sorted().toList();
+        if (!reported.equals(orderers.nodes())) {
+            return new Plan.Refused("it needs one report from each of the %d orderers, and has those of %s"
+                    .formatted(orderers.size(), reported));
+        }
+        long whole = reports.stream().filter(Report::whole).count();
+        if (whole >= orderers.quorum()) {
+            return new Plan.Refused(
+                    "%d orderers are whole, which is a quorum. Start them all, and the others will recover unaided"
+                            .formatted(whole));
+        }
+        if (whole <= orderers.faults()) {
+            return new Plan.Refused(
+                    "only %d orderers are whole, and it needs %d. The others may have finalized a block that no disk holds"
+                            .formatted(whole, orderers.faults() + 1));
+        }
+        return new Plan.FenceThrough(
+                reports.stream().mapToLong(Report::certifiedView).max().orElseThrow());
+    }
+
+    /**
+     * Returns the writes for an orderer that is not whole. They replace any higher fence, which it could never pass.
+     *
+     * @param fresh a random stamp, to be written to the vote mark afterwards
+     */
+    public static Writes writes(Genesis genesis, NodeId node, Plan.FenceThrough plan, Stamp fresh) {
+        Writes writes = DiskHeader.of(genesis, node).delete(OrderingTable.LOSS.key());
+        return new StampRange(fresh, fresh).putIn(OrderingTable.FENCE.putNumber(writes, plan.view()));
+    }
+}
