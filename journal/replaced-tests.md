@@ -572,3 +572,8 @@ The batch and the limit on its time are the same, and all its claims are still c
 | `Paying.anEditedFilePays…`, three assertions; `AccountImportIT.aFileMayGrow…` and `anAccountThatAnotherOpens…`, one each | They expect exit code 3 in place of 2, with the same words and the same balances | Rows of those files have been paid ([B13](bugs/B13-nothing-was-sent.md)) |
 | `SettlementIT.aCommandSaysThatItIsSending…` | The retry with a damaged record expects 3 and "is damaged", in place of 2 and "nothing was sent" | The first try has paid |
 `RestoreFromBackupsTest`, as first written, expected ordering to go on unaided after three of seven disks were restored. It now checks that it does not, and that it does after a joint recovery.
+
+## Older results are replayed in the background
+
+`ReplayMemoryTest` waited for the live ledger to go back to genesis, which it no longer does. It now waits for the background replay to reach the same height, and
+applies the same limit to both queues. `NodeConfigTest.anIndexerNeedsRoom…` now asks that room of every executor. `ReplayTurnsTest` has only other words.

@@ -6,15 +6,15 @@ The only peer with the missing entries completed one stretch just before each ti
 
 ## Cause
 
-`IndexRepair` began its whole wait again for each stretch.
+`HistoryRepair` began its whole wait again for each stretch.
 
 ## Fix
 
-A stretch earns only the time that its replay is allowed, 10 ms a block. Peers that are slower than that use up the wait, and the replay begins. They are still asked while it runs.
+A stretch earns only the time that its replay is allowed, 10 ms a block and 1 ms for 50 results. Peers that are slower than that use up the wait, and the replay begins. They are still asked while it runs.
 
 ## Cost
 
-An honest peer that serves under 100 blocks a second can now set off a background replay that turns out not to be needed.
+An honest peer that serves more slowly than that can now set off a background replay that turns out not to be needed.
 
 ## Tests
 

@@ -10,7 +10,7 @@ An executor that replayed for results that nobody held remembered 2,646 batches 
 
 ## Fix
 
-It forgets them all when ledger time goes back.
+Ledger time no longer goes back in a live queue: [the replay has a queue of its own](B27-replay-turns.md), which begins empty.
 
 ## Cost
 
@@ -18,4 +18,4 @@ None.
 
 ## Tests
 
-`ReplayMemoryTest`, which is also the original case. It fails without the fix.
+`ReplayMemoryTest`, the original case, failed before. It now looks at both queues, with the same limit.

@@ -2,7 +2,7 @@ package granary.execution;
 
 import granary.execution.archive.Archive;
 import granary.execution.attest.Attestor;
-import granary.execution.catchup.IndexRepair;
+import granary.execution.catchup.HistoryRepair;
 import granary.execution.catchup.StateSyncClient;
 import granary.execution.index.EntryIndex;
 import granary.execution.ledger.Ledger;
@@ -71,7 +71,7 @@ public final class ExecutionNode implements NodeMachine {
     private final ExecutionQueue supply;
     private final Attestor attestor;
     private final StateSyncClient stateSyncClient;
-    private final IndexRepair repair;
+    private final HistoryRepair repair;
     private final OperatorRequestHandler operators;
     private final Replica.Context replicaContext;
     private final ExecutionReporter reports;
@@ -97,7 +97,7 @@ public final class ExecutionNode implements NodeMachine {
                 verifier, host, ChainFollower.Pace.LIVE, BlockHeader.first(genesis), this::onFinalized);
         supply = new ExecutionQueue(verifier, host, evidenceStore, events);
         attestor = new Attestor(identity, host, evidenceStore, events);
-        repair = new IndexRepair(
+        repair = new HistoryRepair(
                 identity,
                 host,
                 evidenceStore,
@@ -171,16 +171,18 @@ public final class ExecutionNode implements NodeMachine {
                 : new NodeStatus(
                         NodeStatus.State.REFILLING,
                         height,
-                        "lacks the results of " + archive.gap().blocks() + " older blocks");
+                        "lacks the results of " + archive.gaps().blocks() + " older blocks" + describeRepair());
     }
 
     /** A hole in the index does not count as a fault of the layer, so the node is still ready. */
     private String describeIndex() {
         long missing = index.held().missing();
+        return missing == 0 ? "" : "its index lacks the entries of " + missing + " older blocks" + describeRepair();
+    }
+
+    private String describeRepair() {
         OptionalLong replayed = repair.replayHeight();
-        String remedy =
-                replayed.isPresent() ? ", and it has replayed " + replayed.getAsLong() + " blocks for them" : "";
-        return missing == 0 ? "" : "its index lacks the entries of " + missing + " older blocks" + remedy;
+        return replayed.isPresent() ? ", and it has replayed " + replayed.getAsLong() + " blocks for them" : "";
     }
 
     private String describeReplay(long height) {
@@ -333,11 +335,6 @@ public final class ExecutionNode implements NodeMachine {
         @Override
         public boolean isAtTip() {
             return replica != null && replica.isAtTip();
-        }
-
-        @Override
-        public int peersKeepingUp() {
-            return attestor.peersKeepingUp();
         }
 
         @Override

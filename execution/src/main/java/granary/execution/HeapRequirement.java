@@ -78,8 +78,8 @@ public record HeapRequirement(long ids, long accounts, long holds, long openingB
         return of(genesis).withOpening(genesis.accounts().count() * MOST_BYTES_PER_OPENING);
     }
 
-    /** Returns the heap size. A fifth of it is the collector's, for new objects and for room to move old ones. */
-    public long mebibytes() {
+    /** Returns the heap for the live ledger. A fifth is the collector's, for new objects and for room to move old ones. */
+    public long oneLedgerMebibytes() {
         long liveBytes = ids * BYTES_PER_ID
                 + accounts * BYTES_PER_ACCOUNT
                 + holds * BYTES_PER_HOLD
@@ -90,11 +90,11 @@ public record HeapRequirement(long ids, long accounts, long holds, long openingB
     }
 
     /**
-     * An indexer may have to replay history on a second ledger, to fill a hole that all indexers have. That takes
+     * Returns the whole heap. An executor may have to replay history on a second ledger, for what no peer serves. That takes
      * everything again but the fixed bounds, and 128 MiB for its blocks and for the accounts that the index buffers.
      */
-    public long indexerMebibytes() {
-        return 2 * mebibytes() - ((WORKING_BYTES >> 20) - 128) * 5 / 4;
+    public long mebibytes() {
+        return 2 * oneLedgerMebibytes() - ((WORKING_BYTES >> 20) - 128) * 5 / 4;
     }
 
     public boolean isMetBy(long heapBytes) {

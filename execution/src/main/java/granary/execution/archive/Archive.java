@@ -46,7 +46,7 @@ public final class Archive {
     private final StoredBlocks blocks;
     private final IdIndex index;
     private final FairScheduler members;
-    private ArchiveGap gap;
+    private ArchiveGaps gaps;
     private long checkpointHeight;
 
     /** An executor has promised nothing that its disk must remember, so an empty one is simply a ledger at height 0. */
@@ -60,8 +60,7 @@ public final class Archive {
         blocks = new StoredBlocks(disk);
         index = new IdIndex(genesis.timing(), indexSeed());
         members = new FairScheduler(host.clock(), MEMBERS_BYTES_PER_SECOND, MEMBER_BURST_BYTES, 1);
-        byte[] storedGap = disk.get(ArchiveTable.GAP.key());
-        gap = storedGap == null ? ArchiveGap.NONE : UnreadableDataException.decodeStored(storedGap, ArchiveGap::read);
+        gaps = ArchiveGaps.storedOn(disk);
     }
 
     public StoredBlocks blocks() {
@@ -72,8 +71,13 @@ public final class Archive {
         return index;
     }
 
+    public ArchiveGaps gaps() {
+        return gaps;
+    }
+
+    /** Returns the highest gap, which is closed only if there is none. */
     public ArchiveGap gap() {
-        return gap;
+        return gaps.highest();
     }
 
     /** Builds the ledger of the latest checkpoint, in the background. */
@@ -122,20 +126,21 @@ public final class Archive {
                         () -> task.apply(reader), result -> done.accept(result, TASK_COST_BYTES + reader.costBytes()));
     }
 
-    /** Writes checked records or results that came from a peer. They count as held only once the gap says so. */
+    /** Writes checked records or results of a gap. They count as held only once {@link #hold} says so. */
     public void store(Writes fetched, Runnable written) {
         disk.write(fetched, written);
     }
 
-    public void narrowGap(ArchiveGap narrower) {
-        gap = narrower;
-        disk.write(new Writes().put(ArchiveTable.GAP.key(), narrower.encode()), () -> {});
+    /** Takes blocks out of the gaps. Their records, their results and their part of the id index must be stored. */
+    public void hold(long first, long last) {
+        gaps = gaps.without(first, last);
+        disk.write(new Writes().put(ArchiveTable.GAP.key(), gaps.encode()), () -> {});
     }
 
     /** Deletes earlier attempts at a snapshot, and returns the gap that this one leaves before any of it is filled. */
     public ArchiveGap beginSnapshot(long height) {
         disk.write(deleteGenerations(checkpointHeight + 1, Long.MAX_VALUE), () -> {});
-        return new ArchiveGap(gap.isClosed() ? checkpointHeight : gap.heldThrough(), height + 1);
+        return new ArchiveGap(checkpointHeight, height + 1);
     }
 
     public void storeSnapshotPage(long height, int page, LeafPatches leaves, Runnable written) {
@@ -148,19 +153,10 @@ public final class Archive {
     public void adoptSnapshot(SealedHead snapshot, int pages, ArchiveGap left, Runnable durable) {
         var checkpoint = new Checkpoint(
                 snapshot.head(), snapshot.seal().finalization(), CheckpointDeltas.whole(snapshot.height(), pages));
-        gap = left;
+        gaps = gaps.with(left);
         var writes = deleteGenerations(0, snapshot.height())
                 .put(ArchiveTable.CHECKPOINT.key(), checkpoint.encode())
-                .put(ArchiveTable.GAP.key(), left.encode());
-        disk.sync(writes, durable);
-    }
-
-    /** Deletes the checkpoint, so that the ledger restarts from height 0. */
-    public void dropCheckpoint(Runnable durable) {
-        gap = ArchiveGap.NONE;
-        var writes = deleteGenerations(0, Long.MAX_VALUE)
-                .delete(ArchiveTable.CHECKPOINT.key())
-                .delete(ArchiveTable.GAP.key());
+                .put(ArchiveTable.GAP.key(), gaps.encode());
         disk.sync(writes, durable);
     }
 

@@ -25,10 +25,7 @@ public final class ArchiveInventory {
                 : UnreadableDataException.decodeStored(checkpoint, Checkpoint::read)
                         .head()
                         .height();
-        byte[] gap = disk.get(ArchiveTable.GAP.key());
-        long missingBlocks = gap == null
-                ? 0
-                : UnreadableDataException.decodeStored(gap, ArchiveGap::read).blocks();
+        long missingBlocks = ArchiveGaps.storedOn(disk).blocks();
         return new DiskInventory(
                 Math.max(checkpointHeight, newest == null ? 0 : newest.height()),
                 newest == null || newest.height() < checkpointHeight ? 0 : newest.timeMillis(),

@@ -14,6 +14,7 @@ import granary.protocol.state.Result;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Reads and writes past blocks' records and results on disk. It holds no state, so tasks may use it. A record that
@@ -92,6 +93,14 @@ public final class StoredBlocks {
     public Hash subtree(HistoryFrontier.Subtree subtree) {
         return UnreadableDataException.decodeStored(
                 require(ArchiveTable.SUBTREE.key(subtree.lastHeight(), subtree.level())), Hash::read);
+    }
+
+    /** Whether any of the subtrees that a block completes is stored with another hash, as a peak of a sealed history. */
+    public boolean contradicts(long height, List<Hash> completed) {
+        return IntStream.range(0, completed.size()).anyMatch(level -> {
+            byte[] stored = disk.get(ArchiveTable.SUBTREE.key(height, level));
+            return stored != null && !Arrays.equals(stored, completed.get(level).encode());
+        });
     }
 
     public HistoryFrontier frontier(long size) {

@@ -122,12 +122,6 @@ public final class Attestor {
         heightAtLastTick = height;
     }
 
-    /** Counts the peers that have attested the height before this node's, and so seem to be keeping up. */
-    public int peersKeepingUp() {
-        AttestationTally tally = tallies.get(height - 1);
-        return tally == null ? 0 : tally.attesters() - 1;
-    }
-
     /** Forgets everything, because the ledger is being replaced. */
     public void reset() {
         tallies.clear();

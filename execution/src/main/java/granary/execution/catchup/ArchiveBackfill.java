@@ -30,8 +30,12 @@ final class ArchiveBackfill {
     private static final int BLOCKS_PER_STRETCH = 256;
     private static final int RESULTS_PER_CHUNK = Chunk.MAX_PART_BYTES / Result.BYTES;
 
-    /** The gap that is left after a stretch, and the time of the earliest block now held. */
-    record Progress(ArchiveGap gap, HistoryFrontier trusted, long heldFromMillis) {}
+    /** The gap that is left after a stretch, and the records of the stretch. */
+    record Progress(ArchiveGap gap, HistoryFrontier trusted, List<BlockRecord> records) {
+        long heldFromMillis() {
+            return records.getFirst().timeMillis();
+        }
+    }
 
     private record Stretch(HistoryFrontier before, List<BlockRecord> records, Writes writes) {}
 
@@ -48,10 +52,7 @@ final class ArchiveBackfill {
         long last = gap.heldFrom() - 1;
         long first = Math.max(gap.heldThrough() + 1, last - BLOCKS_PER_STRETCH + 1);
         fetcher.fetch(new ChunkQuery.Records(first, last), answer -> checkRecords(answer, first, trusted), stretch -> {
-            var progress = new Progress(
-                    new ArchiveGap(gap.heldThrough(), first),
-                    stretch.before,
-                    stretch.records.getFirst().timeMillis());
+            var progress = new Progress(new ArchiveGap(gap.heldThrough(), first), stretch.before, stretch.records);
             List<DownloadQueue.Download> results =
                     chunksOf(stretch.records).stream().map(this::download).toList();
             archive.store(

@@ -38,7 +38,6 @@ final class ChunkFetcher {
         final NodeId node;
         int requests;
         long restUntilMillis = Long.MIN_VALUE;
-        boolean refusedLast;
 
         Source(NodeId node) {
             this.node = node;
@@ -117,17 +116,11 @@ final class ChunkFetcher {
         return host.clock().steadyMillis() - progressMillis;
     }
 
-    /** Counts the peers that said, when last asked, that they do not hold what was requested. */
-    long refusers() {
-        return sources.stream().filter(source -> source.refusedLast).count();
-    }
-
     void receive(NodeId sender, Chunk chunk) {
         Request request = requests.get(chunk.request());
         if (request == null || !request.source.node.equals(sender)) {
             return;
         }
-        request.source.refusedLast = chunk.parts() == 0;
         request.parts.put(chunk.part(), chunk.bytes());
         if (request.parts.size() < chunk.parts()) {
             return;

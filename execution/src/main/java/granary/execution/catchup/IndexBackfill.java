@@ -15,7 +15,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -30,13 +30,13 @@ final class IndexBackfill {
     private final EntryIndex index;
     private final ChunkFetcher fetcher;
 
-    private final LongConsumer stretchFilled;
+    private final Consumer<List<BlockRecord>> stretchFilled;
 
     /** The blocks of which only some slices are stored, by height. Each has a download running, so there are few. */
     private final Map<Long, BlockAccounts> begun = new TreeMap<>();
 
-    /** The callback is told how many blocks each completed stretch has. */
-    IndexBackfill(Archive archive, EntryIndex index, ChunkFetcher fetcher, LongConsumer stretchFilled) {
+    /** The callback is given the records of each completed stretch. */
+    IndexBackfill(Archive archive, EntryIndex index, ChunkFetcher fetcher, Consumer<List<BlockRecord>> stretchFilled) {
         this.stretchFilled = stretchFilled;
         this.archive = archive;
         this.index = index;
@@ -55,7 +55,7 @@ final class IndexBackfill {
         var records = new ArrayList<BlockRecord>();
         Runnable fill = fetcher.unlessReset(() -> DownloadQueue.run(plan(records), () -> {
             if (index.held().highestMissing(last) < first) {
-                stretchFilled.accept(last - first + 1);
+                stretchFilled.accept(records);
             }
             fillThrough(height, done);
         }));

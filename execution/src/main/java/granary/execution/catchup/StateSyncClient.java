@@ -34,8 +34,6 @@ public final class StateSyncClient {
         /** Whether the executor answers clients, which it does from somewhat behind too. */
         boolean isAtTip();
 
-        int peersKeepingUp();
-
         /** Stops the ledger, changes the checkpoint, and restarts from it once the change is durable. */
         void restartAfter(Consumer<Runnable> change);
     }
@@ -75,13 +73,13 @@ public final class StateSyncClient {
 
     private record Refilling() implements Phase {}
 
-    private record FillingIndex(long through) implements Phase {}
+    private record FillingIndex() implements Phase {}
 
     private final NodeIdentity identity;
     private final Host host;
     private final Archive archive;
     private final EntryIndex index;
-    private final IndexRepair repair;
+    private final HistoryRepair repair;
     private final Limits limits;
     private final Listener listener;
     private final Committee executors;
@@ -93,9 +91,6 @@ public final class StateSyncClient {
      * taking another snapshot for that reason could go on for ever.
      */
     private long graceBlocks;
-
-    /** No snapshot is taken below this height, because only a replay can recover the results there. */
-    private long mustReplayThrough;
 
     /** When the latest download began. */
     private long downloadStartedMillis;
@@ -116,7 +111,7 @@ public final class StateSyncClient {
             Host host,
             Archive archive,
             EntryIndex index,
-            IndexRepair repair,
+            HistoryRepair repair,
             Limits limits,
             Listener listener) {
         this.identity = identity;
@@ -170,14 +165,18 @@ public final class StateSyncClient {
                 graceBlocks = 2 * Math.min(lagBlocks(), gainedBlocks);
                 stop();
             }
-            case Refilling() -> reconsiderRefilling();
-            case FillingIndex _ -> {
+            case Refilling() -> {
+                if (isFarBehind() || archive.gap().isClosed()) {
+                    stop();
+                }
+            }
+            case FillingIndex() -> {
                 if (!isNearTip() || index.held().missing() == 0) {
                     stop();
                 }
             }
         }
-        repair.tick(phase instanceof FillingIndex(long through) ? through : 0);
+        repair.tick(phase instanceof Refilling || phase instanceof FillingIndex);
     }
 
     private void resetAllowances() {
@@ -221,7 +220,7 @@ public final class StateSyncClient {
             refill(archive.blocks().frontier(archive.gap().heldFrom() - 1));
         } else if (index.held().missing() > 0 && isNearTip()) {
             long through = Math.min(listener.height(), index.held().top());
-            enter(new FillingIndex(through));
+            enter(new FillingIndex());
             new IndexBackfill(archive, index, fetcher, repair::onStretchFilled).fillThrough(through, this::stop);
         }
     }
@@ -257,36 +256,15 @@ public final class StateSyncClient {
 
     private void refill(HistoryFrontier trusted) {
         new ArchiveBackfill(archive, fetcher).fillStretch(archive.gap(), trusted, progress -> {
-            archive.narrowGap(progress.gap());
-            if (progress.gap().isClosed()) {
-                stop();
-            } else {
+            archive.hold(progress.gap().heldFrom(), trusted.size());
+            repair.onStretchFilled(progress.records());
+            if (archive.gap().heldFrom() == progress.gap().heldFrom()
+                    && !archive.gap().isClosed()) {
                 refill(progress.trusted());
+            } else {
+                stop();
             }
         });
-    }
-
-    private void reconsiderRefilling() {
-        if (isFarBehind()) {
-            stop();
-        } else if (nobodyHoldsTheGap()) {
-            host.monitor().count("replays_from_genesis", 1);
-            mustReplayThrough = archive.gap().heldFrom();
-            stop();
-            listener.restartAfter(archive::dropCheckpoint);
-        }
-    }
-
-    /**
-     * If every executor was wiped before the last had backfilled, the old results exist only as batches in storage.
-     * Replaying them takes this node out of service, so nodes take turns, and go only while the rest can spare them.
-     */
-    private boolean nobodyHoldsTheGap() {
-        int enough = executors.size() - executors.faults();
-        return fetcher.millisWithoutProgress()
-                        > limits.stallMillis * (3 + identity.self().index())
-                && fetcher.refusers() >= enough - 1
-                && listener.peersKeepingUp() >= enough;
     }
 
     /** Signing current roots comes first, and older results would take the processor and the disk from that. */
@@ -295,7 +273,7 @@ public final class StateSyncClient {
     }
 
     private boolean isFarBehind() {
-        return lagBlocks() > limits.lagBlocks + graceBlocks && listener.height() >= mustReplayThrough;
+        return lagBlocks() > limits.lagBlocks + graceBlocks;
     }
 
     private long lagBlocks() {

@@ -156,7 +156,7 @@ public final class StateSyncServer {
     }
 
     private boolean holds(long first, long last) {
-        return last <= ledger.head().height() && !archive.gap().touches(first, last);
+        return last <= ledger.head().height() && !archive.gaps().touches(first, last);
     }
 
     /** Any one block's results fit in an answer. A requester that asks for more than fit gets none. */

@@ -4,7 +4,8 @@
  * then does one write make them its checkpoint, from which it starts as after any restart. Older results follow.
  *
  * <p>A peer that sends false data is blamed, and one that stalls is bypassed. State sync is never needed for safety or
- * progress: when no peer can serve, the executor replays the chain from storage.
+ * progress: when no peer can serve, the executor replays the chain from storage. It never gives up its own ledger for
+ * that: older results and entries are replayed on a second ledger, in the background.
  */
 @NullMarked
 package granary.execution.catchup;

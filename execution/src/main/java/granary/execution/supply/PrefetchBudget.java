@@ -103,10 +103,6 @@ final class PrefetchBudget {
 
     /** Advances to a block's time, and reports the batches that have waited a whole lifetime without being ordered. */
     void advanceTo(long blockMillis, Consumer<Hash> givenUp) {
-        if (blockMillis < ledgerMillis) {
-            // A replay has begun. The tip's batches would not expire until its end, nor let any behind them expire.
-            ordered.clear();
-        }
         ledgerMillis = blockMillis;
         while (!ordered.isEmpty() && ordered.firstEntry().getValue() < blockMillis) {
             ordered.pollFirstEntry();

@@ -153,7 +153,7 @@ public record GenesisSummary(GenesisProposal proposal, long nowMillis) {
                 "A tick lasts %,d ms, and a message between honest parties should take at most %,d ms."
                         .formatted(
                                 genesis.timing().tickMillis(), genesis.timing().delayMillis()),
-                "Each executor needs %s. An indexer needs %,d MiB.".formatted(heap.inWords(), heap.indexerMebibytes()));
+                "Each executor needs %s.".formatted(heap.inWords()));
     }
 
     private static String aboutLayer(Committee layer) {

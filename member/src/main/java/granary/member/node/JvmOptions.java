@@ -142,7 +142,7 @@ public final class JvmOptions {
                         "-Xmn" + youngMib(genesis) + "m",
                         // Only what is used is resident. A heap that grows moves its young regions to fresh pages
                         // each time, so it starts at what an honest peak fills.
-                        "-Xms" + Math.min(usualHeapMib(genesis), neededHeapMib(genesis)) + "m",
+                        "-Xms" + Math.min(usualHeapMib(genesis), oneLedgerHeapMib(genesis)) + "m",
                         "-Xmx" + mostHeapMib(genesis) + "m");
         };
     }
@@ -153,7 +153,7 @@ public final class JvmOptions {
             case ORDERING, STORAGE ->
                 List.of("-XX:+UseSerialGC", "-Xms256m", "-Xmn96m", "-Xmx1g", "-XX:MaxDirectMemorySize=256m");
             case EXECUTION -> {
-                long heapMib = Math.min(neededHeapMib(genesis), machineMib * 3 / 4);
+                long heapMib = Math.min(oneLedgerHeapMib(genesis), machineMib * 3 / 4);
                 yield List.of(
                         "-Xmn" + heapMib / 12 + "m",
                         "-Xms" + heapMib / 2 + "m",
@@ -162,13 +162,13 @@ public final class JvmOptions {
         };
     }
 
-    private static long neededHeapMib(Genesis genesis) {
-        return HeapRequirement.of(genesis).mebibytes();
+    private static long oneLedgerHeapMib(Genesis genesis) {
+        return HeapRequirement.of(genesis).oneLedgerMebibytes();
     }
 
-    /** Returns the most that an indexer may need. Only what is used is resident, so every executor is allowed it. */
+    /** Returns the most that an executor may need, while it replays history. Only what is used is resident. */
     private static long mostHeapMib(Genesis genesis) {
-        return HeapRequirement.atMost(genesis).indexerMebibytes();
+        return HeapRequirement.atMost(genesis).mebibytes();
     }
 
     private static long youngMib(Genesis genesis) {

@@ -3,7 +3,6 @@ package granary.member.node;
 import granary.execution.ExecutionNode;
 import granary.execution.ExecutionTuning;
 import granary.execution.HeapRequirement;
-import granary.execution.index.IndexMode;
 import granary.ordering.OrderingNode;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.port.Disk;
@@ -83,23 +82,10 @@ public final class ProductionNode {
                         identity.genesis(), config.files().genesisFile());
                 HeapRequirement needed = HeapRequirement.of(identity.genesis(), accounts);
                 requireHeap(needed, heapBytes);
-                if (config.indexing() != IndexMode.OFF) {
-                    requireIndexerHeap(needed, heapBytes);
-                }
                 var tuning = ExecutionTuning.STANDARD.with(config.indexing());
                 yield (host, disk) -> new ExecutionNode(identity, host, disk, accounts, tuning);
             }
         };
-    }
-
-    static void requireIndexerHeap(HeapRequirement needed, long heapBytes) {
-        long neededMib = needed.indexerMebibytes();
-        if (heapBytes >> 20 < neededMib) {
-            throw new SetupException(
-                    ("an indexer of this network needs a heap of %,d MiB, to replay history beside its own"
-                                    + " ledger, and this one has %,d MiB. Give its machine at least %,d MiB of memory, or set index = \"off\"")
-                            .formatted(neededMib, heapBytes >> 20, Math.ceilDiv(neededMib * 4, 3)));
-        }
     }
 
     static void requireHeap(HeapRequirement needed, long heapBytes) {

@@ -138,14 +138,14 @@ class NodeConfigTest {
     }
 
     @Test
-    void anIndexerNeedsRoomForASecondLedger() {
+    void anExecutorNeedsRoomForASecondLedger() {
         Genesis genesis = genesis("harvest");
         HeapRequirement needed = HeapRequirement.of(genesis);
 
-        assertThatThrownBy(() -> ProductionNode.requireIndexerHeap(needed, needed.mebibytes() << 20))
+        assertThatThrownBy(() -> ProductionNode.requireHeap(needed, needed.oneLedgerMebibytes() << 20))
                 .isInstanceOf(SetupException.class)
-                .hasMessageContaining("a heap of %,d MiB".formatted(needed.indexerMebibytes()));
-        ProductionNode.requireIndexerHeap(needed, needed.indexerMebibytes() << 20);
+                .hasMessageContaining("a heap of %,d MiB".formatted(needed.mebibytes()));
+        ProductionNode.requireHeap(needed, needed.mebibytes() << 20);
     }
 
     private void assertRefused(String toml, String... complaints) {

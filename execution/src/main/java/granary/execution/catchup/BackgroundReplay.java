@@ -1,9 +1,12 @@
 package granary.execution.catchup;
 
 import granary.execution.archive.Archive;
+import granary.execution.archive.IdIndex;
+import granary.execution.archive.StoredBlocks;
 import granary.execution.index.EntryIndex;
 import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.Ledger;
+import granary.execution.ledger.history.PackedResults;
 import granary.execution.supply.ExecutionQueue;
 import granary.execution.supply.ReadyBlock;
 import granary.protocol.chain.BlockHeader;
@@ -18,9 +21,12 @@ import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import granary.protocol.port.Monitor;
 import granary.protocol.port.Workers;
+import granary.protocol.port.Writes;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -29,21 +35,30 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Recomputes the entries that no indexer has, by replaying history from genesis on a second ledger. It has its own
+ * Recomputes the results and entries that no peer serves, by replaying history from genesis on a second ledger. It has its own
  * chain follower and execution queue, and works only on the background threads, so the executor goes on signing current
  * blocks.
  *
- * <p>It signs nothing and reports nothing to other layers. Each block must give the record that the archive has for it.
- * Only the entries are kept, so after a restart a new replay begins at genesis and passes over the blocks that are held.
+ * <p>It signs nothing and reports nothing to other layers. Each block must give the record that the archive has for it, or
+ * in a gap, the hashes of history that the snapshot above it brought. Its ledger is not kept, so after a restart a new
+ * replay begins at genesis and passes over the blocks that are held.
  */
-final class IndexReplay implements ExecutionQueue.Listener {
-    private static final Logger LOG = LoggerFactory.getLogger(IndexReplay.class);
+final class BackgroundReplay implements ExecutionQueue.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(BackgroundReplay.class);
+
+    /** Results go into the id index together, since it takes a record for each of its bins each time. */
+    private static final int MAX_UNHELD_BLOCKS = 256;
+
+    private static final int MAX_UNHELD_RESULTS = 1 << 16;
 
     private final Host host;
     private final Archive archive;
     private final EntryIndex index;
     private final ChainFollower follower;
     private final ExecutionQueue supply;
+
+    /** The results of consecutive blocks of a gap, which are stored but not yet in the id index. */
+    private final List<PackedResults> unheld = new ArrayList<>();
 
     /** The ledger is null while a task has it, and for good once the replay is closed or has diverged. */
     private @Nullable Ledger ledger;
@@ -52,7 +67,7 @@ final class IndexReplay implements ExecutionQueue.Listener {
     private long allowedThrough;
     private boolean closed;
 
-    IndexReplay(
+    BackgroundReplay(
             Verifier verifier,
             Host host,
             EvidenceStore evidenceStore,
@@ -83,7 +98,7 @@ final class IndexReplay implements ExecutionQueue.Listener {
         return height;
     }
 
-    /** The archive has the results of all blocks up to that height. Zero pauses the replay. */
+    /** That height is at or below the checkpoint, so no later gap can begin below it. Zero pauses the replay. */
     void allowThrough(long last) {
         allowedThrough = last;
         advance();
@@ -131,7 +146,7 @@ final class IndexReplay implements ExecutionQueue.Listener {
     /** Runs the next block only once the index has the last one, so that the replay never fills the index's queue. */
     private void advance() {
         Ledger idle = ledger;
-        if (idle == null || height >= allowedThrough || index.held().missing() == 0) {
+        if (idle == null || height >= allowedThrough) {
             return;
         }
         ReadyBlock block = supply.poll();
@@ -140,32 +155,82 @@ final class IndexReplay implements ExecutionQueue.Listener {
         }
         if (block != null) {
             ledger = null;
+            long next = block.header().height();
+            boolean inGap = archive.gaps().touches(next, next);
             archive.query(
-                    () -> run(idle, block), ran -> ran.ifPresentOrElse(found -> onRan(idle, found), this::giveUp));
+                    () -> run(idle, block, inGap),
+                    ran -> ran.ifPresentOrElse(found -> onRan(idle, found), this::giveUp));
         }
     }
 
-    /** Runs as a task. The result is empty if the block did not give the record that it gave when it was sealed. */
-    private Optional<ExecutedBlock> run(Ledger idle, ReadyBlock block) {
+    /** Runs as a task. The result is empty if the block did not give what it gave when it was sealed. */
+    private Optional<ExecutedBlock> run(Ledger idle, ReadyBlock block, boolean inGap) {
+        StoredBlocks stored = archive.blocks();
         return Optional.of(idle.applyPacked(block.header(), block.batches()))
-                .filter(ran -> ran.record().equals(archive.blocks().record(ran.height())));
+                .filter(ran -> inGap
+                        ? !stored.contradicts(ran.height(), ran.completed())
+                        : ran.record().equals(stored.record(ran.height())));
     }
 
     private void onRan(Ledger idle, ExecutedBlock block) {
         height = block.height();
         host.monitor().count("index.replayed_blocks", 1);
-        if (index.held().has(height)) {
-            goOnWith(idle);
-        } else {
-            index.add(block, () -> goOnWith(idle));
+        storeResults(block, () -> {
+            if (index.isKept() && !index.held().has(block.height())) {
+                index.add(block, () -> goOnWith(idle));
+            } else {
+                goOnWith(idle);
+            }
+        });
+    }
+
+    private void storeResults(ExecutedBlock block, Runnable stored) {
+        if (!archive.gaps().touches(height, height)) {
+            holdResults(stored);
+            return;
         }
+        var writes = new Writes();
+        StoredBlocks.putRecord(writes, block.record(), block.completed());
+        StoredBlocks.putResults(writes, block.results());
+        unheld.add(block.results());
+        archive.store(writes, () -> {
+            boolean full = unheld.size() >= MAX_UNHELD_BLOCKS
+                    || unheld.stream().mapToInt(PackedResults::count).sum() >= MAX_UNHELD_RESULTS;
+            if (full || !archive.gaps().touches(height + 1, height + 1)) {
+                holdResults(stored);
+            } else {
+                stored.run();
+            }
+        });
+    }
+
+    private void holdResults(Runnable held) {
+        if (unheld.isEmpty()) {
+            held.run();
+            return;
+        }
+        List<PackedResults> blocks = List.copyOf(unheld);
+        unheld.clear();
+        IdIndex ids = archive.index();
+        host.workers()
+                .runInBackground(
+                        () -> {
+                            var writes = new Writes();
+                            ids.put(writes, blocks);
+                            return writes;
+                        },
+                        writes -> archive.store(writes, () -> {
+                            archive.hold(
+                                    blocks.getFirst().height(), blocks.getLast().height());
+                            held.run();
+                        }));
     }
 
     /** The live ledger is checked against its peers at every block, so a diverged replay does not stop signing. */
     private void giveUp() {
         host.monitor().count("index.replays_diverged", 1);
         LOG.error(
-                "Block {} gave another record when it was replayed for the index. The hole stays. Report this as a bug.",
+                "Block {} gave another record when it was replayed. What this node lacks stays missing. Report this as a bug.",
                 height + 1);
         close();
     }

@@ -9,6 +9,8 @@ import granary.protocol.message.ChainMessage;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
+import granary.protocol.state.BlockRecord;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -16,19 +18,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when a hole in the index is not going to be filled by peers, and then has an {@link IndexReplay} fill it.
+ * Decides when peers are not going to supply the older results or entries that this executor lacks, and then has a
+ * {@link BackgroundReplay} make them. The executor keeps its ledger and goes on signing meanwhile.
  *
- * <p>The decision rests on nothing that a peer says, only on how long the hole has been asked for. Each stretch that
+ * <p>The decision rests on nothing that a peer says, only on how long the blocks have been asked for. Each stretch that
  * peers complete earns them the time that its replay would take, and no more. So a Byzantine peer can neither start a
- * replay while an honest indexer serves at that pace, nor put one off by serving more slowly.
- * Executors wait for different times, so that the first replay usually ends, and fills the others' holes, before
- * a second begins.
+ * replay while an honest one serves at that pace, nor put one off by serving more slowly. Executors wait for different
+ * times, so that the first replay usually ends, and supplies the others, before a second begins.
  */
-public final class IndexRepair {
-    private static final Logger LOG = LoggerFactory.getLogger(IndexRepair.class);
+public final class HistoryRepair {
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryRepair.class);
 
     /** An executor waits this long, per block of history, for each lower-numbered executor to replay first. */
     private static final long TURN_MILLIS_PER_BLOCK = 10;
+
+    /** A replay in the background runs about this many transactions in a millisecond. */
+    private static final long REPLAYED_RESULTS_PER_MILLI = 50;
 
     /** The wait for one such executor is at most this long, because it may be dead or not be an indexer. */
     private static final long LONGEST_TURN_MILLIS = 20 * 60_000;
@@ -40,12 +45,12 @@ public final class IndexRepair {
     private final EntryIndex index;
     private final long stallMillis;
     private final LongFunction<Ledger> genesisLedger;
-    private @Nullable IndexReplay replay;
+    private @Nullable BackgroundReplay replay;
     private long waitedMillis;
     private long tickMillis;
 
     /** The function makes the ledger at height 0 from a layout seed. It runs as a task. */
-    public IndexRepair(
+    public HistoryRepair(
             NodeIdentity identity,
             Host host,
             EvidenceStore evidenceStore,
@@ -88,31 +93,31 @@ public final class IndexRepair {
         }
     }
 
-    void onStretchFilled(long blocks) {
-        waitedMillis = Math.max(0, waitedMillis - blocks * TURN_MILLIS_PER_BLOCK);
+    void onStretchFilled(List<BlockRecord> stretch) {
+        long results = stretch.stream().mapToLong(BlockRecord::results).sum();
+        long earnedMillis = stretch.size() * TURN_MILLIS_PER_BLOCK + results / REPLAYED_RESULTS_PER_MILLI;
+        waitedMillis = Math.max(0, waitedMillis - earnedMillis);
     }
 
-    /**
-     * Time counts, and a replay runs, only while the node is free to ask its peers for the hole.
-     *
-     * @param askingThrough the height up to which the node is asking, or 0 while it has more urgent work
-     */
-    void tick(long askingThrough) {
+    /** Time counts, and a replay runs, only while the node has no more urgent work than asking its peers for old blocks. */
+    void tick(boolean asking) {
         long nowMillis = host.clock().steadyMillis();
-        waitedMillis += askingThrough > 0 ? nowMillis - tickMillis : 0;
+        waitedMillis += asking ? nowMillis - tickMillis : 0;
         tickMillis = nowMillis;
-        long lastMissing = index.held().highestMissing(index.held().top());
+        long lastMissing = Math.max(
+                archive.gap().heldFrom() - 1,
+                index.held().highestMissing(index.held().top()));
         if (lastMissing == 0) {
             stop();
         } else if (replay != null) {
-            replay.allowThrough(askingThrough);
+            replay.allowThrough(asking ? lastMissing : 0);
         } else if (waitedMillis > timeoutMillis(lastMissing)) {
             LOG.info(
-                    "No indexer serves the entries that this one lacks. Replaying blocks 1 to {} for them.",
+                    "No executor serves the history that this one lacks. Replaying blocks 1 to {} for it.",
                     lastMissing);
-            host.monitor().count("index.replays", 1);
+            host.monitor().count(archive.gap().isClosed() ? "index.replays" : "replays_from_genesis", 1);
             long layoutSeed = host.random().nextLong();
-            replay = new IndexReplay(
+            replay = new BackgroundReplay(
                     identity.verifier(), host, evidenceStore, archive, index, () -> genesisLedger.apply(layoutSeed));
         }
     }

@@ -1,0 +1,61 @@
+package granary.execution.archive;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.LayoutReader;
+import granary.protocol.codec.LayoutWriter;
+import granary.protocol.port.Disk;
+import granary.protocol.port.UnreadableDataException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * All the open gaps of an archive, lowest first. Each snapshot leaves one, and the blocks between two gaps stay held, so
+ * that executors which missed different blocks can fill each other's gaps.
+ */
+public record ArchiveGaps(List<ArchiveGap> open) implements Encodable {
+    public ArchiveGaps {
+        open = open.stream().filter(gap -> gap.blocks() > 0).toList();
+    }
+
+    static ArchiveGaps storedOn(Disk disk) {
+        byte[] stored = disk.get(ArchiveTable.GAP.key());
+        return stored == null
+                ? new ArchiveGaps(List.of())
+                : UnreadableDataException.decodeStored(stored, ArchiveGaps::read);
+    }
+
+    private static ArchiveGaps read(LayoutReader in) {
+        return new ArchiveGaps(in.each(in.i32(), ArchiveGap::read));
+    }
+
+    /** Only results above this gap can be proven, since a path to the latest seal needs all later blocks. */
+    public ArchiveGap highest() {
+        return open.isEmpty() ? ArchiveGap.NONE : open.getLast();
+    }
+
+    public long blocks() {
+        return open.stream().mapToLong(ArchiveGap::blocks).sum();
+    }
+
+    public boolean touches(long first, long last) {
+        return open.stream().anyMatch(gap -> gap.touches(first, last));
+    }
+
+    /** The gap must lie above all the others. */
+    ArchiveGaps with(ArchiveGap gap) {
+        return new ArchiveGaps(Stream.concat(open.stream(), Stream.of(gap)).toList());
+    }
+
+    ArchiveGaps without(long first, long last) {
+        return new ArchiveGaps(open.stream()
+                .flatMap(gap -> Stream.of(
+                        new ArchiveGap(gap.heldThrough(), Math.min(gap.heldFrom(), first)),
+                        new ArchiveGap(Math.max(gap.heldThrough(), last), gap.heldFrom())))
+                .toList());
+    }
+
+    @Override
+    public void write(LayoutWriter out) {
+        out.i32(open.size()).each(open);
+    }
+}
