@@ -577,3 +577,14 @@ The batch and the limit on its time are the same, and all its claims are still c
 
 `ReplayMemoryTest` waited for the live ledger to go back to genesis, which it no longer does. It now waits for the background replay to reach the same height, and
 applies the same limit to both queues. `NodeConfigTest.anIndexerNeedsRoom…` now asks that room of every executor. `ReplayTurnsTest` has only other words.
+## Waits for a storage node's `ready` after a restart
+
+A storage node now waits out its old promises after every start ([B1](bugs/B1-restored-holder-ready-too-soon.md)), and by the chain alone
+([B2](bugs/B2-wiped-holder-trusts-its-clock.md)).
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `ExpiryTest.keepsPieceOf`, `FloodingTest.aRestartFreesNoPlaceAndAnOrderedBatchFreesOne`, `HoldingTest.aNewLifeOnASlowDiskSignsForNothingThatItHasNotSynced` and `aGreedyReaderIsRefusedWhileAnExecutorIsServed`, `RecoveryTest.aNodeSignsNothingUntilItHasReachedTheTip` | After a restart they wait until the node signs and lacks no piece, and not for `ready` | That is what `ready` meant after a restart. The deadlines and the assertions are the same |
+| `OwnLaneTest.anInvalidTransactionIsCalledInvalidAndVoidsNothing`, `PartlySuspendedLaneTest` | They wait until the restarted storage nodes are at the tip | The same deadline and assertions |
+| `RecoveryTest.theWholeLayerComesBackFromAPowerCut` | The same, and it waits for `ready` at the end | Every node must still work within 2 s, and still become `ready` |
+| `RecoveryTest.aWipedNodeThatIsShownAnOldTipWaitsByItsClock` | It is now `…WaitsByTheLatestCertificate`. The chain runs for the 20 s, and the orderers show a tip that old | The original stopped the chain, so its tip was the true one, and only the clock made the node wait. The tip is now really old, and the bounds on the wait are the same. The planted bug `old-tip-ends-old-promises` fails it |

@@ -87,10 +87,12 @@ public final class LocalNetwork implements AutoCloseable {
         PortRange ports = PortRange.findFree(
                 Stream.of(Layer.values()).mapToInt(plan.size()::of).sum());
         try {
-            return new LocalNetwork(
+            var network = new LocalNetwork(
                     networkFolder,
                     networkFolder.exclusively(() -> new LocalNetworkCreator(networkFolder, plan).found(ports, created)),
                     _ -> ports);
+            network.processes.onKeysMade();
+            return network;
         } catch (RuntimeException e) {
             ports.close();
             throw e;

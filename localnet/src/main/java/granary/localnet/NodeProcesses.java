@@ -1,5 +1,6 @@
 package granary.localnet;
 
+import granary.member.node.ProductionNode;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
@@ -14,6 +15,8 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -26,9 +29,16 @@ final class NodeProcesses {
     private static final Duration POLL = Duration.ofMillis(10);
 
     private final NetworkFolder networkFolder;
+    private final Set<NodeId> started = ConcurrentHashMap.newKeySet();
+    private volatile boolean keysAreNew;
 
     NodeProcesses(NetworkFolder networkFolder) {
         this.networkFolder = networkFolder;
+    }
+
+    /** This process has just made the nodes' keys, so a node that it starts for the first time has signed nothing. */
+    void onKeysMade() {
+        keysAreNew = true;
     }
 
     /** Lists every node that has a folder, without reading the genesis file. */
@@ -60,7 +70,15 @@ final class NodeProcesses {
             for (NodeId node : stopped) {
                 // Deleting the folder is how a local node loses its disk. A member's node would refuse to start.
                 Files.createDirectories(networkFolder.files(node).dataDir());
-                launch(pidFile(node), command.of(node));
+                ProcessBuilder program = command.of(node);
+                // The log shows a start by another process.
+                if (started.add(node) && keysAreNew && !Files.exists(networkFolder.log(node))) {
+                    program.environment()
+                            .put(
+                                    ProductionNode.KEY_MAKER_VARIABLE,
+                                    Long.toString(ProcessHandle.current().pid()));
+                }
+                launch(pidFile(node), program);
             }
             return stopped;
         });

@@ -37,6 +37,7 @@ public final class OrderingNode implements NodeMachine {
     private final Host host;
     private final EvidenceServer evidence;
     private final ChainServer server;
+    private final CertificateStore certificates;
     private final Simplex simplex;
     private final ChainScrubber scrubber;
 
@@ -47,6 +48,7 @@ public final class OrderingNode implements NodeMachine {
         var evidenceStore = new EvidenceStore(disk);
         evidence = new EvidenceServer(host, evidenceStore);
         server = new ChainServer(host, tree.chain());
+        certificates = tree.certificates();
         simplex = new Simplex(identity, host, deferring, tree, evidenceStore, server);
         scrubber = new ChainScrubber(identity.verifier(), host, deferring, tree.chain());
     }
@@ -99,7 +101,7 @@ public final class OrderingNode implements NodeMachine {
             case HeadersRequest request -> server.onHeadersRequest(sender, request);
             case TipRequest request -> {
                 if (simplex.hasCaughtUp()) {
-                    server.onTipRequest(sender, request);
+                    server.onTipRequest(sender, request, certificates);
                 }
             }
             case EvidenceRequest request -> evidence.onRequest(sender, request);

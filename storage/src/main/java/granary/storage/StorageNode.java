@@ -1,5 +1,6 @@
 package granary.storage;
 
+import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.evidence.store.EvidenceServer;
@@ -62,7 +63,8 @@ public final class StorageNode implements NodeMachine {
         var evidenceStore = new EvidenceStore(disk);
         evidence = new EvidenceServer(host, evidenceStore);
         readiness = new StorageReadiness(identity, host, disk, pieceStore, missing);
-        retention = new RetentionTracker(identity, host, disk, pieceStore, missing, readiness, this::onFollowed);
+        retention = new RetentionTracker(
+                identity, host, disk, pieceStore, missing, readiness, this::onMissing, this::onFollowed);
         quotas = new LaneQuotas(identity.genesis(), host.clock(), pieceStore);
         acknowledger = new Acknowledger(identity, host, pieceStore, readiness);
         receiver = new PieceReceiver(identity, host, quotas, pieceStore, cache, acknowledger);
@@ -124,6 +126,10 @@ public final class StorageNode implements NodeMachine {
             case Voided voided when isOf(Layer.EXECUTION, sender) -> quotas.onVoided(sender, voided.disperser());
             default -> host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
         }
+    }
+
+    private void onMissing(CertifiedBatch batch) {
+        repairer.onMissing(batch);
     }
 
     private void onFollowed(ChainSegment segment) {

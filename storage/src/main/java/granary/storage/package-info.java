@@ -36,7 +36,8 @@
  *   <li><b>Ordering:</b> nothing is deleted or repaired without a finalization and an unbroken chain of hashes, and a
  *       certificate is checked again before the node believes that it has lost something.
  *   <li><b>Execution:</b> a report of a void batch counts only from five.
- *   <li><b>Its own clock and disk:</b> only the chain's time decides what is kept, and an empty disk is always a loss.
+ *   <li><b>Its own clock and disk:</b> only the chain's time decides what is kept and when it is ready. An empty disk
+ *       is always a loss, and any other may be an old copy.
  * </ul>
  *
  * <h2>Invariants</h2>
@@ -48,8 +49,8 @@
  *       prove it wrongly coded, or a note to repair it. Each write keeps this true, so any crash does.
  *   <li>A node signs nothing until it has reached the tip in this incarnation, nor while it owes a piece that it signed
  *       for.
- *   <li>A node that has lost its disk is not ready until it has every piece, durably, and has followed the chain past
- *       the expiry of anything that it can have signed before.
+ *   <li>After any start, a node is not ready until it has followed the chain past the expiry of anything that it can
+ *       have signed before ({@code OldPromises}), and durably has every piece up to there. It may sign meanwhile.
  *   <li>Serving waits for nothing, and repair needs only serving, so no number of recovering nodes can deadlock.
  * </ol>
  */

@@ -3,6 +3,7 @@ package granary.cli.operate;
 import granary.localnet.LocalNetwork;
 import granary.localnet.NodeReport;
 import granary.protocol.genesis.FaultMargin;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Seat;
 import granary.runtime.SetupException;
@@ -22,15 +23,24 @@ final class StartupWatcher {
     /** The wait after quorum is short, since a node that has lost its disk may need far longer, and is not needed. */
     private static final Duration WAIT_FOR_STRAGGLERS = Duration.ofSeconds(20);
 
+    /** A storage node that may have run before works at once, but is ready only about this much later. */
+    private static final Duration WAIT_FOR_OLD_PROMISES = Duration.ofSeconds(40);
+
     private static final Duration EACH_ANSWER = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(300);
     private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(2);
 
     private StartupWatcher() {}
 
-    /** Waits for every node, or failing that for a quorum of each layer. Throws if a node's process ends. */
-    static void await(LocalNetwork network, Consumer<String> progress) throws InterruptedException {
+    /**
+     * Waits for every node, or failing that for a quorum of each layer. Throws if a node's process ends.
+     *
+     * @param storageReady whether to wait until the storage nodes are ready, and not only until they work
+     */
+    static void await(LocalNetwork network, boolean storageReady, Consumer<String> progress)
+            throws InterruptedException {
         Instant deadline = Instant.now().plus(LONGEST_WAIT);
+        Duration patience = storageReady ? WAIT_FOR_STRAGGLERS.plus(WAIT_FOR_OLD_PROMISES) : WAIT_FOR_STRAGGLERS;
         Instant nextReport = Instant.now().plus(BETWEEN_REPORTS);
         while (Instant.now().isBefore(deadline)) {
             List<NodeReport> reports = network.status(network.genesis().nodes(), EACH_ANSWER);
@@ -39,13 +49,13 @@ final class StartupWatcher {
                     throw failureOf(network, report.node());
                 }
             }
-            if (reports.stream().allMatch(NodeReport::isReady)) {
+            if (reports.stream().allMatch(report -> hasStarted(report, storageReady))) {
                 return;
             }
             List<FaultMargin> margins = new NetworkOverview(network.genesis(), reports).margins();
             Instant now = Instant.now();
             if (margins.stream().allMatch(FaultMargin::hasQuorum)) {
-                deadline = Collections.min(List.of(deadline, now.plus(WAIT_FOR_STRAGGLERS)));
+                deadline = Collections.min(List.of(deadline, now.plus(patience)));
             }
             if (now.isAfter(nextReport)) {
                 progress.accept(
@@ -74,6 +84,11 @@ final class StartupWatcher {
             }
         }
         return true;
+    }
+
+    private static boolean hasStarted(NodeReport report, boolean storageReady) {
+        boolean mustBeReady = storageReady || report.node().layer() != Layer.STORAGE;
+        return mustBeReady ? report.isReady() : report.isWorking();
     }
 
     private static boolean isListening(Seat seat) {

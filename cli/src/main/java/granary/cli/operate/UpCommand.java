@@ -12,6 +12,7 @@ import granary.localnet.NetworkPlan.Signing;
 import granary.localnet.NetworkPlan.Size;
 import granary.localnet.NodeProgram;
 import granary.localnet.NodeReport;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.SetupException;
 import java.nio.file.Path;
@@ -69,7 +70,8 @@ public final class UpCommand extends BaseCommand implements Callable<Integer> {
         if (liars) {
             NodeProgram.TESTBED.requireInstalled();
         }
-        try (LocalNetwork network = LocalNetwork.exists(common.dir()) ? resume() : create()) {
+        boolean resumed = LocalNetwork.exists(common.dir());
+        try (LocalNetwork network = resumed ? resume() : create()) {
             if (data != null) {
                 network.moveData(data);
             }
@@ -85,7 +87,7 @@ public final class UpCommand extends BaseCommand implements Callable<Integer> {
             Optional<LocalGateway> gateway =
                     network.isTrial() ? Optional.empty() : Optional.of(new LocalGateway(network.dir()));
             gateway.ifPresent(LocalGateway::start);
-            StartupWatcher.await(network, common::progress);
+            StartupWatcher.await(network, !resumed || network.isTrial(), common::progress);
             gateway.ifPresent(LocalGateway::awaitListening);
             common.progress("Sending a first transfer.");
             return report(network, SmokeTransfer.send(network));
@@ -157,6 +159,11 @@ public final class UpCommand extends BaseCommand implements Callable<Integer> {
         if (first instanceof Answer.Saved saved) {
             String news = "The ledger is up. A first transfer was saved at height %,d, and its receipt verified."
                     .formatted(saved.height());
+            if (reports.stream()
+                    .anyMatch(report ->
+                            report.node().layer() == Layer.STORAGE && report.isWorking() && !report.isReady())) {
+                news += "\nA storage node works at once after a restart, and is ready some 35 s later.";
+            }
             String gateway = GatewayCommand.forPeople(network.dir())
                     .map(line -> line + "\n\n")
                     .orElse("");

@@ -18,11 +18,18 @@ import granary.runtime.link.ConnectionHook;
 import granary.storage.StorageNode;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** The main program of a member's node, which runs one layer's state machine with no test code around it. */
 public final class ProductionNode {
+    /**
+     * A program that has just made a node's key puts its own process id in this variable, for that node's first start
+     * only. It counts only from the parent process, so that it means nothing if it is copied or kept.
+     */
+    public static final String KEY_MAKER_VARIABLE = "GRANARY_KEY_MADE_BY";
+
     private static final int CANNOT_START = 2;
 
     private ProductionNode() {}
@@ -76,7 +83,10 @@ public final class ProductionNode {
                 VoteMarkFile mark = config.files().voteMark(identity.self());
                 yield (host, disk) -> new OrderingNode(identity, host, mark.beside(disk, host.workers()));
             }
-            case STORAGE -> (host, disk) -> new StorageNode(identity, host, disk);
+            case STORAGE -> {
+                var unused = new AtomicBoolean(isStartedByMakerOfKey());
+                yield (host, disk) -> new StorageNode(identity.withKeyUnused(unused.getAndSet(false)), host, disk);
+            }
             case EXECUTION -> {
                 OpeningAccounts accounts = AccountsFile.readBeside(
                         identity.genesis(), config.files().genesisFile());
@@ -86,6 +96,13 @@ public final class ProductionNode {
                 yield (host, disk) -> new ExecutionNode(identity, host, disk, accounts, tuning);
             }
         };
+    }
+
+    private static boolean isStartedByMakerOfKey() {
+        return ProcessHandle.current()
+                .parent()
+                .filter(parent -> Long.toString(parent.pid()).equals(System.getenv(KEY_MAKER_VARIABLE)))
+                .isPresent();
     }
 
     static void requireHeap(HeapRequirement needed, long heapBytes) {

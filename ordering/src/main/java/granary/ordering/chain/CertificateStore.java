@@ -76,6 +76,11 @@ public final class CertificateStore {
         return finalizations.tailMap(view, false).firstEntry().getValue();
     }
 
+    /** Returns a certificate of the highest view, if that is above the given one. */
+    public @Nullable VoteCertificate latestAbove(long view) {
+        return highestView() > view ? highest().getLast() : null;
+    }
+
     /** Returns what brings a peer up to date: the highest finalization, and the certificate that opened this view. */
     public List<VoteCertificate> highest() {
         long view = highestView();

@@ -1,9 +1,11 @@
 package granary.ordering.sync;
 
+import granary.ordering.chain.CertificateStore;
 import granary.ordering.chain.FinalBlocks;
 import granary.ordering.chain.FinalizedChain;
 import granary.ordering.view.DeadlineTimer;
 import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
@@ -93,8 +95,16 @@ public final class ChainServer {
         }
     }
 
-    public void onTipRequest(Peer peer, TipRequest request) {
-        host.network().send(peer, new Tip(request.nonce(), chain.head(), chain.headFinalization()));
+    public void onTipRequest(Peer peer, TipRequest request, CertificateStore certificates) {
+        BlockHeader head = chain.head();
+        host.network()
+                .send(
+                        peer,
+                        new Tip(
+                                request.nonce(),
+                                head,
+                                chain.headFinalization(),
+                                certificates.latestAbove(head.view())));
     }
 
     public void forget(Peer peer) {

@@ -12,11 +12,17 @@ import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the orderers for the tip of the finalized chain. A Byzantine orderer can only understate it, since a tip counts
  * only with its finalization. So the highest of a quorum of fresh answers is at least as high as what several honest
  * orderers knew when we started.
+ *
+ * <p>A block may have been final all the same, if few heard of it. But a quorum voted to finalize it, each with a
+ * certificate of its view on disk, and an honest one of them is among any quorum that answers. So the highest view that
+ * the answers prove is at or above that of every block that was final when we started. A Byzantine orderer can prove no
+ * view that has not ended, and later answers do not move the bound.
  */
 final class ChainTipQuery {
     private static final long RETRY_MILLIS = 500;
@@ -31,6 +37,8 @@ final class ChainTipQuery {
     private final BitSet checking = new BitSet();
     private BlockHeader tip;
     private long heightAtStart = Long.MAX_VALUE;
+    private long highestView;
+    private long viewAtStart = Long.MAX_VALUE;
 
     ChainTipQuery(Verifier verifier, Host host, Runnable rose) {
         this.verifier = verifier;
@@ -49,8 +57,12 @@ final class ChainTipQuery {
         return height >= heightAtStart;
     }
 
+    boolean coversStartAt(long view) {
+        return view >= viewAtStart;
+    }
+
     void askUntilQuorumAnswers() {
-        if (answered.cardinality() < orderers.quorum()) {
+        if (!hasQuorum()) {
             orderers.nodes().stream()
                     .filter(node -> !answered.get(node.index()))
                     .forEach(this::ask);
@@ -77,7 +89,7 @@ final class ChainTipQuery {
         awaited.clear(orderer.index());
         VoteCertificate finalization = answer.finalization();
         if (finalization == null || answer.header().height() <= tip.height()) {
-            count(orderer);
+            checkLatest(orderer, answer.latest());
             return;
         }
         checking.set(orderer.index());
@@ -87,8 +99,26 @@ final class ChainTipQuery {
                 case Rejected<BlockHeader>(Fault fault) -> host.monitor().blame(orderer, fault);
                 case Verified<BlockHeader> header -> {
                     raiseTo(header.value());
-                    count(orderer);
+                    checkLatest(orderer, answer.latest());
                     rose.run();
+                }
+            }
+        });
+    }
+
+    private void checkLatest(NodeId orderer, @Nullable VoteCertificate latest) {
+        if (hasQuorum() || latest == null || latest.view() <= Math.max(highestView, tip.view())) {
+            count(orderer);
+            return;
+        }
+        checking.set(orderer.index());
+        host.workers().run(() -> verifier.ordering().certificate(latest), verdict -> {
+            checking.clear(orderer.index());
+            switch (verdict) {
+                case Rejected<VoteCertificate>(Fault fault) -> host.monitor().blame(orderer, fault);
+                case Verified<VoteCertificate> certificate -> {
+                    highestView = Math.max(highestView, certificate.value().view());
+                    count(orderer);
                 }
             }
         });
@@ -96,8 +126,13 @@ final class ChainTipQuery {
 
     private void count(NodeId orderer) {
         answered.set(orderer.index());
-        if (answered.cardinality() >= orderers.quorum()) {
+        if (hasQuorum()) {
             heightAtStart = Math.min(heightAtStart, tip.height());
+            viewAtStart = Math.min(viewAtStart, Math.max(highestView, tip.view()));
         }
+    }
+
+    private boolean hasQuorum() {
+        return answered.cardinality() >= orderers.quorum();
     }
 }

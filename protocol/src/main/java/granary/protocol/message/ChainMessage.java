@@ -40,6 +40,15 @@ public sealed interface ChainMessage extends Message {
 
     record TipRequest(long nonce) implements ChainMessage {}
 
-    /** The highest finalized block that the orderer knows. The finalization is absent only for block 0. */
-    record Tip(long nonce, BlockHeader header, @Nullable VoteCertificate finalization) implements ChainMessage {}
+    /**
+     * The highest finalized block that the orderer knows. The finalization is absent only for block 0.
+     *
+     * @param latest a certificate of the highest view that it has one of, if that is above the block's. Others may have
+     *     seen that view become final
+     */
+    record Tip(
+            long nonce,
+            BlockHeader header,
+            @Nullable VoteCertificate finalization,
+            @Nullable VoteCertificate latest) implements ChainMessage {}
 }

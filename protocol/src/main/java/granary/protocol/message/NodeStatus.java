@@ -22,7 +22,8 @@ public record NodeStatus(State state, long height, String detail) {
          */
         CATCHING_UP,
         /**
-         * The node is at the tip and working, but it still lacks older history, and so counts among its layer's faults.
+         * The node is at the tip and working, but it still lacks older history or cannot yet rule that out, and so
+         * counts among its layer's faults.
          */
         REFILLING,
         READY,

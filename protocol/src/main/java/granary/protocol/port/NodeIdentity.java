@@ -8,8 +8,21 @@ import granary.protocol.genesis.Signable;
 import granary.protocol.genesis.Signed;
 import granary.protocol.verify.Verifier;
 
-/** A node's id and signing key, with the verifier for its network. */
-public record NodeIdentity(NodeId self, Signer signer, Verifier verifier) {
+/**
+ * A node's id and signing key, with the verifier for its network.
+ *
+ * @param keyIsUnused whether the key is known to have signed nothing before this incarnation. Only the program that has
+ *     just made the key knows that. No disk can show it, since any disk may be an old copy
+ */
+public record NodeIdentity(NodeId self, Signer signer, Verifier verifier, boolean keyIsUnused) {
+    public NodeIdentity(NodeId self, Signer signer, Verifier verifier) {
+        this(self, signer, verifier, false);
+    }
+
+    public NodeIdentity withKeyUnused(boolean unused) {
+        return new NodeIdentity(self, signer, verifier, unused);
+    }
+
     public Genesis genesis() {
         return verifier.genesis();
     }

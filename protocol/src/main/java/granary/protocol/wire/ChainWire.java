@@ -34,11 +34,12 @@ final class ChainWire {
             case Headers(var headers) ->
                 out.setHeaders(Chain.Headers.newBuilder().addAllHeaders(packAll(headers)));
             case TipRequest(var nonce) -> out.setTipRequest(nonce);
-            case Tip(var nonce, var header, var finalization) ->
+            case Tip(var nonce, var header, var finalization, var latest) ->
                 out.setTip(Chain.Tip.newBuilder()
                         .setNonce(nonce)
                         .setHeader(pack(header))
-                        .setFinalization(pack(finalization)));
+                        .setFinalization(pack(finalization))
+                        .setLatest(pack(latest)));
         };
     }
 
@@ -56,7 +57,8 @@ final class ChainWire {
                 new Tip(
                         in.getTip().getNonce(),
                         unpack(in.getTip().getHeader(), BlockHeader::read),
-                        unpackIfAny(in.getTip().getFinalization(), VoteCertificate::read));
+                        unpackIfAny(in.getTip().getFinalization(), VoteCertificate::read),
+                        unpackIfAny(in.getTip().getLatest(), VoteCertificate::read));
             case KIND_NOT_SET -> throw ProtobufFields.unknownKind();
         };
     }

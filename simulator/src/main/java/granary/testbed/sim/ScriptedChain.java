@@ -19,6 +19,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Plays the ordering layer for those who follow the chain, so that a test decides what is final, and with what time. */
 public class ScriptedChain {
@@ -29,6 +32,7 @@ public class ScriptedChain {
     private final List<ScriptedMachine> orderers = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
     private final Map<Long, VoteCertificate> finalizations = new HashMap<>();
+    private final Map<Integer, Function<TipRequest, Tip>> shownTips = new HashMap<>();
 
     /** The height from which each request wants blocks. */
     private final Map<Request, Long> waiting = new LinkedHashMap<>();
@@ -60,9 +64,19 @@ public class ScriptedChain {
         return tip;
     }
 
+    /** From now on the orderer with this index names that block as the tip, with whatever the supplier gives. */
+    public void showTip(int index, BlockHeader shown, Supplier<@Nullable VoteCertificate> latest) {
+        shownTips.put(index, request -> tipFor(request, shown, latest.get()));
+    }
+
+    public VoteCertificate notarizationOfTip() {
+        Vote vote = Vote.toNotarize(tip.view(), tip.digest());
+        return new VoteCertificate(vote, world.keys().quorum(Layer.ORDERING, vote));
+    }
+
     private void playOrderer(NodeId id) {
         ScriptedMachine orderer = world.scripted(id);
-        orderer.on(TipRequest.class, (follower, request) -> orderer.send(follower, tipFor(request)));
+        orderer.on(TipRequest.class, (follower, request) -> orderer.send(follower, tipFrom(id, request)));
         orderer.on(BlocksRequest.class, (follower, request) -> {
             waiting.put(new Request(orderer, follower), request.fromHeight());
             answerWaiting();
@@ -84,8 +98,13 @@ public class ScriptedChain {
         });
     }
 
-    private Tip tipFor(TipRequest request) {
-        return new Tip(request.nonce(), tip, tip.height() == 0 ? null : finalizationOf(tip));
+    private Tip tipFrom(NodeId orderer, TipRequest request) {
+        Function<TipRequest, Tip> shown = shownTips.get(orderer.index());
+        return shown == null ? tipFor(request, tip, null) : shown.apply(request);
+    }
+
+    private Tip tipFor(TipRequest request, BlockHeader shown, @Nullable VoteCertificate latest) {
+        return new Tip(request.nonce(), shown, shown.height() == 0 ? null : finalizationOf(shown), latest);
     }
 
     private VoteCertificate finalizationOf(BlockHeader header) {

@@ -27,6 +27,7 @@ public final class SimNode extends SimProcess {
     private final SimVoteMark voteMark = new SimVoteMark(this);
     private NodeFactory program;
     private @Nullable NodeFactory badRelease;
+    private boolean keyIsUnused = true;
     private boolean waitingForDisk;
     private boolean stoppedOnUnreadableData;
 
@@ -160,6 +161,7 @@ public final class SimNode extends SimProcess {
     /** Leaves the node down, with this on its disk. */
     public void replaceDisk(SimDisk.Copy contents) {
         crash();
+        keyIsUnused = false;
         disk.replace(contents);
         world.observers().forEach(observer -> observer.diskReplaced(this));
     }
@@ -171,7 +173,9 @@ public final class SimNode extends SimProcess {
 
     @Override
     Machine createMachine(SimIncarnation incarnation, Host host) {
-        return Objects.requireNonNullElse(badRelease, program).create(identity, host, disk.openFor(incarnation));
+        NodeIdentity given = identity.withKeyUnused(keyIsUnused);
+        keyIsUnused = false;
+        return Objects.requireNonNullElse(badRelease, program).create(given, host, disk.openFor(incarnation));
     }
 
     @Override

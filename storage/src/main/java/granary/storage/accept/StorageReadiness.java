@@ -15,22 +15,19 @@ import granary.storage.store.StorageTable;
  * Decides whether this storage node may sign and whether it is ready, and durably records a loss of data until it has
  * been repaired. It reports this as the node's status.
  *
- * <p>It signs once it has followed the chain to the tip and owes no piece. It is ready once it also lacks none and, if it
- * has lost its disk, once no certificate from before the loss can still be ordered.
+ * <p>It signs once it has followed the chain to the tip and owes no piece. It is ready once nothing that it can
+ * have signed before this start can still be ordered, and it has a piece of every batch up to then. Later gaps do not
+ * count: no certificate relies on this node for them, and any disperser can cause them for as long as it likes.
  */
 public final class StorageReadiness {
-    /** A few pieces are often on their way. More than this is a hole in the history. */
-    private static final int MAX_GAPS_WHILE_READY = 256;
-
     /**
-     * Whether this node durably holds a piece of every ordered batch. It begins {@code INCOMPLETE}.
+     * Whether this node durably holds its history. It begins {@code INCOMPLETE}.
      *
      * <ul>
-     *   <li>{@code INCOMPLETE} to {@code SYNCING}, once it may sign, lacks no piece, and nothing that it signed before
-     *       a loss can still be ordered.
+     *   <li>{@code INCOMPLETE} to {@code SYNCING}, once it may sign, nothing that it signed before this start can still
+     *       be ordered, and it lacks no piece of its history.
      *   <li>{@code SYNCING} to {@code COMPLETE}, when the disk confirms the sync.
-     *   <li>{@code SYNCING} or {@code COMPLETE} to {@code INCOMPLETE}, when it finds a loss, falls behind the chain, or
-     *       lacks too many pieces.
+     *   <li>{@code SYNCING} or {@code COMPLETE} to {@code INCOMPLETE}, when it finds a loss or falls behind the chain.
      * </ul>
      */
     private enum Completeness {
@@ -46,14 +43,15 @@ public final class StorageReadiness {
     private final PieceStore pieceStore;
     private final MissingPieces missing;
     private final boolean diskWasEmpty;
-    private final long startedMillis;
+    private final OldPromises oldPromises;
     private boolean lost;
     private boolean reachedTip;
     private boolean behind;
     private long tipHeight;
-    /** The chain's time when this incarnation first reached the tip. */
-    private long firstTipMillis;
+    /** The gaps before this number are in its history: they are from before it last caught up with the chain. */
+    private long historyEnd;
 
+    private boolean extendingHistory = true;
     private Completeness completeness = Completeness.INCOMPLETE;
 
     public StorageReadiness(NodeIdentity identity, Host host, Disk disk, PieceStore pieceStore, MissingPieces missing) {
@@ -62,7 +60,7 @@ public final class StorageReadiness {
         this.disk = disk;
         this.pieceStore = pieceStore;
         this.missing = missing;
-        startedMillis = host.clock().steadyMillis();
+        oldPromises = new OldPromises(identity);
         diskWasEmpty = !DiskHeader.isOn(disk, identity.genesis(), identity.self());
         lost = diskWasEmpty || disk.get(StorageTable.LOSS.first()) != null;
     }
@@ -83,8 +81,12 @@ public final class StorageReadiness {
         return lost;
     }
 
+    public boolean isAtTip() {
+        return reachedTip && !behind;
+    }
+
     boolean maySign() {
-        return reachedTip && !behind && missing.owed().size() == 0;
+        return isAtTip() && missing.owed().size() == 0;
     }
 
     public void recordLoss(Writes writes) {
@@ -96,16 +98,21 @@ public final class StorageReadiness {
 
     public void review(ChainFollower follower) {
         long followedMillis = pieceStore.followed().timeMillis();
-        if (!reachedTip && follower.hasReachedTip()) {
-            reachedTip = true;
-            firstTipMillis = followedMillis;
-        }
+        reachedTip = follower.hasReachedTip();
+        oldPromises.review(follower);
         tipHeight = follower.tip().height();
         behind = follower.tip().timeMillis() - followedMillis > PieceAdmission.MAX_LEAD_MILLIS;
-        if (missing.gaps().size() > MAX_GAPS_WHILE_READY || behind) {
+        if (behind) {
             completeness = Completeness.INCOMPLETE;
         }
-        if (completeness == Completeness.INCOMPLETE && maySign() && missing.size() == 0 && !mayOweMore()) {
+        if (extendingHistory) {
+            historyEnd = missing.gaps().end();
+        }
+        extendingHistory = !isAtTip() || mayOweMore();
+        if (completeness == Completeness.INCOMPLETE
+                && maySign()
+                && !mayOweMore()
+                && missing.gaps().isEmptyBefore(historyEnd)) {
             complete();
         }
     }
@@ -115,7 +122,7 @@ public final class StorageReadiness {
         host.monitor().gauge("lag_blocks", Math.max(0, tipHeight - height));
         host.monitor().gauge("head_time_millis", pieceStore.followed().timeMillis());
         host.monitor().gauge("pieces_owed", missing.owed().size());
-        if (!reachedTip || behind) {
+        if (!isAtTip()) {
             String detail = height < tipHeight
                     ? "following the chain to height " + tipHeight
                     : "waiting for a quorum of orderers to name the tip";
@@ -129,27 +136,13 @@ public final class StorageReadiness {
             return NodeStatus.ready(height);
         }
         String detail = missing.size() == 0 && mayOweMore()
-                ? "following the chain until nothing that it signed before its loss can be ordered"
+                ? "following the chain until nothing that it may have signed before this start can be ordered"
                 : "rebuilding " + missing.size() + " pieces that it lacks";
         return new NodeStatus(NodeStatus.State.REFILLING, height, detail);
     }
 
-    /** Any orderer may be holding an acknowledgement that this node signed before the loss. */
     private boolean mayOweMore() {
-        return lost && pieceStore.followed().timeMillis() <= oldPromisesEndMillis();
-    }
-
-    /**
-     * Returns the latest expiry of anything that this node can have signed before it started. The tip makes up for a
-     * slow clock, and the clock for a tip that is older than a block that the last incarnation had seen. The clock is
-     * read each time, so that correcting it ends the wait.
-     */
-    private long oldPromisesEndMillis() {
-        long uptimeMillis = host.clock().steadyMillis() - startedMillis;
-        long restartMillis = Math.max(firstTipMillis, host.clock().wallMillis() - uptimeMillis);
-        return restartMillis
-                + PieceAdmission.MAX_LEAD_MILLIS
-                + identity.genesis().timing().batchLifetimeMillis();
+        return oldPromises.mayBeOrderedAfter(pieceStore.followed().timeMillis());
     }
 
     /** An operator who sees "ready" may wipe the next node, so readiness must survive a power cut. */

@@ -77,6 +77,13 @@ public final class PieceRepairer {
         pace.onRepairing(other);
     }
 
+    /** The batch has just been queued. One that was ordered while this node followed the tip is repaired at the chain's pace. */
+    public void onMissing(CertifiedBatch batch) {
+        if (readiness.isAtTip()) {
+            pace.onNewlyMissing(batch.header().length());
+        }
+    }
+
     /** Starts repairs in waves, so that each peer gets many requests in one write, and answers them in one. */
     public void repairMore() {
         gapPace.onNewGaps(missing.gaps().added() - gapsCounted);

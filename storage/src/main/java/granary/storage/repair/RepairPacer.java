@@ -9,6 +9,9 @@ import java.util.Arrays;
 /**
  * Limits the bandwidth of piece repair. Rebuilding one piece reads a whole batch, so nodes that repair in bulk announce
  * it and share one rate. Twenty of them burden the ledger no more than two.
+ *
+ * <p>Anybody may announce, so that share can be less than the chain adds. Each batch that a node at the tip finds
+ * missing therefore pays for one repair, and the share is all spent on the backlog.
  */
 final class RepairPacer {
     /** This rate repairs a day's 60 GB in 18 minutes, along with the 7.5 MB missed each second at peak load. */
@@ -25,6 +28,8 @@ final class RepairPacer {
     private final Clock clock;
     private final long[] repairingUntilMillis;
     private final TokenBucket bucket;
+    /** This never exceeds the cost of the backlog, because repairs are charged to it first. */
+    private long creditBytes;
 
     RepairPacer(Committee storage, Clock clock) {
         this.clock = clock;
@@ -37,12 +42,16 @@ final class RepairPacer {
         repairingUntilMillis[other.index()] = clock.steadyMillis() + 2 * ANNOUNCE_MILLIS;
     }
 
+    void onNewlyMissing(int batchBytes) {
+        creditBytes += costOf(batchBytes);
+    }
+
     /** Returns the wait before another batch may be fetched, which is zero if it may be fetched now. */
     long waitMillis() {
         long nowMillis = clock.steadyMillis();
         bucket.setRateAndBurst(
                 Math.min(BYTES_PER_SECOND, SHARED_BYTES_PER_SECOND / repairers()), BURST_MILLIS, nowMillis);
-        return bucket.waitMillis(nowMillis);
+        return creditBytes > 0 ? 0 : bucket.waitMillis(nowMillis);
     }
 
     /** Counts this node and those that have recently announced a bulk repair. */
@@ -55,6 +64,12 @@ final class RepairPacer {
     }
 
     void charge(int batchBytes) {
-        bucket.spend(Math.max(batchBytes, MIN_COST_BYTES), clock.steadyMillis());
+        long fromCredit = Math.min(creditBytes, costOf(batchBytes));
+        creditBytes -= fromCredit;
+        bucket.spend(costOf(batchBytes) - fromCredit, clock.steadyMillis());
+    }
+
+    private static long costOf(int batchBytes) {
+        return Math.max(batchBytes, MIN_COST_BYTES);
     }
 }

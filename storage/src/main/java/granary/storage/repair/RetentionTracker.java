@@ -29,6 +29,7 @@ public final class RetentionTracker {
     private final PieceStore pieceStore;
     private final MissingPieces missing;
     private final StorageReadiness readiness;
+    private final Consumer<CertifiedBatch> queued;
     private final Consumer<ChainSegment> written;
     private final ChainFollower follower;
     private int unwrittenSegments;
@@ -40,6 +41,7 @@ public final class RetentionTracker {
             PieceStore pieceStore,
             MissingPieces missing,
             StorageReadiness readiness,
+            Consumer<CertifiedBatch> queued,
             Consumer<ChainSegment> written) {
         this.identity = identity;
         this.host = host;
@@ -47,6 +49,7 @@ public final class RetentionTracker {
         this.pieceStore = pieceStore;
         this.missing = missing;
         this.readiness = readiness;
+        this.queued = queued;
         this.written = written;
         follower = new ChainFollower(
                 identity.verifier(), host, ChainFollower.Pace.RELAXED, pieceStore.followed(), this::onSegment);
@@ -109,6 +112,7 @@ public final class RetentionTracker {
                 readiness.recordLoss(writes);
             }
             (owed ? missing.owed() : missing.gaps()).add(batch, writes);
+            queued.accept(batch);
         }
     }
 }

@@ -6,6 +6,8 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.Writes;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A queue on disk of ordered batches whose pieces this node lacks. A day's worth would not fit in memory. */
@@ -18,11 +20,12 @@ public final class RepairQueue {
     private final Disk disk;
     private final StorageTable table;
     private final Deque<Item> page = new ArrayDeque<>();
+    /** The numbers of the items that have been read from the disk and not yet removed. */
+    private final NavigableSet<Long> open = new TreeSet<>();
+
     private long nextToRead;
     private long nextToAdd;
     private long added;
-    /** The number of items that have been read from the disk and not yet removed. */
-    private int open;
 
     RepairQueue(Disk disk, StorageTable table) {
         this.disk = disk;
@@ -36,7 +39,17 @@ public final class RepairQueue {
 
     /** After a restart this may count a few too many, until they are reached. Zero is always exact. */
     public long size() {
-        return nextToAdd - nextToRead + open;
+        return nextToAdd - nextToRead + open.size();
+    }
+
+    /** The number that the next item will have. */
+    public long end() {
+        return nextToAdd;
+    }
+
+    /** Whether every item has been removed that was added before {@link #end} returned this number. */
+    public boolean isEmptyBefore(long end) {
+        return nextToRead >= end && open.lower(end) == null;
     }
 
     /** How many have been added since this node started. */
@@ -56,7 +69,7 @@ public final class RepairQueue {
                 var batch = entry.decode(CertifiedBatch::read);
                 page.add(new Item(numberOf(entry), batch));
                 nextToRead = numberOf(entry) + 1;
-                open++;
+                open.add(numberOf(entry));
             }
         }
         return page.poll();
@@ -65,7 +78,7 @@ public final class RepairQueue {
     /** Removes an item in one write with whatever takes its place. */
     public void remove(Item item, Writes replacement, Runnable written) {
         disk.write(replacement.delete(key(item.number())), () -> {
-            open--;
+            open.remove(item.number());
             written.run();
         });
     }

@@ -34,6 +34,23 @@ class RepairPacerTest {
         assertThat(bytesPerSecond(100_000, 0)).isGreaterThan(60_000_000);
     }
 
+    @Test
+    void whatTheChainAddsIsRepairedOnTopOfTheShareHoweverManyClaimToRepair() {
+        long addedPerSecond = 36_000_000;
+        long bytes = 0;
+        for (int step = 0; step < SECONDS * 100; step++) {
+            IntStream.range(0, 59).mapToObj(NodeId::storage).forEach(pace::onRepairing);
+            pace.onNewlyMissing(360_000);
+            while (pace.waitMillis() == 0) {
+                pace.charge(360_000);
+                bytes += 360_000;
+            }
+            clock.advance(10);
+        }
+
+        assertThat(bytes / SECONDS - addedPerSecond).isBetween(2_000_000L, 3_000_000L);
+    }
+
     private long bytesPerSecond(int batchBytes, int otherRepairers) {
         long bytes = 0;
         for (int step = 0; step < SECONDS * 100; step++) {

@@ -218,7 +218,7 @@ class ExpiryTest {
         assertThat(HandCut.of(layer, 0).isSignedBy(holder)).isTrue();
         holder.restart();
         layer.world.allowWaitsOf(25_000);
-        layer.await(holder::isReady);
+        layer.awaitWorking(holder);
         return layer.servesOwnPiece(holder, cut.header());
     }
 }

@@ -89,7 +89,7 @@ class FloodingTest {
         Certified first = HandCut.in(layer, FLOODER).certify(layer.honest());
         assertThat(signedOf(layer, 70, 100, () -> HandCut.in(layer, FLOODER))).isEqualTo(PLACES - 1);
         layer.node(1).restart();
-        layer.await(layer.node(1)::isReady);
+        layer.awaitWorking(layer.node(1));
         assertThat(signedOf(layer, 5, 100, () -> HandCut.in(layer, FLOODER))).isZero();
 
         layer.chain.see(first);

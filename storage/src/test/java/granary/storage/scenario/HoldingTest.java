@@ -108,7 +108,7 @@ class HoldingTest {
             holder.setSlowdown(100);
             layer.world.runFor(70);
             holder.restart();
-            layer.await(holder::isReady);
+            layer.awaitWorking(holder);
             holder.setSlowdown(1);
             layer.world.runFor(500);
         }
@@ -209,7 +209,7 @@ class HoldingTest {
         HandCut large = HandCut.of(layer, 0, HandCut.code(layer).encode(new byte[BatchHeader.MAX_LENGTH]));
         large.order(layer.honest());
         holder.restart();
-        layer.await(holder::isReady);
+        layer.awaitWorking(holder);
         var request = new PieceRequest(large.header().id(), large.header().expiryMillis());
         ScriptedMachine executor = layer.chain.executors().getFirst();
         int unasked = executor.received(Pieces.class).size();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.certificate.CertificateBuilder.Part;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Layer;
 import granary.protocol.message.ChainMessage.Blocks;
@@ -29,11 +30,13 @@ class RecoveryTest {
         layer.honest().forEach(SimNode::cutPower);
         layer.world.runFor(2 * layer.lifetimeMillis());
         layer.honest().forEach(SimNode::start);
-        layer.awaitReady(layer.honest());
+        layer.honest().forEach(layer::awaitWorking);
 
         assertThat(List.of(ordered, certified, layer.order(2)))
                 .allMatch(batch -> layer.read(batch).holds());
         assertThat(layer.honest()).allMatch(node -> node.monitor().metric("losses") == 0);
+        layer.world.allowWaitsOf(layer.lifetimeMillis() + 7000);
+        layer.awaitReady(layer.honest());
     }
 
     @Test
@@ -54,7 +57,7 @@ class RecoveryTest {
         assertThat(node.status().state()).isEqualTo(NodeStatus.State.CATCHING_UP);
 
         noBlocks.lift();
-        layer.await(node::isReady);
+        layer.awaitWorking(node);
         assertThat(HandCut.of(layer, 0).isSignedBy(node)).isTrue();
     }
 
@@ -177,15 +180,19 @@ class RecoveryTest {
         layer.await(node::isReady);
     }
 
+    /** The orderers have not heard that the last 20 s of blocks are final, and only two show that they were notarized. */
     @Test
-    void aWipedNodeThatIsShownAnOldTipWaitsByItsClock() {
+    void aWipedNodeThatIsShownAnOldTipWaitsByTheLatestCertificate() {
         var layer = new StorageLayer(StorageLayer.SMALL);
         SimNode node = layer.node(1);
-        layer.chain.setRunning(false);
+        BlockHeader old = layer.chain.tip();
         layer.world.runFor(20_000);
+        layer.chain.showTip(0, old, layer.chain::notarizationOfTip);
+        layer.chain.showTip(1, old, layer.chain::notarizationOfTip);
+        layer.chain.showTip(2, old, () -> null);
+        layer.chain.showTip(3, old, () -> null);
         node.wipe();
         layer.world.runFor(1000);
-        layer.chain.setRunning(true);
 
         assertThat(layer.world.reaches(node::isReady, layer.lifetimeMillis() + 3000))
                 .isFalse();

@@ -16,6 +16,7 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Principal;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.Message;
+import granary.protocol.message.NodeStatus;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.Store;
@@ -144,6 +145,12 @@ final class StorageLayer {
 
     void awaitReady(List<SimNode> nodes) {
         nodes.forEach(node -> await(node::isReady));
+    }
+
+    /** Waits until a node that has restarted signs again and lacks no piece, which is long before it is ready. */
+    void awaitWorking(SimNode node) {
+        await(() -> (node.isReady() || node.status().state() == NodeStatus.State.REFILLING)
+                && node.monitor().metric("pieces_missing") == 0);
     }
 
     /** Waits until these nodes have followed the chain to where it is now, and are missing no piece. */

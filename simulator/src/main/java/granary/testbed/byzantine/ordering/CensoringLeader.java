@@ -53,7 +53,7 @@ public final class CensoringLeader extends ByzantineBehaviour {
             case BlocksRequest _, HistoryRequest _, BlockRequest _ -> context.told();
             case TipRequest(long nonce) -> {
                 context.told();
-                context.send(sender, new Tip(nonce, BlockHeader.first(context.genesis()), null));
+                context.send(sender, new Tip(nonce, BlockHeader.first(context.genesis()), null, null));
             }
             default -> {
                 note(sender, message);

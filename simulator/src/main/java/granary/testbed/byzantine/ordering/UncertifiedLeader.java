@@ -82,7 +82,7 @@ public final class UncertifiedLeader extends ByzantineBehaviour {
                 context.send(to, new Blocks(forged(segment.blocks().getFirst(), segment)));
             case History(ChainSegment segment) ->
                 context.send(to, new History(forged(segment.blocks().getLast(), segment)));
-            case Tip(long nonce, BlockHeader tip, var finalization)
+            case Tip(long nonce, BlockHeader tip, var finalization, var latest)
             when finalization != null -> {
                 context.told();
                 var beyond = new BlockHeader(
@@ -92,7 +92,7 @@ public final class UncertifiedLeader extends ByzantineBehaviour {
                         tip.parent(),
                         tip.timeMillis(),
                         tip.payload());
-                context.send(to, new Tip(nonce, beyond, finalizationOf(beyond, finalization)));
+                context.send(to, new Tip(nonce, beyond, finalizationOf(beyond, finalization), latest));
             }
             default -> context.send(to, message);
         }

@@ -46,7 +46,7 @@ public final class Checkers {
                 block.batches().stream()
                         .flatMap(batch -> batches.transactionsOf(batch.id()).stream())
                         .toList()));
-        List.of(pieces, new HonestWords(), new NoDataToOrderers(), new TruthfulReadiness(world, chain, pieces, ordered))
+        List.of(pieces, new HonestWords(), new NoDataToOrderers(), new TruthfulReadiness(world, chain, pieces))
                 .forEach(world::observe);
     }
 
@@ -82,14 +82,6 @@ public final class Checkers {
                         .anyMatch(transaction -> transaction.key().equals(receipt.key())))
                 .findFirst()
                 .orElseThrow();
-    }
-
-    /** Whether what a lost or older disk forgot can no longer matter, whatever the node itself believes. */
-    public boolean hasMadeGood(SimNode node) {
-        return switch (node.id().layer()) {
-            case STORAGE -> pieces.brokenPromises(node).isEmpty();
-            case ORDERING, EXECUTION -> true;
-        };
     }
 
     /** Whether a storage node has synced its piece of every batch up to this height, signed for or not. */

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Every validly signed vote that has left any process, alone or inside a certificate. Each is passed on once. */
 final class ObservedVotes implements Observer {
@@ -55,8 +56,9 @@ final class ObservedVotes implements Observer {
             case OrderingMessage.Cast cast -> see(from, cast.vote());
             case OrderingMessage.Certified certified -> see(from, certified.certificate());
             case ChainMessage.Blocks blocks -> see(from, blocks.segment().finalization());
-            case ChainMessage.Tip(long _, var _, VoteCertificate finalization)
-            when finalization != null -> see(from, finalization);
+            case ChainMessage.Tip(long _, var _, var finalization, var latest) ->
+                Stream.concat(Stream.ofNullable(finalization), Stream.ofNullable(latest))
+                        .forEach(certificate -> see(from, certificate));
             case OrderingMessage.StartAnswer answer ->
                 answer.certificates().forEach(certificate -> see(from, certificate));
             default -> {}

@@ -29,18 +29,16 @@ final class TruthfulReadiness implements Observer {
     private final SimWorld world;
     private final OneChain chain;
     private final KeptPieces pieces;
-    private final OrderedCertificates ordered;
     private final Map<SimNode, Start> notYetReady = new LinkedHashMap<>();
     private final Set<SimNode> wiped = new HashSet<>();
 
     /** The height of each orderer when a node started, or zero for one that might since have told it less. */
     private record Start(long[] ordererHeights) {}
 
-    TruthfulReadiness(SimWorld world, OneChain chain, KeptPieces pieces, OrderedCertificates ordered) {
+    TruthfulReadiness(SimWorld world, OneChain chain, KeptPieces pieces) {
         this.world = world;
         this.chain = chain;
         this.pieces = pieces;
-        this.ordered = ordered;
         world.after(POLL_MILLIS, this::poll);
     }
 
@@ -91,12 +89,11 @@ final class TruthfulReadiness implements Observer {
                 node.height() >= heardOf,
                 () -> node + " is ready at height " + node.height() + ", yet the tip was " + heardOf
                         + " when it started");
-        if (wiped.remove(node) && !node.disk().hasRot()) {
-            switch (node.id().layer()) {
-                case ORDERING -> checkHoldsChain(node, heardOf);
-                case STORAGE -> checkHoldsPromises(node);
-                case EXECUTION -> {}
-            }
+        if (wiped.remove(node) && node.isIn(Layer.ORDERING) && !node.disk().hasRot()) {
+            checkHoldsChain(node, heardOf);
+        }
+        if (node.isIn(Layer.STORAGE) && !node.disk().hasRot()) {
+            checkHoldsPromises(node);
         }
     }
 
@@ -128,10 +125,10 @@ final class TruthfulReadiness implements Observer {
     }
 
     private void checkHoldsPromises(SimNode node) {
-        for (Hash batch : pieces.brokenPromises(node)) {
-            Violation.unless(
-                    !ordered.has(batch),
-                    () -> node + " is ready without the piece of " + batch + " that it signed for");
-        }
+        List<Hash> broken = pieces.brokenPromises(node);
+        Violation.unless(
+                broken.isEmpty(),
+                () -> node + " is ready without the pieces of " + broken
+                        + ", which it signed for and which are or may be ordered");
     }
 }

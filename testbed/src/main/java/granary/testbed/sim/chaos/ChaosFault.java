@@ -23,6 +23,7 @@ enum ChaosFault {
     ROLLING_WIPES(DiskFaults::rollingWipes),
     WIPE_ALL_EXECUTORS(DiskFaults::wipeAllExecutors),
     ROLLBACK(DiskFaults::rollback),
+    ROLLING_RESTORES(DiskFaults::rollingRestores),
     PARTITION(NetworkFaults::partition),
     ONE_WAY_PARTITION(NetworkFaults::oneWayPartition),
     BAD_WEATHER(NetworkFaults::badConditions),

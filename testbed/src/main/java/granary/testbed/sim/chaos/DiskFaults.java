@@ -1,11 +1,15 @@
 package granary.testbed.sim.chaos;
 
+import granary.protocol.genesis.Layer;
 import granary.protocol.port.Disk;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNode;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * Disks that become full, corrupt their data, are wiped or are rolled back. All but the first count against the layer's
@@ -54,7 +58,22 @@ final class DiskFaults {
     /** An operator replaces every disk of a layer, going on as soon as the last node says that it is ready. */
     static void rollingWipes(ChaosContext chaos) {
         List<SimNode> layer = chaos.world().nodes(chaos.anyLayer());
-        wipeInTurn(chaos, new ArrayDeque<>(chaos.someOf(layer, layer.size())));
+        replaceInTurn(chaos, new ArrayDeque<>(chaos.someOf(layer, layer.size())), "rolling-wipe", SimNode::wipe);
+    }
+
+    /** An operator restores every storage node from a backup in the same way, beginning just after one has signed. */
+    static void rollingRestores(ChaosContext chaos) {
+        List<SimNode> layer = chaos.world().nodes(Layer.STORAGE);
+        var backups = new HashMap<SimNode, SimDisk.Copy>();
+        layer.forEach(node -> backups.put(node, node.disk().copy()));
+        var nodes = new ArrayDeque<>(chaos.someOf(layer, layer.size()));
+        chaos.afterItPromises(
+                nodes.element(),
+                () -> replaceInTurn(
+                        chaos,
+                        nodes,
+                        "rolling-restore",
+                        node -> node.rollBack(Objects.requireNonNull(backups.get(node)))));
     }
 
     /** Beyond the budget, and yet harmless: all that executors hold can be computed again. */
@@ -73,13 +92,14 @@ final class DiskFaults {
         });
     }
 
-    private static void wipeInTurn(ChaosContext chaos, Deque<SimNode> nodes) {
+    private static void replaceInTurn(
+            ChaosContext chaos, Deque<SimNode> nodes, String fault, Consumer<SimNode> replace) {
         while (!nodes.isEmpty() && chaos.budget().left(nodes.element().id().layer()) > 0) {
-            chaos.record("rolling-wipe", nodes.element());
-            nodes.remove().wipe();
+            chaos.record(fault, nodes.element());
+            replace.accept(nodes.remove());
         }
         if (!nodes.isEmpty()) {
-            chaos.later(chaos.random().nextInt(1, 100), () -> wipeInTurn(chaos, nodes));
+            chaos.later(chaos.random().nextInt(1, 100), () -> replaceInTurn(chaos, nodes, fault, replace));
         }
     }
 

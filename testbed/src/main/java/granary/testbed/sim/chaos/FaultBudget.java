@@ -4,20 +4,17 @@ import granary.protocol.genesis.Layer;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.ledger.Simulation;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
  * Keeps each layer within the faults that it promises to survive. Crashes, pauses and partitions are free, since they
- * may cost only time. A Byzantine node counts for ever. A node that lost data counts until it says that it is ready;
- * one that was rolled back may not know, and also counts until what it forgot has ceased to matter.
+ * may cost only time. A Byzantine node counts for ever. A node that lost data counts until it says that it is ready.
  */
 final class FaultBudget implements Observer {
     private final Simulation ledger;
     private final Set<SimNode> lost = new LinkedHashSet<>();
-    private final Set<SimNode> rolledBack = new HashSet<>();
 
     FaultBudget(Simulation ledger) {
         this.ledger = ledger;
@@ -26,15 +23,11 @@ final class FaultBudget implements Observer {
     @Override
     public void diskReplaced(SimNode node) {
         lost.add(node);
-        if (!node.disk().isEmpty()) {
-            rolledBack.add(node);
-        }
     }
 
     /** The nodes that count among the layer's faults now. */
     List<SimNode> spentOn(Layer layer) {
-        lost.removeIf(this::hasRecovered);
-        rolledBack.retainAll(lost);
+        lost.removeIf(SimNode::isReady);
         return ledger.world().nodes(layer).stream()
                 .filter(node ->
                         !node.isHonest() || lost.contains(node) || node.disk().hasRot())
@@ -56,10 +49,5 @@ final class FaultBudget implements Observer {
 
     boolean affords(SimNode node) {
         return affordable(node.id().layer()).contains(node);
-    }
-
-    private boolean hasRecovered(SimNode node) {
-        return node.isReady()
-                && (!rolledBack.contains(node) || ledger.checkers().hasMadeGood(node));
     }
 }

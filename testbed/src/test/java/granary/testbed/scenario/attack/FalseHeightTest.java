@@ -39,7 +39,9 @@ class FalseHeightTest {
         var forged = new VoteCertificate(vote, keys.signedBy(Layer.ORDERING, 1, vote));
         ScriptedMachine orderer = world.scripted(NodeId.ordering(0));
         ScriptedMachine executor = world.scripted(NodeId.execution(0));
-        orderer.on(TipRequest.class, (asker, request) -> orderer.send(asker, new Tip(request.nonce(), boast, forged)));
+        orderer.on(
+                TipRequest.class,
+                (asker, request) -> orderer.send(asker, new Tip(request.nonce(), boast, forged, null)));
         List<SimNode> honest = new ArrayList<>();
         for (int index = 1; index < 4; index++) {
             honest.add(world.start(NodeId.ordering(index), OrderingNode::new));

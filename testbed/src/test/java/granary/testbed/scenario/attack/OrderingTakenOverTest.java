@@ -110,7 +110,8 @@ class OrderingTakenOverTest {
         for (ScriptedMachine orderer : ledger.puppets) {
             orderer.on(
                     TipRequest.class,
-                    (peer, request) -> orderer.send(peer, new Tip(request.nonce(), block.header(), finalization)));
+                    (peer, request) ->
+                            orderer.send(peer, new Tip(request.nonce(), block.header(), finalization, null)));
             orderer.on(BlocksRequest.class, (peer, _) -> orderer.send(peer, blocks));
         }
     }

@@ -6,6 +6,7 @@ import granary.client.ClientMachine;
 import granary.client.answer.Answer;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Timing;
+import granary.protocol.message.NodeStatus;
 import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.message.StorageMessage.Store;
@@ -124,7 +125,7 @@ class OwnLaneTest {
     void anInvalidTransactionIsCalledInvalidAndVoidsNothing(boolean shortcutIsUp) {
         if (shortcutIsUp) {
             ledger.disperser(0).start();
-            ledger.awaitReady();
+            world.runUntil(() -> ledger.disperser(0).status().state() == NodeStatus.State.REFILLING);
         }
         SimClient<ClientMachine> unchecked = startAnotherClient();
         Transaction forged = Transaction.of(

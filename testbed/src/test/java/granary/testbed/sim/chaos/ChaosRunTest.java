@@ -27,6 +27,7 @@ class ChaosRunTest {
                         "bit-rot",
                         "wipe",
                         "rollback",
+                        "rolling-restore",
                         "partition",
                         "one-way-partition",
                         "twins",
