@@ -1,0 +1,101 @@
+"""Judges what the record says of the processes: their exits, their logs, their disks, and the final audit."""
+
+import re
+
+BUGS = "NullPointer|IllegalState|IllegalArgument|IndexOutOfBounds|Arithmetic|ConcurrentModification|NoSuchElement|Assertion|OutOfMemory"
+# What a node must not say of itself unless its disk was touched. A torn tail does not count as touching it.
+LOSS = "lost its disk|older than|rolled back"
+
+
+def judge_nodes(events, verdicts):
+    judging = NodeJudge(events, verdicts)
+    for step in (judging.waits, judging.exits, judging.logs, judging.disks, judging.strangers, judging.audit):
+        step()
+
+
+class NodeJudge:
+    def __init__(self, events, verdicts):
+        self.events, self.verdicts, self.check = events, verdicts, verdicts.check
+        self.liars = {node for event in events["liars"] for node in event["nodes"]}
+        self.fillings = [(name, event["done"]) for event in events["fault"] if event["what"] == "full disk" for name in event["targets"]]
+
+    def harms_before(self, name, moment):
+        return [event["how"] for event in self.events["disk"] if event["node"] == name and event["done"] <= moment]
+
+    def is_gateway_full(self, event):
+        return any(name == "gateway" and 0 < event["done"] - when < 60 for name, when in self.fillings)
+
+    def waits(self):
+        events = self.events
+        for event in events["demand"]:
+            self.check("goes-on", event["met"], event)
+        for event in events["hang"] + events["gateway-fault"] + events["surprise"]:
+            self.check("status-is-true", event.get("status") == 503 and self.is_gateway_full(event), event)
+
+    def exits(self):
+        self.verdicts.cases["damage-heals"] += sum(event["how"] == "damage" for event in self.events["disk"])
+        for event in self.events["exit"]:
+            last_harm = self.harms_before(event["name"], event["done"])[-1:]
+            if last_harm == ["damage"]:
+                self.check("damage-heals", False, event)
+            else:
+                self.check("no-exit", last_harm == ["unmounted"] or event["name"] == "gateway" and self.is_gateway_full(event), event)
+        for event in self.events["process"]:
+            if event.get("signal") == "SIGTERM":
+                self.check("no-exit", event["code"] in (0, 143, -15) or self.harms_before(event["name"], event["done"])[-1:] == ["unmounted"], event)
+            elif event["state"] == "up":
+                self.check("no-exit", True)
+
+    def logs(self):
+        events, filled = self.events, {name for name, _ in self.fillings}
+        self.verdicts.cases["clean-logs"] += len(events["log-read"])
+        self.verdicts.cases["no-false-loss"] += sum(event.get("signal") == "SIGKILL" for event in events["process"])
+        for event in events["log-read"]:
+            self.check("no-secret-in-logs", not event["secrets"], event)
+        for event in events["log"]:
+            name, line = event["name"], event["line"]
+            harms = self.harms_before(name, event.get("started") or event["done"])
+            if accused := re.search(r"(\w+:\d+) misbehaved", line):
+                self.check("only-liars-blamed", accused[1] in self.liars, name, line)
+            elif "damaged" in line:
+                self.check("no-false-loss", "damage" in harms, name, line)
+            elif re.search(LOSS, line):
+                self.check("no-false-loss", harms or name in self.liars, name, line)
+            elif name != "database":
+                has_cause = name in filled or "damage" in harms or harms[-1:] == ["unmounted"]
+                self.check("clean-logs", not re.search("ERROR|Exception|Error", line) or has_cause and not re.search(BUGS, line), name, line)
+
+    def disks(self):
+        batches = max((event["printed"].get("batches", 0) - event["printed"].get("void_batches", 0) for event in self.events["audit"]), default=0)
+        for event in self.events["inspect"]:
+            node, printed = event["node"], event["printed"]
+            self.check("inspect-is-harmless", not event["changed"] and (event["code"] == 0 or event["lost"]), event)
+            if event["when"] == "at the end" and event["code"] == 0 and node not in self.liars:
+                tables = {name: table["records"] for name, table in printed["tables"].items()}
+                if printed["layer"] == "ordering":
+                    self.check("ready-is-whole", tables["final_blocks"] == printed["height"], node, tables, "at height", printed["height"])
+                elif printed["layer"] == "storage":
+                    self.check("ready-is-whole", tables["pieces"] + printed["pieces_missing"] >= batches, node, printed, "of", batches, "batches")
+        for event in self.events["inspect-running"]:
+            self.check("inspect-is-harmless", event["code"] == 2, event)
+        for event in self.events["late-mount"]:
+            before, after = event["before"], event["after"]
+            self.check("late-disk-is-kept", after.get("height", -1) >= before.get("height", -1) and not after.get("damage"), event)
+
+    def strangers(self):
+        for event in self.events["stranger"]:
+            is_stuck = any("main loop" in words for _, words in event["health"])
+            self.check("strangers-stay-out", not is_stuck and not event["ends"].keys() & {"accepted", "left open"}, event)
+
+    def audit(self):
+        for event in self.events["evidence"]:
+            self.check("only-liars-blamed", event["code"] == 0 and {it["accused"] for it in event["printed"]["evidence"]} <= self.liars, event)
+        for event in self.events["audit"]:
+            printed = event["printed"]
+            self.check("audit-agrees", "state_root" in printed and printed["state_root"] == printed["sealed_root"], event)
+            for executor in printed.get("executors", []):
+                if executor["node"] not in self.liars:
+                    self.verdicts.cases["audit-agrees"] += executor["same"]
+                    self.check("audit-agrees", executor["answered"] and not executor["different"], executor)
+        for event in self.events["verify"]:
+            self.check("files-verify", event["code"] == event["altered"], event)

@@ -1,0 +1,30 @@
+"""Judges what the stories recorded: each step by what the documents allow, and each claim by the final feeds."""
+
+from collections import Counter, defaultdict
+
+from record import id_millis
+
+
+def judge_stories(events, check):
+    for step in events["step"]:
+        check(step["check"], step["got"] in step["lawful"], step["story"], f"'{step['what']}' got", step["got"], "and not", *step["lawful"], step["evidence"])
+    if not events["story-feed"]:
+        return
+    runs, of_account = defaultdict(Counter), defaultdict(list)
+    for entry in (entry for page in events["story-feed"] for entry in page["entries"]):
+        runs[entry.ref][entry.id] += 1
+        of_account[entry.account].append((entry.kind, entry.amount))
+    harms = {event["story"]: event["harm"] for event in events["journal"]}
+    for claim in events["claim"]:
+        for ref in claim["refs"]:
+            ran = runs.get(ref, {})
+            is_true = {"paid": len(ran) == 1, "unpaid": not ran, "unknown": True,
+                       "unsent": not any((claim["sent"] or 0) <= id_millis(it) / 1000 <= claim["done"] for it in ran)}[claim["told"]]
+            is_whole = all(count == claim["legs"] for count in ran.values())
+            check(claim["check"], len(ran) <= 1 and is_true and is_whole, claim["story"], harms.get(claim["story"], ""), ref, "was told", claim["told"],
+                  claim["what"], "and ran as", dict(ran))
+    for run in events["import"]:
+        for account, balance in run["balances"]:
+            whole = [("open", 0), ("issue", balance)]
+            check(run["check"], of_account[account] in {0: [whole], 2: [[]]}.get(run["code"], [whole, []]),
+                  run["story"], "exit code", run["code"], run["printed"], account, of_account[account])
