@@ -588,3 +588,9 @@ A storage node now waits out its old promises after every start ([B1](bugs/B1-re
 | `OwnLaneTest.anInvalidTransactionIsCalledInvalidAndVoidsNothing`, `PartlySuspendedLaneTest` | They wait until the restarted storage nodes are at the tip | The same deadline and assertions |
 | `RecoveryTest.theWholeLayerComesBackFromAPowerCut` | The same, and it waits for `ready` at the end | Every node must still work within 2 s, and still become `ready` |
 | `RecoveryTest.aWipedNodeThatIsShownAnOldTipWaitsByItsClock` | It is now `…WaitsByTheLatestCertificate`. The chain runs for the 20 s, and the orderers show a tip that old | The original stopped the chain, so its tip was the true one, and only the clock made the node wait. The tip is now really old, and the bounds on the wait are the same. The planted bug `old-tip-ends-old-promises` fails it |
+
+## A read that lawfully lacked another client's payment
+
+`EveryLieTest` failed for `stale-read` once the order of leaders had changed. `AttackFixture.everyMemberPays` read a balance, paid 7, and expected 7 less. But its workload
+pays from any account through any member's client, so the first read could lack a payment that its reader had never seen. The checkers found that read true at its height, and not below its floor.
+The balance before is now the model's. The same reads are made, and the one after the payment must still show it exactly.

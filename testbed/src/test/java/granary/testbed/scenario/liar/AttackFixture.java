@@ -9,6 +9,7 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.testbed.bench.fault.TargetRole;
 import granary.testbed.byzantine.plan.Lie;
+import granary.testbed.model.ModelState;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimAdversary;
@@ -61,15 +62,20 @@ record AttackFixture(Simulation ledger, SimAdversary liars) {
         for (int member = 0; member < TestGenesis.MEMBERS; member++) {
             // A workload pays random amounts, and may have emptied an account.
             long account = member;
-            long before = ledger.balance(account);
-            while (before < 7) {
+            while (Math.min(ledger.balance(account), trueBalance(account)) < 7) {
                 account += TestGenesis.MEMBERS;
-                before = ledger.balance(account);
             }
+            // A read may lawfully lack what another member's client has paid from this account.
+            long before = trueBalance(account);
             assertThat(ledger.save(ledger.transfer(account, TestGenesis.ACCOUNTS - 1, 7)))
                     .isInstanceOf(Answer.Settled.class);
             assertThat(ledger.balance(account)).isEqualTo(before - 7);
         }
+    }
+
+    private long trueBalance(long account) {
+        ModelState model = ledger.checkers().model().records();
+        return model.account(account, model.changedHeight()).orElseThrow().balance();
     }
 
     List<Evidence> evidenceOfHonestNodes() {
