@@ -6,6 +6,7 @@ import granary.protocol.port.DiskInventory;
 import granary.protocol.port.DiskInventory.Item;
 import granary.protocol.port.UnreadableDataException;
 import granary.storage.store.MissingPieces;
+import granary.storage.store.PieceIndex;
 import granary.storage.store.StorageTable;
 import java.util.List;
 import java.util.Locale;
@@ -31,5 +32,13 @@ public final class StorageInventory {
                         .collect(Collectors.toMap(
                                 table -> (int) table.first()[0],
                                 table -> table.name().toLowerCase(Locale.ROOT))));
+    }
+
+    /** Reads every piece that is kept for good, and throws an {@link UnreadableDataException} at one that is absent. */
+    public static void requireComplete(Disk disk) {
+        PieceIndex.Listed listed = PieceIndex.read(disk, PieceIndex.firstKey());
+        while (listed != null) {
+            listed = PieceIndex.read(disk, listed.next().array());
+        }
     }
 }

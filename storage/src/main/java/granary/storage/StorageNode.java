@@ -70,8 +70,9 @@ public final class StorageNode implements NodeMachine {
         receiver = new PieceReceiver(identity, host, quotas, pieceStore, cache, acknowledger);
         disperser = new SharedDisperser(identity, host, pieceStore, quotas, readiness);
         server = new PieceServer(identity.genesis(), host, disk, cache);
-        repairer = new PieceRepairer(identity, host, missing, readiness, evidenceStore, retention::review);
-        scrubber = new PieceScrubber(identity, host, disk);
+        repairer = new PieceRepairer(
+                identity, host, missing, pieceStore.index(), readiness, evidenceStore, retention::review);
+        scrubber = new PieceScrubber(identity, host, disk, pieceStore);
     }
 
     @Override

@@ -47,7 +47,7 @@ final class DatabaseInspection {
 
     record Size(long records, long bytes) {}
 
-    /** A thorough inspection reads every record, and so checks every checksum. */
+    /** A thorough inspection reads every record, and so checks every checksum, and looks for absent history. */
     DatabaseInspection(Path database, boolean thorough) {
         this.database = database;
         try (var disk = ReadOnlyDisk.open(database)) {
@@ -55,6 +55,11 @@ final class DatabaseInspection {
             Map<Integer, String> names = readRecords(disk);
             if (thorough) {
                 IntStream.range(0, 0xff).forEach(tag -> readTable(disk, tag, names.getOrDefault(tag, "other")));
+                if (damage.isEmpty() && unreadable.isEmpty()) {
+                    DiskHeader.ownerOf(disk)
+                            .ifPresent(
+                                    owner -> requireComplete(disk, owner.node().layer()));
+                }
             }
         } catch (DiskDamagedException e) {
             damage.add(String.valueOf(e.getMessage()));
@@ -143,6 +148,12 @@ final class DatabaseInspection {
             return "missing or damaged";
         }
         return StampRange.on(disk).admits(stamp) ? "matches" : "does not match";
+    }
+
+    private static void requireComplete(Disk disk, Layer layer) {
+        if (layer == Layer.STORAGE) {
+            StorageInventory.requireComplete(disk);
+        }
     }
 
     private void readEvidence(EvidenceStore evidenceStore) {

@@ -20,6 +20,7 @@ import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verified;
 import granary.storage.accept.StorageReadiness;
 import granary.storage.store.MissingPieces;
+import granary.storage.store.PieceIndex;
 import granary.storage.store.RepairQueue;
 import granary.storage.store.StoredPiece;
 import java.util.HashMap;
@@ -39,6 +40,7 @@ public final class PieceRepairer {
     private final NodeIdentity identity;
     private final Host host;
     private final MissingPieces missing;
+    private final PieceIndex index;
     private final StorageReadiness readiness;
     private final EvidenceStore evidenceStore;
     private final Runnable repaired;
@@ -55,12 +57,14 @@ public final class PieceRepairer {
             NodeIdentity identity,
             Host host,
             MissingPieces missing,
+            PieceIndex index,
             StorageReadiness readiness,
             EvidenceStore evidenceStore,
             Runnable repaired) {
         this.identity = identity;
         this.host = host;
         this.missing = missing;
+        this.index = index;
         this.readiness = readiness;
         this.evidenceStore = evidenceStore;
         this.repaired = repaired;
@@ -192,7 +196,7 @@ public final class PieceRepairer {
                 evidenceStore.keep(rebuilt.evidence());
             }
             host.monitor().count("pieces_repaired", 1);
-            finish(rebuilt.holding().putIn(new Writes()));
+            finish(index.add(rebuilt.holding().key(), rebuilt.holding().putIn(new Writes())));
         }
 
         private void finish(Writes writes) {

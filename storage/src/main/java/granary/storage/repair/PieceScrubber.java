@@ -1,21 +1,26 @@
 package granary.storage.repair;
 
 import granary.protocol.batch.BatchCode;
+import granary.protocol.codec.Bytes;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.storage.store.BatchKey;
+import granary.storage.store.PieceIndex;
+import granary.storage.store.PieceStore;
 import granary.storage.store.StorageTable;
 import granary.storage.store.StoredPiece;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * Rereads every stored piece slowly and checks it against its batch's Merkle root, to find corruption while the other
- * pieces still exist. A piece that passes the store's checksum and fails here may show a bug in this code, so the node
- * stops and keeps its data.
+ * pieces still exist. A pass reads the pieces that the chain has not yet passed, and then all that the {@link PieceIndex}
+ * names, so it also finds one that is absent. A piece that passes the store's own checks and fails here may show a bug
+ * in this code, so the node stops and keeps its data.
  */
 public final class PieceScrubber {
     /** With one slice a second, a day's 3 GB of pieces takes under two hours. */
@@ -29,17 +34,23 @@ public final class PieceScrubber {
     private final NodeIdentity identity;
     private final Host host;
     private final Disk disk;
+    private final PieceStore pieceStore;
 
-    public PieceScrubber(NodeIdentity identity, Host host, Disk disk) {
+    public PieceScrubber(NodeIdentity identity, Host host, Disk disk, PieceStore pieceStore) {
         this.identity = identity;
         this.host = host;
         this.disk = disk;
+        this.pieceStore = pieceStore;
     }
 
     /** Resumes where the last incarnation stopped, or a node that restarts often would never reach its newer pieces. */
     public void start() {
         byte[] stored = disk.get(StorageTable.SCRUBBED.first());
-        scrubAfter(SLICE_MILLIS, stored == null ? StorageTable.PIECES.first() : stored);
+        scrubAfter(SLICE_MILLIS, stored == null ? startOfPass() : stored);
+    }
+
+    private byte[] startOfPass() {
+        return StorageTable.PIECES.key(out -> out.i64(pieceStore.followed().timeMillis()));
     }
 
     private void scrubAfter(long delayMillis, byte[] from) {
@@ -47,7 +58,7 @@ public final class PieceScrubber {
     }
 
     private void onChecked(Optional<byte[]> rest) {
-        byte[] next = rest.orElse(StorageTable.PIECES.first());
+        byte[] next = rest.orElseGet(this::startOfPass);
         long restMillis = REST_LIFETIMES * identity.genesis().timing().batchLifetimeMillis();
         if (rest.isEmpty()) {
             host.monitor().count("scrub_passes", 1);
@@ -61,23 +72,27 @@ public final class PieceScrubber {
     private Optional<byte[]> checkSlice(byte[] from) {
         byte[] next = from;
         int bytes = 0;
-        while (bytes < SLICE_BYTES) {
+        while (bytes < SLICE_BYTES && Arrays.compareUnsigned(next, StorageTable.PIECES.end()) < 0) {
             List<Disk.Entry> page = disk.scan(next, StorageTable.PIECES.end(), PAGE);
-            if (page.isEmpty()) {
+            for (Disk.Entry entry : page) {
+                bytes += check(StorageTable.decodeKey(entry.key(), BatchKey::read), entry.value());
+            }
+            next = page.isEmpty() ? PieceIndex.firstKey() : page.getLast().nextKey();
+        }
+        while (bytes < SLICE_BYTES) {
+            PieceIndex.Listed listed = PieceIndex.read(disk, next);
+            if (listed == null) {
                 return Optional.empty();
             }
-            for (Disk.Entry entry : page) {
-                check(entry);
-                bytes += Math.max(entry.value().length(), MIN_COST_BYTES);
-                next = entry.nextKey();
-            }
+            bytes += check(listed.batch(), listed.stored());
+            next = listed.next().array();
         }
         return Optional.of(next);
     }
 
-    private void check(Disk.Entry entry) {
-        BatchKey key = StorageTable.decodeKey(entry.key(), BatchKey::read);
-        StoredPiece holding = entry.decode(StoredPiece::read);
+    /** Returns what the piece counts towards a slice. */
+    private int check(BatchKey key, Bytes stored) {
+        StoredPiece holding = UnreadableDataException.decodeStored(stored.array(), StoredPiece::read);
         BatchCode code = identity.verifier().batches().code();
         boolean sound = holding.key().equals(key)
                 && !holding.pieces().isEmpty()
@@ -85,5 +100,6 @@ public final class PieceScrubber {
         if (!sound) {
             throw new UnreadableDataException("the piece of batch " + key.batch() + " does not match its root");
         }
+        return Math.max(stored.length(), MIN_COST_BYTES);
     }
 }

@@ -77,10 +77,12 @@ public final class PieceStore {
 
     private final Disk disk;
     private final NavigableMap<BatchKey, Current> current = new TreeMap<>();
+    private final PieceIndex index;
     private BlockHeader followed;
 
     public PieceStore(Genesis genesis, Disk disk) {
         this.disk = disk;
+        index = new PieceIndex(disk);
         byte[] stored = disk.get(StorageTable.FOLLOWED.first());
         followed = stored == null
                 ? BlockHeader.first(genesis)
@@ -94,6 +96,10 @@ public final class PieceStore {
     /** The last block followed. Its time is the only clock that decides what is kept. */
     public BlockHeader followed() {
         return followed;
+    }
+
+    public PieceIndex index() {
+        return index;
     }
 
     /** Whether this node knows nothing of the batch, and the chain has not passed it. */
@@ -175,6 +181,9 @@ public final class PieceStore {
     private boolean markOrdered(SignedHeader signed, Writes writes) {
         BatchKey key = BatchKey.of(signed.header());
         boolean known = current.containsKey(key);
+        if (known && stateOf(key) != State.ORDERED) {
+            index.add(key, writes);
+        }
         // The mark stops a late piece from being stored as unordered. One that the chain has passed is refused anyway.
         if (known || key.expiryMillis() >= followed.timeMillis()) {
             var ordered = new Current(signed, State.ORDERED);

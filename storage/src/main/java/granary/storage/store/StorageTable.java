@@ -28,7 +28,9 @@ public enum StorageTable {
     /** One record, which exists from when a loss is noticed until it is repaired. */
     LOSS(6),
     /** One record: where the {@link granary.storage.repair.PieceScrubber} resumes. */
-    SCRUBBED(7);
+    SCRUBBED(7),
+    /** The {@link PieceIndex}: a running number to the {@link BatchKey} of a piece that is kept for good. */
+    INDEX(8);
 
     private final int prefix;
 
