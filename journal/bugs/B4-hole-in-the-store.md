@@ -15,9 +15,13 @@ A store is whole if it has every commit from the first up to the mark. Each comm
 Those additions travel with the data, so any log or table that drops out leaves the count short. That needs no knowledge of RocksDB's files or of its messages.
 `OpeningCheck` compares the two, and looks for every listed file, in an opening that writes nothing. Only then is the store opened to write.
 
+The scrubbers are a second line, and a thorough `inspect` looks for the same. An orderer turns blocks that are absent into a gap, and fetches them again.
+A storage node numbers the pieces that it keeps (`PieceIndex`). It cannot fetch one of which it has no record, and with a whole store the fault may be the release's,
+so an absent piece stops it with its data kept, as an altered one does.
+
 ## Cost
 
-Each commit has two more small records, or four. Each opening replays the log once more. The store has a new format, and an older one is unreadable and left untouched.
+Each commit has two more small records, or four. Each piece that is kept has an entry of 49 bytes. Each opening replays the log once more. The store has a new format, and an older one is unreadable and left untouched.
 
 Rot inside a table or a blob file is still found only when that part is read. A changed version number in a table's footer cannot be told from a newer release's table,
 so it stops the node with its data untouched.
@@ -25,4 +29,4 @@ so it stops the node with its data untouched.
 ## Tests
 
 `ManifestDamageTest`, which failed before. `DamageSweepTest` flips, cuts, zeroes and deletes each file of a store: it must give all its data, or report damage and change nothing.
-On real processes, the gateway with the flipped bit now refuses to start.
+`ScrubbingTest` and `AbsentPieceTest` remove blocks and pieces. On real processes, the gateway with the flipped bit now refuses to start.

@@ -1,5 +1,6 @@
 package granary.ordering;
 
+import granary.ordering.chain.AbsentBlocks;
 import granary.ordering.chain.FinalizedChain;
 import granary.ordering.chain.OrderingTable;
 import granary.protocol.chain.Block;
@@ -9,6 +10,7 @@ import granary.protocol.port.DiskInventory;
 import granary.protocol.port.DiskInventory.Item;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -37,5 +39,11 @@ public final class OrderingInventory {
                         .collect(Collectors.toMap(
                                 table -> (int) table.key()[0],
                                 table -> table.name().toLowerCase(Locale.ROOT))));
+    }
+
+    /** Reads the whole chain, and describes the first blocks that are absent although the node believes that it has them. */
+    public static Optional<String> absentFrom(Disk disk) {
+        return AbsentBlocks.first(disk)
+                .map(gap -> "blocks %d to %d are absent".formatted(gap.fromHeight(), gap.throughHeight()));
     }
 }

@@ -57,8 +57,7 @@ final class DatabaseInspection {
                 IntStream.range(0, 0xff).forEach(tag -> readTable(disk, tag, names.getOrDefault(tag, "other")));
                 if (damage.isEmpty() && unreadable.isEmpty()) {
                     DiskHeader.ownerOf(disk)
-                            .ifPresent(
-                                    owner -> requireComplete(disk, owner.node().layer()));
+                            .ifPresent(owner -> lookForAbsent(disk, owner.node().layer()));
                 }
             }
         } catch (DiskDamagedException e) {
@@ -150,9 +149,11 @@ final class DatabaseInspection {
         return StampRange.on(disk).admits(stamp) ? "matches" : "does not match";
     }
 
-    private static void requireComplete(Disk disk, Layer layer) {
-        if (layer == Layer.STORAGE) {
-            StorageInventory.requireComplete(disk);
+    private void lookForAbsent(Disk disk, Layer layer) {
+        switch (layer) {
+            case ORDERING -> OrderingInventory.absentFrom(disk).ifPresent(damage::add);
+            case STORAGE -> StorageInventory.requireComplete(disk);
+            case EXECUTION -> {}
         }
     }
 

@@ -13,7 +13,7 @@ import java.util.Optional;
 /**
  * Rereads the finalized chain slowly and verifies it as a follower would, to find corruption while peers still have
  * their copies. A block that passes the store's checksum and fails here may show a bug in this code, so the node stops
- * and keeps its data.
+ * and keeps its data. A block that is simply absent becomes a gap, which is filled from the peers like any other.
  */
 public final class ChainScrubber {
     /** One segment of a megabyte is checked in this time, which is over twice as fast as the chain grows under load. */
@@ -25,6 +25,8 @@ public final class ChainScrubber {
     private final Host host;
     private final Disk disk;
     private final FinalizedChain chain;
+
+    private record Checked(long height, Optional<FinalizedChain.Gap> absent) {}
 
     public ChainScrubber(Verifier verifier, Host host, Disk disk, FinalizedChain chain) {
         this.verifier = verifier;
@@ -42,22 +44,28 @@ public final class ChainScrubber {
         host.clock().after(delayMillis, () -> {
             FinalBlocks stored = chain.onDisk();
             long topHeight = chain.writtenHeight();
-            host.workers()
-                    .runInBackground(
-                            () -> Optional.of(checkSlice(stored, scrubbedHeight + 1)
-                                            .orElse(scrubbedHeight))
-                                    .filter(height -> height < topHeight),
-                            this::onChecked);
+            host.workers().runInBackground(() -> checkSlice(stored, scrubbedHeight + 1, topHeight), checked -> {
+                checked.absent().ifPresent(this::onAbsent);
+                onChecked(Optional.of(checked.height()).filter(height -> height < topHeight));
+            });
         });
     }
 
-    /** Runs as a task. Returns the last height that it checked, or nothing at a gap, where the pass waits for the blocks. */
-    private Optional<Long> checkSlice(FinalBlocks stored, long fromHeight) {
+    /** Runs as a task. It gets no further at a gap, where the pass waits for the blocks. */
+    private Checked checkSlice(FinalBlocks stored, long fromHeight, long topHeight) {
         Optional<ChainSegment> slice = stored.segmentFrom(fromHeight);
-        if (slice.isPresent() && !holds(stored, slice.get())) {
+        if (slice.isEmpty()) {
+            return new Checked(fromHeight - 1, AbsentBlocks.from(disk, fromHeight, topHeight));
+        }
+        if (!holds(stored, slice.get())) {
             throw new UnreadableDataException("the blocks from height " + fromHeight + " do not verify as finalized");
         }
-        return slice.map(segment -> segment.last().height());
+        return new Checked(slice.get().last().height(), Optional.empty());
+    }
+
+    private void onAbsent(FinalizedChain.Gap absent) {
+        host.monitor().count("disk_losses", 1);
+        chain.reopen(absent);
     }
 
     /** A detached slice is checked against the block above it, so the pass links every block to a finalization. */

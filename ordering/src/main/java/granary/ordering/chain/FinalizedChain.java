@@ -211,6 +211,16 @@ public final class FinalizedChain {
         }
     }
 
+    /** Notes that blocks which were once stored are absent. The gap takes in any that lie within it. */
+    void reopen(Gap absent) {
+        var writes = new Writes();
+        Map<Long, Gap> within = gaps.subMap(absent.fromHeight(), absent.above().height());
+        within.keySet().forEach(height -> writes.delete(OrderingTable.GAPS.key(height)));
+        within.clear();
+        open(absent, writes);
+        disk.write(writes, () -> {});
+    }
+
     boolean mayBeMissing(BlockHeader header) {
         return gaps.values().stream().anyMatch(gap -> gap.mayHold(header));
     }

@@ -2,12 +2,14 @@ package granary.ordering.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.ordering.OrderingInventory;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.chain.Block;
 import granary.protocol.port.Writes;
 import granary.testbed.sim.SimNode;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +52,23 @@ class ScrubbingTest {
 
         assertRefills();
         assertThat(node.monitor().metric("disk_losses")).isPositive();
+    }
+
+    @Test
+    void blocksThatAreSimplyAbsentAreReportedAndFetchedAgain() {
+        List<Block> chain = cluster.chain();
+        var writes = new Writes();
+        IntStream.of(5, 6, chain.size() - 100).forEach(index -> writes.delete(keyOf(chain.get(index))));
+        assertThat(OrderingInventory.absentFrom(node.disk().inspect())).isEmpty();
+        node.markFaulty();
+        node.disk().tamper(writes);
+        assertThat(OrderingInventory.absentFrom(node.disk().inspect()))
+                .hasValue("blocks %d to %d are absent"
+                        .formatted(chain.get(5).height(), chain.get(6).height()));
+
+        cluster.world.runUntil(() -> node.monitor().metric("disk_losses") == 2, 2 * restMillis);
+
+        assertRefills();
     }
 
     private void assertStartsAgainAndRefills() {
