@@ -14,10 +14,12 @@ import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.ExitCode;
 import granary.client.interbank.RouteTable;
 import granary.gateway.GatewayConfig;
+import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
@@ -304,6 +306,27 @@ class BankFilesIT extends GatewayFixture {
         } finally {
             Files.move(moved, journal);
         }
+        assertThat(gateway.balance(payee)).isEqualTo("1.00");
+    }
+
+    /** The lock file, which says that there was a journal, goes with it when a disk is unmounted. */
+    @Test
+    void aRunningGatewayMakesNoNewJournalWhileItsOwnIsAway() throws IOException {
+        String file = paying("away", payer, List.of(new Payment("A", payee, "1")));
+        pay(file);
+        Path journal = GatewayConfig.of(network.dir()).fileJournal();
+        Path lock = journal.resolveSibling(journal.getFileName() + ".lock");
+        Path movedJournal = Files.move(journal, journal.resolveSibling("away"));
+        Path movedLock = Files.move(lock, journal.resolveSibling("away.lock"));
+        try {
+            gateway.payFile(WAIT, file).join().problem("journal-failed");
+            assertThat(List.of(journal, lock)).noneMatch(Files::exists);
+        } finally {
+            Folders.delete(journal);
+            Files.move(movedJournal, journal);
+            Files.move(movedLock, lock, StandardCopyOption.REPLACE_EXISTING);
+        }
+        assertThat(pay(file).statuses()).isEqualTo("ACSC ACSC");
         assertThat(gateway.balance(payee)).isEqualTo("1.00");
     }
 

@@ -24,6 +24,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 
@@ -35,6 +37,9 @@ import java.util.function.Function;
 final class FileJournal {
     /** The file lock keeps out other processes, but not other threads. */
     private static final ReentrantLock THREADS = new ReentrantLock(true);
+
+    /** The journals that this process has opened. On a disk that is unmounted, their lock files are missing too. */
+    private static final Set<Path> OPENED = ConcurrentHashMap.newKeySet();
 
     private final PaymentJournal journal;
 
@@ -82,14 +87,15 @@ final class FileJournal {
         Path parent = folder.toAbsolutePath().getParent();
         THREADS.lock();
         try {
+            if (OPENED.contains(folder)) {
+                requireJournal(folder);
+            }
             Files.createDirectories(
                     parent, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             try (var lock = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                     var _ = lock.lock()) {
-                if (lock.size() > 0 && !PaymentJournal.exists(folder)) {
-                    throw new DiskFailedException(
-                            "the journal %s is missing, so a file could be paid twice. See 'A lost journal' in docs/bank-files.md"
-                                    .formatted(folder));
+                if (lock.size() > 0 || OPENED.contains(folder)) {
+                    requireJournal(folder);
                 }
                 try (PaymentJournal journal = PaymentJournal.open(folder, genesis)) {
                     if (lock.size() == 0) {
@@ -98,6 +104,7 @@ final class FileJournal {
                         Folders.sync(lockFile.resolveSibling("."));
                         Folders.sync(lockFile.resolveSibling(".."));
                     }
+                    OPENED.add(folder);
                     return step.apply(new FileJournal(journal));
                 }
             }
@@ -145,6 +152,14 @@ final class FileJournal {
     List<Answer> remember(List<Answer> answers) {
         journal.remember(answers);
         return answers;
+    }
+
+    private static void requireJournal(Path folder) {
+        if (!PaymentJournal.exists(folder)) {
+            throw new DiskFailedException(
+                    "the journal %s is missing, so a file could be paid twice. See 'A lost journal' in docs/bank-files.md"
+                            .formatted(folder));
+        }
     }
 
     private static String fileKey(String messageId) {
