@@ -28,7 +28,7 @@ Both flaws came from forgetting that a signature counts for every account that i
   key, and the owner's one signature then pays both legs. The payer must now exist and share no key with the route, and the window must be open, so that a
   signature cannot be kept until the keys are different.
 
-What remains is an account that is rekeyed to the route's key within five minutes of a signature. A key that governs only the route excludes it.
+That left an account that is rekeyed to the route's key within five minutes of a signature, which [was closed later](bugs/B20-route-pays-both-legs.md).
 `InterbankIT` makes each of these attacks, with banks that hold only their own keys.
 
 ## Not done

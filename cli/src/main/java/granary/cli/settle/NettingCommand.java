@@ -16,6 +16,7 @@ import granary.client.trade.ProofBundle;
 import granary.client.trade.SafeText;
 import granary.client.trade.TradeException;
 import granary.protocol.crypto.Signer;
+import granary.protocol.transaction.TransactionId;
 import granary.runtime.SetupException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -123,7 +124,7 @@ public final class NettingCommand extends BaseCommand {
             }
             requireFunds(netting.shortfalls(), scheme, proofBundle);
             Draft draft = drafting.draft(
-                    drafting.newId(ledger.genesis()),
+                    Netting.idAt(drafting.newId(ledger.genesis()).timeMillis(), netting.operations()),
                     netting.operations(),
                     proofBundle,
                     ledger.wallet(),
@@ -174,6 +175,13 @@ public final class NettingCommand extends BaseCommand {
                             TradeException.Reason.BAD_DRAFT,
                             "%s is not a netting under %s, so it was not signed. See: granary trade show %1$s"
                                     .formatted(file, schemeFile)));
+            TransactionId id = draft.body().id();
+            if (!id.equals(Netting.idAt(id.timeMillis(), netting.operations()))) {
+                throw new TradeException(
+                        TradeException.Reason.BAD_DRAFT,
+                        "the id of %s is not the one that 'netting draft' gives, and may be another transaction's, so it was not signed"
+                                .formatted(file));
+            }
             List<Signer> signers =
                     keys.isEmpty() ? draft.signersIn(ledger.wallet()) : new KeyNames(common).signers(keys);
             if (signers.isEmpty()) {

@@ -11,6 +11,7 @@ import granary.cli.terminal.Resumable;
 import granary.cli.terminal.TimeArgument;
 import granary.cli.terminal.TimeoutOption;
 import granary.client.answer.Answer;
+import granary.client.interbank.Netting;
 import granary.client.trade.Draft;
 import granary.client.trade.DraftSummary;
 import granary.client.trade.OperationJson;
@@ -18,6 +19,7 @@ import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
 import granary.protocol.state.Outcome;
 import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.SetupException;
 import java.io.Console;
@@ -266,7 +268,7 @@ public final class TradeCommand extends BaseCommand {
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
                 Draft old = DraftFiles.read(file, ledger.genesis());
-                TransactionId id = DraftOptions.newId(ledger.genesis(), opens);
+                TransactionId id = likeThatOf(old.body(), DraftOptions.newId(ledger.genesis(), opens));
                 if (old.closesMillis() >= System.currentTimeMillis()) {
                     throw new SetupException("it can still run until %s, and with a second draft both might"
                             .formatted(Instant.ofEpochMilli(old.closesMillis())));
@@ -288,6 +290,12 @@ public final class TradeCommand extends BaseCommand {
                 return DraftFiles.replace(
                         common, Draft.renewing(old.body(), id, session.proofBundle(deadline), ledger.wallet()), file);
             }
+        }
+
+        /** The banks sign a netting only under the id that its time and its operations give. */
+        private static TransactionId likeThatOf(TransactionBody old, TransactionId fresh) {
+            boolean isNetting = old.id().equals(Netting.idAt(old.id().timeMillis(), old.operations()));
+            return isNetting ? Netting.idAt(fresh.timeMillis(), old.operations()) : fresh;
         }
     }
 }

@@ -2,10 +2,13 @@ package granary.client.interbank;
 
 import granary.client.trade.TradeException;
 import granary.client.trade.TradeException.Reason;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.HashDomain;
 import granary.protocol.register.Account;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.TransactionBody;
+import granary.protocol.transaction.TransactionId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -94,6 +97,16 @@ public final class Netting {
     /** Returns the transfers, of which there are none if nothing is owed. */
     public List<Operation> operations() {
         return List.copyOf(operations);
+    }
+
+    /**
+     * Returns the only id that a netting with these operations may have at that time. Its other bits come from a hash, so
+     * a drafter cannot give it the id of a bank's pending transaction, which would cancel that one.
+     */
+    public static TransactionId idAt(long timeMillis, List<Operation> operations) {
+        Hash hash = HashDomain.LEAF.hash(
+                out -> out.text("netting id").i64(timeMillis).each(operations));
+        return new TransactionId(timeMillis << 16 | 0x7000 | hash.word0() >>> 52, hash.word1() >>> 2 | 1L << 63);
     }
 
     /** Returns each bank's position. */

@@ -9,6 +9,7 @@ import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.Signer;
 import granary.protocol.register.Account;
 import granary.protocol.transaction.Authorisation;
+import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.TransactionBody;
 import java.util.ArrayList;
@@ -59,10 +60,15 @@ public final class RouteSigner {
         // A signature covers both legs, so if the route's keys also governed the paying account, the owner would pay
         // for the caller. An account that does not exist yet could be opened under them, so the look-up throws for
         // that.
-        if (proofBundle.account(payment.from()).keys().keys().stream()
-                .anyMatch(out.keys().keys()::contains)) {
+        Keyring payersKeys = proofBundle.account(payment.from()).keys();
+        if (payersKeys.keys().stream().anyMatch(out.keys().keys()::contains)) {
             throw declined("account %d shares a key with the route, so it cannot pay by this request"
                     .formatted(payment.from()));
+        }
+        // Every key that a body names must sign it. So this body cannot run without the consent of whoever has the
+        // paying account now, even if that account is then put under the route's key.
+        if (!payersKeys.isSatisfiedBy(body.signers())) {
+            throw declined("the payment must name the present keys of account " + payment.from());
         }
         signer = Optional.of(Stream.of(key)
                 .filter(out.keys().keys()::contains)

@@ -74,7 +74,12 @@ final class DraftFile {
                 ProofBundle.of(genesis, proofs(proofs.list("records"), RecordProof::read, verifier.register()::record));
         proofs.requireAllRead();
         in.requireAllRead();
-        return new Draft(body, proofBundle, signatures);
+        var draft = new Draft(body, proofBundle, signatures);
+        // One key governs many accounts, so under another origin a signature could use up a bystander's id.
+        MalformedException.require(
+                draft.parties().stream().anyMatch(party -> party.origin() == body.origin()),
+                "its origin is not one of its parties");
+        return draft;
     }
 
     private static Map<PublicKey, Signature> signatures(List<JsonNode> items, TransactionBody body, Genesis genesis) {
