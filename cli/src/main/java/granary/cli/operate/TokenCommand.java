@@ -60,7 +60,8 @@ final class TokenCommand extends BaseCommand {
                 paramLabel = "N",
                 split = ",",
                 description = "The only accounts that it may read and sign for (default: all).")
-        List<Long> accounts = new ArrayList<>();
+        @Nullable
+        List<Long> accounts;
 
         @Option(
                 names = "--ceiling",
@@ -79,10 +80,7 @@ final class TokenCommand extends BaseCommand {
                 throw new SetupException(
                         "--may is read, send, route or sign, and --ceiling goes only with route and sign");
             }
-            if (accounts.stream().anyMatch(account -> account < 0)) {
-                throw new SetupException("--accounts takes numbers that start at 0");
-            }
-            var grant = new TokenGrant(right, Set.copyOf(accounts), ceilings());
+            var grant = new TokenGrant(right, accounts(), ceilings());
             Optional<Instant> end = Optional.ofNullable(expires).map(TimeArgument::ahead);
             GatewayConfig config = GatewayConfig.of(common.dir());
             try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
@@ -91,6 +89,14 @@ final class TokenCommand extends BaseCommand {
             String token = config.tokens().create(name, grant, end);
             common.print(Map.of("name", name, "token", token), token);
             return ExitCode.DONE;
+        }
+
+        /** Only leaving the option out gives every account. A script's list can be empty by mistake. */
+        private Set<Long> accounts() {
+            if (accounts != null && (accounts.isEmpty() || accounts.stream().anyMatch(account -> account < 0))) {
+                throw new SetupException("--accounts takes one or more numbers, which start at 0");
+            }
+            return accounts == null ? Set.of() : Set.copyOf(accounts);
         }
 
         private Map<AssetId, BigDecimal> ceilings() {

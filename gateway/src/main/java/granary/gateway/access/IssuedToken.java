@@ -1,5 +1,6 @@
 package granary.gateway.access;
 
+import granary.protocol.codec.MalformedException;
 import granary.protocol.transaction.AssetId;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -24,6 +25,8 @@ public record IssuedToken(
         Instant made,
         Optional<Instant> expires,
         Optional<Instant> revoked) {
+    private static final String UNLIMITED = "unlimited";
+
     public boolean isValidAt(Instant now) {
         return revoked.isEmpty() && expires.map(now::isBefore).orElse(true);
     }
@@ -34,10 +37,12 @@ public record IssuedToken(
                 .put("name", name)
                 .put("sha256", sha256)
                 .put("may", grant.right().toString());
-        ArrayNode accounts = json.putArray("accounts");
+        ArrayNode accounts = json.arrayNode();
         grant.accounts().stream().sorted().forEach(accounts::add);
-        ObjectNode ceilings = json.putObject("ceilings");
+        json.set("accounts", accounts.isEmpty() ? json.stringNode(UNLIMITED) : accounts);
+        ObjectNode ceilings = json.objectNode();
         new TreeMap<>(grant.ceilings()).forEach((asset, most) -> ceilings.put(asset.toString(), most.toPlainString()));
+        json.set("ceilings", ceilings.isEmpty() ? json.stringNode(UNLIMITED) : ceilings);
         return json.put("made", made.toString())
                 .put("expires", expires.map(Instant::toString).orElse(null))
                 .put("revoked", revoked.map(Instant::toString).orElse(null));
@@ -47,14 +52,12 @@ public record IssuedToken(
     static IssuedToken read(String name, JsonNode json) {
         var grant = new TokenGrant(
                 Permission.valueOf(json.required("may").stringValue().toUpperCase(Locale.ROOT)),
-                json.required("accounts")
-                        .asArray()
-                        .valueStream()
+                limit(json.required("accounts")).stream()
+                        .flatMap(accounts -> accounts.asArray().valueStream())
                         .map(JsonNode::longValue)
                         .collect(Collectors.toSet()),
-                json.required("ceilings")
-                        .asObject()
-                        .propertyStream()
+                limit(json.required("ceilings")).stream()
+                        .flatMap(ceilings -> ceilings.asObject().propertyStream())
                         .collect(Collectors.toMap(
                                 ceiling -> AssetId.parse(ceiling.getKey()),
                                 ceiling -> new BigDecimal(ceiling.getValue().stringValue()))));
@@ -69,6 +72,15 @@ public record IssuedToken(
 
     IssuedToken revokedAt(Instant now) {
         return new IssuedToken(name, sha256, grant, made, expires, revoked.or(() -> Optional.of(now)));
+    }
+
+    /** The absence of a limit is written out, so that taking the last item from a list cannot lift it. */
+    private static Optional<JsonNode> limit(JsonNode value) {
+        if (value.isString() && value.stringValue().equals(UNLIMITED)) {
+            return Optional.empty();
+        }
+        MalformedException.require(!value.isEmpty(), "a limit must list something");
+        return Optional.of(value);
     }
 
     private static Optional<Instant> time(JsonNode value) {

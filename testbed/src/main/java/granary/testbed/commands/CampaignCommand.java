@@ -3,16 +3,17 @@ package granary.testbed.commands;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.localnet.NetworkPlan;
+import granary.runtime.SetupException;
 import granary.testbed.campaign.Campaign;
 import granary.testbed.campaign.CampaignReport;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,7 +30,7 @@ public final class CampaignCommand implements Callable<Integer> {
     private boolean isShort;
 
     @Option(names = "--only", paramLabel = "NAME", split = ",", description = "Just these parts or scenarios.")
-    private List<String> only = new ArrayList<>();
+    private @Nullable List<String> only;
 
     @Option(
             names = "--rate",
@@ -46,9 +47,13 @@ public final class CampaignCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Path folder = out.toAbsolutePath().normalize();
+        if (only != null && only.isEmpty()) {
+            throw new SetupException("--only takes at least one name");
+        }
         Path dir = common.givenDir().isPresent() ? common.dir() : folder.resolve("network");
         try {
-            CampaignReport report = new Campaign(size, isShort, only, rate, dir, folder).run(common::progress);
+            CampaignReport report = new Campaign(size, isShort, only == null ? List.of() : only, rate, dir, folder)
+                    .run(common::progress);
             common.print(report.json(), report.markdown());
             return report.passed() ? ExitCode.DONE : ExitCode.REFUSED;
         } catch (TimeoutException e) {
