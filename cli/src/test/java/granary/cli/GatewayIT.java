@@ -301,16 +301,14 @@ class GatewayIT extends GatewayFixture {
     }
 
     @Test
-    void rememberedKeysCostOneRefusalAndNeverTurnAPayerAway() {
-        // The other payers' transfers are refused, so they change no balance. They make the bulk too large to renew.
+    void aLargeBulkIsSignedOnlyWithItsPayersPresentKeys() {
+        // The other payers' transfers are refused, so they change no balance. They only make the bulk large.
         String request = bulk(300, index -> index == 0 ? transfer(950, 951, "1") : transfer(100 + index, 7777, "1"));
         String alone = transfer(950, 951, "1");
         gateway.signed(BULK, request).ok();
         gateway.signed(TRANSFERS, alone).ok();
 
         rekey(950, 950, 5001);
-        assertThat(gateway.signed(BULK, request).ok().at("/results/0/outcome").stringValue())
-                .isEqualTo("refused:wrong-key");
         gateway.signed(BULK, request).problem("missing-signer");
 
         gateway.signed(TRANSFERS, alone).problem("missing-signer");

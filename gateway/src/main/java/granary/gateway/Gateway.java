@@ -32,12 +32,15 @@ import granary.runtime.SetupException;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
+import io.javalin.http.HandlerType;
 import io.javalin.http.staticfiles.Location;
+import io.javalin.router.Endpoint;
 import io.javalin.util.JavalinException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.Server;
@@ -83,6 +86,11 @@ public final class Gateway implements AutoCloseable {
             admission.addTo(javalin);
             routes(services, credentials, config, tls).forEach(routes -> routes.addTo(javalin.routes, admission));
         });
+        // Left to itself, Javalin answers HEAD on any GET route with 200, and calls nothing.
+        endpoints()
+                .filter(endpoint -> endpoint.method.equals(HandlerType.GET))
+                .toList()
+                .forEach(endpoint -> server.unsafe.routes.head(endpoint.path, endpoint.handler));
     }
 
     /**
@@ -138,13 +146,16 @@ public final class Gateway implements AutoCloseable {
         accessLog.close();
     }
 
-    /** Lists the routes that are served, each in the form {@code GET /health}. */
+    /** Lists the routes that are served, each in the form {@code GET /health}. HEAD goes with every GET. */
     List<String> served() {
-        return server.unsafe.internalRouter.allHttpHandlers().stream()
-                .map(parsed -> parsed.endpoint)
-                .filter(endpoint -> endpoint.method.isHttpMethod())
+        return endpoints()
+                .filter(endpoint -> endpoint.method.isHttpMethod() && !endpoint.method.equals(HandlerType.HEAD))
                 .map(endpoint -> endpoint.method + " " + endpoint.path)
                 .toList();
+    }
+
+    private Stream<Endpoint> endpoints() {
+        return server.unsafe.internalRouter.allHttpHandlers().stream().map(parsed -> parsed.endpoint);
     }
 
     private static List<RouteGroup> routes(
@@ -158,7 +169,7 @@ public final class Gateway implements AutoCloseable {
                         credentials.genesisFile(),
                         tls.map(TlsIdentity::expires),
                         new GatewayReadiness(services.client())),
-                new PaymentRoutes(services, credentials.wallet(), accounts, scales, credentials.routes()),
+                new PaymentRoutes(services, credentials.wallet(), scales, credentials.routes()),
                 new CorrespondentRoutes(services, credentials.wallet(), credentials.routes()),
                 new PaymentFileRoutes(
                         services, credentials.wallet(), ibans, credentials.routes(), config.fileJournal()),

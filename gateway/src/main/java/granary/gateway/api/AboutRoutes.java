@@ -29,7 +29,7 @@ public record AboutRoutes(
     @Override
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
         routes.get("/openapi.json", admission.admit(RequestClass.PUBLIC, AboutRoutes::description));
-        routes.get("/ready", admission.admit(RequestClass.PUBLIC, this::ready));
+        routes.get("/ready", admission.admitProbe(this::ready));
         routes.get("/health", admission.admit(RequestClass.READING, this::health));
         routes.get("/metrics", admission.admit(RequestClass.READING, call -> metrics(call, admission)));
         routes.get("/v1/genesis", admission.admit(RequestClass.READING, this::genesis));

@@ -24,14 +24,14 @@ public final class AssetScaleCache {
     Map<Long, AssetId> assetsOf(List<Long> numbers, Duration timeout) {
         accounts.learn(numbers, () -> timeout);
         var found = new HashMap<Long, AssetId>();
-        numbers.forEach(number -> accounts.find(number).ifPresent(account -> found.put(number, account.asset())));
+        numbers.forEach(number -> accounts.find(number).ifPresent(asset -> found.put(number, asset)));
         // The cache may have evicted an account meanwhile, so only a proof shows that one is missing.
         List<Long> lacking = numbers.stream()
                 .distinct()
                 .filter(number -> !found.containsKey(number))
                 .toList();
         var present = accounts.renew(lacking, timeout).iterator();
-        lacking.forEach(number -> present.next().ifPresent(account -> found.put(number, account.asset())));
+        lacking.forEach(number -> present.next().ifPresent(asset -> found.put(number, asset)));
         return found;
     }
 
@@ -39,8 +39,7 @@ public final class AssetScaleCache {
     AssetId assetOf(long account, Duration timeout) {
         return accounts.find(account)
                 .or(() -> accounts.renew(List.of(account), timeout).getFirst())
-                .orElseThrow()
-                .asset();
+                .orElseThrow();
     }
 
     /** The asset must have been proven to exist. */

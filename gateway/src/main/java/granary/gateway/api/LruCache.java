@@ -29,8 +29,4 @@ final class LruCache<K, V> {
         }
         return kept;
     }
-
-    synchronized void forget(K key) {
-        values.remove(key);
-    }
 }

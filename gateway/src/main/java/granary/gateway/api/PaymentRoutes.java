@@ -47,21 +47,16 @@ public final class PaymentRoutes implements RouteGroup {
 
     private final GatewayServices services;
     private final Wallet wallet;
-    private final PayerCache payers;
+    private final PayerReader payers;
     private final AssetScaleCache scales;
     private final RouteFile routeFile;
 
-    public PaymentRoutes(
-            GatewayServices services,
-            Wallet wallet,
-            AccountCache accounts,
-            AssetScaleCache scales,
-            RouteFile routeFile) {
+    public PaymentRoutes(GatewayServices services, Wallet wallet, AssetScaleCache scales, RouteFile routeFile) {
         this.scales = scales;
         this.routeFile = routeFile;
         this.services = services;
         this.wallet = wallet;
-        payers = new PayerCache(accounts, wallet, scales);
+        payers = new PayerReader(services.client(), wallet, scales);
     }
 
     @Override
@@ -74,7 +69,7 @@ public final class PaymentRoutes implements RouteGroup {
     private void transfer(ApiCall call) {
         report(call, signOnce(call, TransferOrder.FIELDS, fields -> {
             TransferOrder order = TransferOrder.read(fields, services.genesis(), call.grant());
-            PayerCache.Payer payer = Objects.requireNonNull(
+            PayerReader.Payer payer = Objects.requireNonNull(
                     payers.of(List.of(order.from()), call).get(order.from()));
             TransactionBody body = order.body(payer, services.genesis(), new SpendingTotal(call.grant()));
             RequestRouting routing = routing(call, List.of(order), _ -> payer);
@@ -128,16 +123,17 @@ public final class PaymentRoutes implements RouteGroup {
             }
             return order;
         });
-        Map<Long, PayerCache.Payer> known =
+        Map<Long, PayerReader.Payer> known =
                 payers.of(orders.stream().map(TransferOrder::from).toList(), call);
-        Function<Long, PayerCache.Payer> payerOf = account -> Objects.requireNonNull(known.get(account));
+        Function<Long, PayerReader.Payer> payerOf = account -> Objects.requireNonNull(known.get(account));
         var spending = new SpendingTotal(call.grant());
         RequestRouting routing = routing(call, orders, payerOf);
         return routing.sign(each(
                 orders, order -> routing.route(order.body(payerOf.apply(order.from()), genesis, spending))));
     }
 
-    private RequestRouting routing(ApiCall call, List<TransferOrder> orders, Function<Long, PayerCache.Payer> payerOf) {
+    private RequestRouting routing(
+            ApiCall call, List<TransferOrder> orders, Function<Long, PayerReader.Payer> payerOf) {
         var router = new PaymentRouter(routeFile.read(), services.proofBundle(call), wallet);
         List<Long> payees = orders.stream()
                 .filter(order ->
@@ -167,7 +163,6 @@ public final class PaymentRoutes implements RouteGroup {
     private List<Answer> send(ApiCall call, List<Transaction> signed) {
         call.beginSending();
         List<Answer> answers = services.journal().send(services.client(), signed, call.timeLeft());
-        answers.forEach(payers::invalidateOn);
         answers.forEach(call::count);
         return answers;
     }

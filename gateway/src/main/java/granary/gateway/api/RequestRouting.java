@@ -16,7 +16,7 @@ import java.util.function.Function;
  *
  * @param payeeAssets the asset of each payee that exists, and whose payer has any route
  */
-record RequestRouting(PaymentRouter router, Function<Long, PayerCache.Payer> payerOf, Map<Long, AssetId> payeeAssets) {
+record RequestRouting(PaymentRouter router, Function<Long, PayerReader.Payer> payerOf, Map<Long, AssetId> payeeAssets) {
     /** A transfer that has no route is returned unchanged, and the ledger decides its outcome. */
     TransactionBody route(TransactionBody direct) {
         Operation.Transfer payment = Route.paymentIn(direct);

@@ -31,7 +31,7 @@ record TransferOrder(long from, long to, String amount, Optional<AssetId> asset,
     }
 
     /** Builds the transaction's body. The payee is not checked: the ledger does that, and gives a receipt. */
-    TransactionBody body(PayerCache.Payer payer, Genesis genesis, SpendingTotal spending) {
+    TransactionBody body(PayerReader.Payer payer, Genesis genesis, SpendingTotal spending) {
         if (!asset.orElse(payer.asset()).equals(payer.asset())) {
             throw Problem.WRONG_ASSET.because(
                     "account %d holds %s, not %s".formatted(from, payer.asset(), asset.orElseThrow()));

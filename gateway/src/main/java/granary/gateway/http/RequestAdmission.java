@@ -11,6 +11,7 @@ import granary.runtime.metrics.Exposition;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
+import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.EnumMap;
@@ -63,6 +64,10 @@ public final class RequestAdmission {
             RequestLogContext notes = RequestLogContext.of(context, authenticator);
             notes.enter(requestClass);
             requireRight(context, notes, requestClass);
+            if (requestClass == RequestClass.STREAMING && context.method().equals(HandlerType.HEAD)) {
+                context.header("Allow", "GET");
+                throw Problem.WRONG_METHOD.because("a stream never ends, so it takes only GET");
+            }
             ApiCaller caller = notes.caller();
             EndPoint connection = connectionOf(context);
             if (!shared.tryTake(caller.name())) {
@@ -85,6 +90,19 @@ public final class RequestAdmission {
                 connections.endServing(connection, caller);
                 metrics.served(requestClass, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos));
             }
+        };
+    }
+
+    /**
+     * Wraps an action that a load balancer calls. It has no token, so any limit would let a stranger have it turned
+     * away. The action must end soon and answer briefly. Its connection stays among the idle ones, so a flood of probes
+     * loses its own connections, and keeps out nobody else's.
+     */
+    public Handler admitProbe(Action action) {
+        return context -> {
+            RequestLogContext notes = RequestLogContext.of(context, authenticator);
+            notes.enter(RequestClass.PUBLIC);
+            action.serve(new ApiCall(context, 0, List.of(), this, notes));
         };
     }
 
@@ -124,7 +142,7 @@ public final class RequestAdmission {
     }
 
     private static void requireRight(Context context, RequestLogContext notes, RequestClass requestClass) {
-        if (requestClass.needs == Permission.SIGN && OriginPolicy.isForeign(context)) {
+        if (requestClass.needs.includes(Permission.ROUTE) && OriginPolicy.isForeign(context)) {
             throw Problem.FOREIGN_ORIGIN.because("nothing is signed for another site's page");
         }
         ApiCaller caller = notes.caller();
