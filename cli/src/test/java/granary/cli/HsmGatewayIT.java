@@ -150,6 +150,19 @@ class HsmGatewayIT extends GatewayFixture {
         }
     }
 
+    @Test
+    void wrongPinEndsAFollowerWithTheSameCode() throws IOException, InterruptedException {
+        SoftHsm.writePrivate(hsm.pinFile(), "not-the-pin");
+        try {
+            Terminal.Ended ended = new Terminal(folder)
+                    .asProcess(TIMEOUT, "follow", "postgresql://127.0.0.1:1/none", "--dir=" + folder);
+
+            assertThat(ended.exitCode()).as(ended.err()).isEqualTo(77);
+        } finally {
+            SoftHsm.writePrivate(hsm.pinFile(), SoftHsm.PIN);
+        }
+    }
+
     /** Genesis has this member's key already, so here it cannot be made in the token. */
     private void importMemberKey(Path pem) throws IOException {
         String seed = HexFormat.of().formatHex(network.keys().clientSeed(MEMBER));

@@ -7,8 +7,11 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import javax.xml.XMLConstants;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParserFactory;
@@ -37,17 +40,24 @@ final class MessageParser extends XMLFilterImpl {
      */
     private static final int MAX_TEXT_CHARS = 2048;
 
+    /**
+     * A mandate's signature is the exception, with 10 kB in base64, which may be broken into indented lines. It is
+     * never read as a number.
+     */
+    private static final int MAX_SIGNATURE_CHARS = 20_480;
+
     private static final int MAX_COMPLAINT_CHARS = 400;
 
     /** A parsed message, with its name, such as {@code pain.001.001.09}. */
     record Parsed(String name, ParsedElement document) {}
 
-    private record Open(String currency, List<ParsedElement> children) {}
+    private record Open(int maxTextChars, String currency, List<ParsedElement> children) {}
 
     private final List<String> accepted;
     private final Deque<Open> open = new ArrayDeque<>();
     private final List<ParsedElement> roots = new ArrayList<>();
     private final StringBuilder text = new StringBuilder();
+    private final Map<String, String> rootPrefixes = new LinkedHashMap<>();
     private @Nullable Locator locator;
     private String messageName = "";
     private int elements;
@@ -77,23 +87,42 @@ final class MessageParser extends XMLFilterImpl {
         this.locator = locator;
     }
 
+    /** The root's prefixes are declared before its namespace is known, and so before there is a validator. */
+    @Override
+    public void startPrefixMapping(String prefix, String namespace) throws SAXException {
+        if (elements == 0) {
+            rootPrefixes.put(prefix, namespace);
+        }
+        super.startPrefixMapping(prefix, namespace);
+    }
+
     @Override
     public void startElement(String namespace, String name, String qualifiedName, Attributes attributes)
             throws SAXException {
         if (elements++ == 0) {
-            chooseSchema(namespace);
+            chooseSchema(namespace, name);
         }
         require(
                 elements <= MAX_ELEMENTS && open.size() < MAX_DEPTH,
                 "it has too many elements, or they nest too deeply");
+        // The validator would split a list into strings that take many times its size.
+        int attributeChars = IntStream.range(0, attributes.getLength())
+                .map(index -> attributes.getValue(index).length())
+                .sum();
+        require(attributeChars <= MAX_TEXT_CHARS, "an element's attributes are too long");
         super.startElement(namespace, name, qualifiedName, attributes);
-        open.push(new Open(Objects.requireNonNullElse(attributes.getValue("", "Ccy"), ""), new ArrayList<>()));
+        // A type of the sender's choosing could make a number of the signature.
+        boolean isSignature = name.equals("ElctrncSgntr") && attributes.getLength() == 0;
+        open.push(new Open(
+                isSignature ? MAX_SIGNATURE_CHARS : MAX_TEXT_CHARS,
+                Objects.requireNonNullElse(attributes.getValue("", "Ccy"), ""),
+                new ArrayList<>()));
         text.setLength(0);
     }
 
     @Override
     public void characters(char[] characters, int start, int length) throws SAXException {
-        require(text.length() + length <= MAX_TEXT_CHARS, "an element's text is too long");
+        require(text.length() + length <= open.element().maxTextChars, "an element's text is too long");
         super.characters(characters, start, length);
         text.append(characters, start, length);
     }
@@ -112,9 +141,10 @@ final class MessageParser extends XMLFilterImpl {
         throw problem;
     }
 
-    private void chooseSchema(String namespace) throws SAXException {
+    /** The root's name matters: the schema does not describe any other, which could then give itself any type. */
+    private void chooseSchema(String namespace, String root) throws SAXException {
         messageName = accepted.stream()
-                .filter(name -> namespace.equals(MessageSchemas.NAMESPACE_PREFIX + name))
+                .filter(name -> root.equals("Document") && namespace.equals(MessageSchemas.NAMESPACE_PREFIX + name))
                 .findFirst()
                 .orElseThrow(() -> new SAXParseException(
                         "its root must be the Document of %s to %s, and is in the namespace '%s'"
@@ -124,6 +154,9 @@ final class MessageParser extends XMLFilterImpl {
         validator.setProperty(XMLConstants.ACCESS_EXTERNAL_SCHEMA, "");
         validator.setDocumentLocator(locator);
         validator.startDocument();
+        for (Map.Entry<String, String> declared : rootPrefixes.entrySet()) {
+            validator.startPrefixMapping(declared.getKey(), declared.getValue());
+        }
         setContentHandler(validator);
     }
 

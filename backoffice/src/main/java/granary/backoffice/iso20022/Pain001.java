@@ -10,6 +10,7 @@ import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
+import java.time.format.ResolverStyle;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -32,6 +33,12 @@ public final class Pain001 {
             .mapToObj(version -> "pain.001.001." + (version < 10 ? "0" : "") + version)
             .toList();
     private static final Pattern SPACES = Pattern.compile("[\\s\\p{Cc}]+");
+
+    /** The schema allows any number of decimal places, and 24:00:00 for the end of a day. */
+    private static final Pattern BELOW_NANOS = Pattern.compile("(?<=\\.[0-9]{9})[0-9]+");
+
+    private static final DateTimeFormatter DATE_TIME =
+            DateTimeFormatter.ISO_DATE_TIME.withResolverStyle(ResolverStyle.SMART);
 
     /**
      * The terms that a {@code PmtInf} sets for all its payments. They are read once, because each search of a block
@@ -134,8 +141,8 @@ public final class Pain001 {
             if (!given.name().equals("DtTm")) {
                 return LocalDate.parse(given.text(), DateTimeFormatter.ISO_DATE).atStartOfDay();
             }
-            var moment =
-                    DateTimeFormatter.ISO_DATE_TIME.parseBest(given.text(), OffsetDateTime::from, LocalDateTime::from);
+            var moment = DATE_TIME.parseBest(
+                    BELOW_NANOS.matcher(given.text()).replaceFirst(""), OffsetDateTime::from, LocalDateTime::from);
             return moment instanceof OffsetDateTime zoned
                     ? zoned.atZoneSameInstant(ZoneId.systemDefault()).toLocalDateTime()
                     : LocalDateTime.from(moment);

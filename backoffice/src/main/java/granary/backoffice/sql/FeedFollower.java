@@ -69,10 +69,10 @@ public final class FeedFollower {
      */
     public void follow(Observer observer) throws OutageException {
         try (var tables = new FeedTables(url, genesis, member)) {
-            tables.prepare();
-            while (!copyFrom(tables.cursor(), tables, observer)) {
-                // Another follower has moved the cursor.
-            }
+            // This repeats when another follower has moved the cursor, or the tables have been emptied.
+            do {
+                tables.prepare();
+            } while (!copyFrom(tables.cursor(), tables, observer));
         } catch (SQLException e) {
             String state = String.valueOf(e.getSQLState());
             if (PASSING.contains(state.substring(0, 2)) || state.equals(READ_ONLY)) {

@@ -69,9 +69,6 @@ public final class GatewayCommand extends BaseCommand {
             description =
                     "Be the gateway, in the foreground, until SIGTERM. Its settings are in DIR/gateway.toml, if any.")
     static final class Run extends BaseCommand implements Callable<Integer> {
-        /** The service is not restarted after this exit code, since a few tries with a wrong PIN would lock the HSM. */
-        private static final int KEY_LOCKED = 77;
-
         @Option(
                 names = "--listen",
                 paramLabel = "HOST:PORT",
@@ -90,7 +87,7 @@ public final class GatewayCommand extends BaseCommand {
                 gateway.awaitEnd();
             } catch (KeyLockedException e) {
                 System.err.println("granary: " + e.getMessage());
-                return KEY_LOCKED;
+                return ExitCode.KEY_LOCKED;
             } catch (SetupException e) {
                 if (!(e.getCause() instanceof UnreadableDataException)) {
                     throw e;

@@ -10,6 +10,7 @@ import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TimeoutOption;
 import granary.client.trade.TradeException;
+import granary.custody.KeyLockedException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -72,6 +73,9 @@ public final class FollowCommand extends BaseCommand implements Callable<Integer
                     }
                 }
             }
+        } catch (KeyLockedException e) {
+            common.progress("granary: " + e.getMessage());
+            return ExitCode.KEY_LOCKED;
         }
     }
 

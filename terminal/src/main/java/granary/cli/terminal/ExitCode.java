@@ -9,6 +9,8 @@ public final class ExitCode {
     public static final int BAD_INPUT = 2;
     /** The outcome is unknown, or there is no quorum. */
     public static final int UNKNOWN = 3;
+    /** A service's PIN is wrong. It is not restarted after this, since a few tries would lock the HSM. */
+    public static final int KEY_LOCKED = 77;
 
     private ExitCode() {}
 }
