@@ -1,0 +1,21 @@
+# B50: two payment files with a long attribute killed the gateway
+
+## How it showed
+
+Two `pain.001` files, each with an `xsi:schemaLocation` of 16 MiB, ended the gateway with an `OutOfMemoryError`.
+
+## Cause
+
+The parser bounded text but not attributes, and the validator split the value into eight million strings.
+
+## Fix
+
+An element whose attributes have more than 2,048 characters in all is refused before the validator sees it.
+
+## Cost
+
+A file with longer attributes gets 400.
+
+## Tests
+
+`Pain001Test.aLongAttributeIsRefusedBeforeTheValidatorSplitsIt`.

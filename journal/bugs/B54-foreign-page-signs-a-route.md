@@ -1,0 +1,21 @@
+# B54: another site's page could have a route's leg signed
+
+## How it showed
+
+A page from `origins`, with a token, was admitted to `/v1/routes/sign`.
+
+## Cause
+
+Admission kept such pages only from routes that need the right `sign`.
+
+## Fix
+
+It keeps them from every route that needs `route` or more.
+
+## Cost
+
+None.
+
+## Tests
+
+`GatewayTest.anotherSitesPageMayNotHaveARoutesLegSignedEither`.
