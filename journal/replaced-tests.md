@@ -272,6 +272,7 @@ first gave the voters 3 or 10 s to learn.
 | `forgedCertificateBehindAGenuineOne`, `forgedCertificateOfABatchWhoseGenuineOneWasChecked` | `forgedAcknowledgementsBehindGenuineOnes`, `forgedCertificateOfABatchThatTheVoterKnowsToBeHeld` | A block has one certificate |
 | `aTransactionOfManyOperationsVoidsABatchInWhichItTakesTooLittleRoom` | `aHeaderThatMisstatesItsWorkVoidsTheBatch` | Declared work has replaced the padding |
 | `CollidingSignaturesTest`, 8,000 transactions | as many as fill a batch, about 3,200 | A batch has at most 512 KiB. The limit is unchanged |
+
 ## A flood of connections
 
 `GatewayAccessTest.aFloodOfConnectionsCostsOnlyTheFloodersOwn` failed in its first version, which was never committed. With room for 8 connections, it
@@ -565,6 +566,7 @@ An orderer's [vote mark](bugs/B7-old-disk-fork.md) now shows a restored disk bef
 `CollidingSignaturesTest` fills a batch with more forgeries than any header can declare, and now expects `false-work` where it expected `bad-signature`.
 The batch and the limit on its time are the same, and all its claims are still collected, which is where colliding hash codes would cost.
 `searched-member-hoards.csv` names the orderers that lead views 76 to 85, as before. They are other ones under protocol version 2, and `HoardingMembersTest` now checks that.
+
 ## Exit codes, drafts and keys that are now stricter
 
 | Test | Change | Why |
