@@ -597,4 +597,4 @@ A storage node now waits out its old promises after every start ([B1](bugs/B1-re
 pays from any account through any member's client, so the first read could lack a payment that its reader had never seen. The checkers found that read true at its height, and not below its floor.
 The balance before is now the model's. The same reads are made, and the one after the payment must still show it exactly.
 | `GatewayIT.rememberedKeysCostOneRefusal…`, now `aLargeBulkIsSignedOnlyWith…` | The first bulk after the rekey must get `missing-signer`, as the second had to | It asserted [the bug](bugs/B23-bulk-signed-with-old-keys.md) |
-| `InterbankIT.aBankSignsNoNettingThatTheExchangeHasBent…` | Its drafts are given a netting's id, and the assertions are the same | Its fair draft would be refused for its id ([B19](bugs/B19-netting-takes-an-id.md)) |
+| `InterbankIT.aBankSignsNoNettingThatTheExchangeHasBent…` | Its drafts are given a netting's id, and list the two claims in the order of their accounts. The assertions are the same | Its fair draft would be refused for its id ([B19](bugs/B19-netting-takes-an-id.md)), and was fair only if earlier tests had opened more accounts for one bank |

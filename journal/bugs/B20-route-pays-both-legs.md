@@ -19,4 +19,4 @@ None. A payer always named its own keys.
 
 ## Tests
 
-`InterbankIT.aRoutesOwnerDoesNotPayBothLegsFromAnAccountThatItThenPutsUnderTheRoutesKey` makes the attack on a running ledger.
+`InterbankIT.aRoutesOwnerDoesNotPayBothLegsFromAnAccountThatItThenPutsUnderTheRoutesKey` makes the attack on a running ledger. Without the fix, both of the owner's accounts lost 1.00.

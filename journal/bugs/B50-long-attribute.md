@@ -18,4 +18,4 @@ A file with longer attributes gets 400.
 
 ## Tests
 
-`Pain001Test.aLongAttributeIsRefusedBeforeTheValidatorSplitsIt`.
+`Pain001Test.aLongAttributeIsRefusedBeforeTheValidatorSplitsIt`. The two files were also sent again to a real gateway, which lived.
