@@ -39,7 +39,7 @@ These come from reading alone. None has a test.
   blocks of that queue before it stops everybody. Validly signed junk can so delay all members by many seconds.
 - **Blocks that are not final stay in an orderer's memory** until some block is. A faulty leader can add half a megabyte
   in each of its views. An attacker who lets views be nullified, and nothing be finalized, for an hour or so could fill the
-  heap, and a restart loads them again. They belong on disk only, once their view is far behind.
+  heap, and a restart loads them again. They belong on disk only, once their view is far behind. [They now are](B44-pending-blocks-memory.md).
 - **Blame has no consequence at a node.** A peer may send bad signatures for ever, and keeps its turn at the workers and a
   millisecond of each round of the event loop. Thirty such peers slow a node but do not stop it.
 - **Healing can be outrun.** Twenty liars that claim to be healing leave an honest node under 5 MB/s, and can disperse junk

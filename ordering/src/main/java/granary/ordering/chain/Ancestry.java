@@ -1,5 +1,6 @@
 package granary.ordering.chain;
 
+import granary.ordering.chain.PendingBlocks.Outline;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockBudget;
 import granary.protocol.chain.BlockHeader;
@@ -23,15 +24,15 @@ public sealed interface Ancestry {
      * @param unfinalized the ancestors above the chain's head, oldest first
      * @param batches the batches that those ancestors name
      */
-    record Known(BlockHeader parent, Reservations reservations, List<Block> unfinalized, Set<Hash> batches)
+    record Known(BlockHeader parent, Reservations reservations, List<Outline> unfinalized, Set<Hash> batches)
             implements Ancestry {
-        static Known above(FinalizedChain chain, List<Block> unfinalized) {
-            if (unfinalized.isEmpty()) {
-                return new Known(chain.head(), chain.headReservations(), unfinalized, Set.of());
-            }
+        static Known atHeadOf(FinalizedChain chain) {
+            return new Known(chain.head(), chain.headReservations(), List.of(), Set.of());
+        }
+
+        static Known endingOn(Block parent, List<Outline> unfinalized) {
             var batches = new HashSet<Hash>();
-            unfinalized.forEach(block -> block.batches().forEach(batch -> batches.add(batch.id())));
-            Block parent = unfinalized.getLast();
+            unfinalized.forEach(ancestor -> batches.addAll(ancestor.batches()));
             return new Known(parent.header(), parent.reservations(), unfinalized, batches);
         }
 

@@ -1,6 +1,8 @@
 package granary.ordering.chain;
 
-import granary.protocol.chain.Block;
+import static java.util.Objects.requireNonNull;
+
+import granary.ordering.chain.PendingBlocks.Outline;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Hash;
@@ -59,14 +61,29 @@ public record BlockTree(FinalizedChain chain, PendingBlocks pending, Certificate
         }
     }
 
-    /** Commits each finalized block together with its ancestors, as far as this node has their bodies. */
-    public void commit() {
-        chain.fillFrom(pending);
+    /**
+     * Commits each finalized block together with its ancestors, as far as this node has their bodies. A long run need not
+     * fit in memory, so its top is committed first, and the rest is filled in like any gap.
+     *
+     * @param resume calls this again, once the disk has taken a part of such a run
+     */
+    public void commit(Runnable resume) {
+        extendChain();
+        chain.fillFrom(pending, resume);
+    }
+
+    private void extendChain() {
         while (certificates.finalizedView() > chain.head().view()) {
             VoteCertificate finalization =
                     certificates.firstFinalizationAfter(chain.head().view());
             switch (downFrom(finalization.view(), finalization.vote().block())) {
-                case Ancestry.Known known -> chain.extend(known.unfinalized(), finalization);
+                case Ancestry.Known _ ->
+                    chain.extend(
+                            pending.downFrom(
+                                    finalization.vote().block(),
+                                    header -> header.view() > chain.head().view(),
+                                    FinalizedChain.MAX_COMMIT_BYTES),
+                            finalization);
                 case Ancestry.Missing _ -> {
                     return;
                 }
@@ -95,11 +112,11 @@ public record BlockTree(FinalizedChain chain, PendingBlocks pending, Certificate
 
     /** The ancestors of a notarized block need no certificates of their own: its voters checked them. */
     private Ancestry downFrom(long topView, Hash top) {
-        var blocks = new ArrayList<Block>();
+        var blocks = new ArrayList<Outline>();
         long view = topView;
         Hash digest = top;
         while (view > chain.head().view()) {
-            Block block = pending.get(digest);
+            Outline block = pending.outline(digest);
             if (block == null) {
                 return new Ancestry.Missing(new BlockRequest(digest));
             }
@@ -107,8 +124,11 @@ public record BlockTree(FinalizedChain chain, PendingBlocks pending, Certificate
             view = block.header().parentView();
             digest = block.header().parent();
         }
-        return digest.equals(chain.headDigest())
-                ? Ancestry.Known.above(chain, blocks.reversed())
-                : new Ancestry.Impossible();
+        if (!digest.equals(chain.headDigest())) {
+            return new Ancestry.Impossible();
+        }
+        return blocks.isEmpty()
+                ? Ancestry.Known.atHeadOf(chain)
+                : Ancestry.Known.endingOn(requireNonNull(pending.get(top)), blocks.reversed());
     }
 }

@@ -15,7 +15,6 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.Verified;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Nothing here is synced: a block is final whether or not this node remembers it.
  */
 public final class FinalizedChain {
+    /** Pending blocks become final in writes of about this size at most. */
+    static final int MAX_COMMIT_BYTES = 2 << 20;
+
     private final Disk disk;
     private final long batchLifetimeMillis;
     private final RecentBlocks recent = new RecentBlocks();
@@ -52,6 +54,7 @@ public final class FinalizedChain {
     private Reservations headReservations;
     private @Nullable VoteCertificate headFinalization;
     private long writtenHeight;
+    private boolean awaitsLargeFill;
 
     /** The blocks that are missing, from a height up to a block that is here. */
     public record Gap(long fromHeight, BlockHeader above) implements Encodable {
@@ -196,17 +199,24 @@ public final class FinalizedChain {
                 written);
     }
 
-    /** Fills the top of each gap from the pending blocks. The parent hash of the block above proves each one final. */
-    void fillFrom(PendingBlocks atHand) {
-        for (Gap gap : List.copyOf(gaps.values())) {
-            var blocks = new ArrayList<Block>();
-            Block block = atHand.get(gap.above().parent());
-            while (block != null && gap.mayHold(block.header())) {
-                blocks.add(block);
-                block = atHand.get(block.header().parent());
+    /**
+     * Fills the top of each gap from the pending blocks. The parent hash of the block above proves each one final. After
+     * a large write, the rest waits for the disk.
+     */
+    void fillFrom(PendingBlocks atHand, Runnable resume) {
+        for (Gap gap : List.copyOf(gaps.descendingMap().values())) {
+            if (awaitsLargeFill) {
+                return;
             }
-            if (!blocks.isEmpty()) {
-                fill(gap, blocks.reversed(), new Writes(), () -> {});
+            List<Block> blocks = atHand.downFrom(gap.above().parent(), gap::mayHold, MAX_COMMIT_BYTES);
+            if (blocks.stream().mapToInt(Block::bytes).sum() >= MAX_COMMIT_BYTES) {
+                awaitsLargeFill = true;
+                fill(gap, blocks, new Writes(), () -> {
+                    awaitsLargeFill = false;
+                    resume.run();
+                });
+            } else if (!blocks.isEmpty()) {
+                fill(gap, blocks, new Writes(), () -> {});
             }
         }
     }

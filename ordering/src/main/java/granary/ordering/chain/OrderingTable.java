@@ -8,6 +8,7 @@ import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,8 @@ public enum OrderingTable {
     SCRUBBED(10),
     /** The stamps that the vote mark may hold, if this disk is the one that it vouches for. */
     STAMPS(20);
+
+    private static final int ENTRIES_PER_SCAN = 64;
 
     private final int tag;
 
@@ -79,6 +82,15 @@ public enum OrderingTable {
     private static long numberInKey(LayoutReader key) {
         var _ = key.u8();
         return key.i64();
+    }
+
+    /** Reads the whole table a few entries at a time, so that it need not fit in memory. */
+    <T> void forEach(Disk disk, Function<LayoutReader, T> read, Consumer<T> action) {
+        List<Disk.Entry> page = disk.scan(key(), key(Long.MAX_VALUE), ENTRIES_PER_SCAN);
+        while (!page.isEmpty()) {
+            page.forEach(entry -> action.accept(entry.decode(read)));
+            page = disk.scan(page.getLast().nextKey(), key(Long.MAX_VALUE), ENTRIES_PER_SCAN);
+        }
     }
 
     /** Reads the whole table, so it is only for tables that are pruned as the chain grows. */

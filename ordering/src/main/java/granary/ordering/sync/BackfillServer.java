@@ -4,6 +4,7 @@ import granary.ordering.chain.BlockTree;
 import granary.ordering.chain.CertificateStore;
 import granary.ordering.chain.FinalizedChain;
 import granary.ordering.chain.PendingBlocks;
+import granary.ordering.view.ActiveViews;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.genesis.NodeId;
@@ -18,7 +19,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Serves recent certificates and blocks to other orderers, from memory. A request beyond the peer's rate limit is
+ * Serves recent certificates and blocks to other orderers, from memory unless nothing has been final for long. A request beyond the peer's rate limit is
  * dropped, and the peer asks again.
  */
 public final class BackfillServer {
@@ -29,6 +30,9 @@ public final class BackfillServer {
 
     /** A request costs this much beyond its answer, which bounds the rate of requests too. */
     private static final long REQUEST_COST_BYTES = 4 << 10;
+
+    /** What is old may have to be read from disk on the thread that votes, so it costs this many times as much. */
+    private static final int DISK_COST_FACTOR = 8;
 
     private final Host host;
     private final CertificateStore certificates;
@@ -55,12 +59,17 @@ public final class BackfillServer {
                     .distinct()
                     .toList();
             answer.forEach(certificate -> host.network().send(peer, new Certified(certificate)));
-            rate.charge(peer, REQUEST_COST_BYTES + (long) answer.size() * CERTIFICATE_BYTES);
+            int factor = ActiveViews.isNear(
+                            Math.min(request.throughView(), certificates.currentView()), certificates.currentView())
+                    ? 1
+                    : DISK_COST_FACTOR;
+            rate.charge(peer, factor * (REQUEST_COST_BYTES + (long) answer.size() * CERTIFICATE_BYTES));
         }
     }
 
     public void onBlockRequest(NodeId peer, BlockRequest request) {
         if (mayServe(peer)) {
+            int factor = pending.isOnlyOnDisk(request.digest()) ? DISK_COST_FACTOR : 1;
             Optional<Block> found = Optional.ofNullable(pending.get(request.digest()))
                     .or(() -> chain.recent().find(request.digest()));
             VoteCertificate finalization = chain.headFinalization();
@@ -70,7 +79,8 @@ public final class BackfillServer {
                 // The block may be final and no longer in memory. A peer that learns this asks for history instead.
                 host.network().send(peer, new Certified(finalization));
             }
-            rate.charge(peer, REQUEST_COST_BYTES + found.map(Block::bytes).orElse(CERTIFICATE_BYTES));
+            rate.charge(
+                    peer, factor * (REQUEST_COST_BYTES + found.map(Block::bytes).orElse(CERTIFICATE_BYTES)));
         }
     }
 

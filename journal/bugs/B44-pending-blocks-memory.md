@@ -1,0 +1,30 @@
+# B44: blocks that were not final filled every orderer's heap
+
+## How it showed
+
+While nothing became final, a lying leader proposed 39 kB of junk in each of its views, which decodes to about 230 kB. After twenty minutes an orderer
+needed 697 MiB to start, and it has 512.
+
+## Cause
+
+Every pending block stayed in memory until a finalization pruned it, whether it was rejected or not, and a start loaded them all. So did every certificate.
+The finalization that ended the run then committed all its blocks in one write.
+
+## Fix
+
+Pending blocks and certificates stay on disk, and memory holds only the last 64 and 256 of them (`CachedValues`). Of the others it holds a block's header
+and a certificate's vote, whose sizes no leader can choose, and the batch ids of notarized blocks. Rejected blocks are treated like the rest, since dropping them
+would not stop a leader that pads a valid block. A start reads the tables in pages. A long run is committed from the top down, 2 MiB at a time, like any gap.
+
+What stays in memory for each view still adds up. That is [B80](B80-memory-for-each-view.md), which is open.
+
+## Cost
+
+None while blocks become final. After more than 64 views without a finalization, old blocks and certificates are read from disk on the thread that votes, and a peer's
+request for one is charged eightfold. After a run of more than 2 MiB, an orderer pauses its voting until it has written the last 30 s of the run, and says
+`refilling` until it has written all. Rejected blocks still take disk space until the next finalization.
+
+## Tests
+
+`MemoryWithoutFinalityTest` starts an orderer on 300 notarized and 300 rejected blocks of that kind, and then makes the run final. The start took 134 MiB before, and takes 14.
+The two cases that first showed the bug were run again: 12 MiB in place of 697, and 0, 1 and 1 MiB in place of 27, 54 and 82. No real process was run out of memory.
