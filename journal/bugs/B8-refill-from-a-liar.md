@@ -21,4 +21,4 @@ None beyond B9's. An orderer that was refilled by a liar still keeps few finaliz
 
 ## Tests
 
-`RefillFromALiarTest` wipes each honest orderer in turn beside such a liar. A follower must then verify the whole chain from each of them alone.
+`RefillFromALiarTest` wipes each honest orderer in turn beside such a liar. A follower must then verify the whole chain from each of them alone. It failed before the fix.

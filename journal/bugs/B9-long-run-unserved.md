@@ -37,4 +37,5 @@ Bridges are now at most 1,024 headers, so a shorter run is no longer read again 
 - `DistantFinalizationTest` has six lies against a follower's walk, false blocks against a refill, and an altered block for the scrubber.
 - `FinalAnchorsTest` bounds the memory and the repeated work, and `SegmentSearchTest` covers the console.
 
+The first two failed before the fix. 200 chaos runs also passed on a copy whose orderers detached segments wherever they could.
 The case that plays all 52 minutes of the run takes over an hour, and was not run again. Nothing was run with real processes.
