@@ -31,4 +31,5 @@ takes 35 minutes longer, and a layer that restarts whole shows no margin for tha
 ## Tests
 
 `RestoredDiskTest`, `RestoredStorageTest` and `RestoredHoldersTest` are the cases that showed it. Five of their ten cases failed before the fix, and the others are controls.
-`OldPromisesTest` covers a stall of ten minutes and a copy from before the first start. [Some tests were changed](../replaced-tests.md#waits-for-a-storage-nodes-ready-after-a-restart).
+`OldPromisesTest` covers a stall of ten minutes and a copy from before the first start. With the old rule put back, `ChaosRunTest` now fails. With the new one, 700 chaos seeds had no violation.
+[Some tests were changed](../replaced-tests.md#waits-for-a-storage-nodes-ready-after-a-restart).
