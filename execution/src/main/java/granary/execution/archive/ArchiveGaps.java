@@ -3,6 +3,7 @@ package granary.execution.archive;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
 import java.util.List;
@@ -14,7 +15,12 @@ import java.util.stream.Stream;
  */
 public record ArchiveGaps(List<ArchiveGap> open) implements Encodable {
     public ArchiveGaps {
-        open = open.stream().filter(gap -> gap.blocks() > 0).toList();
+        open = List.copyOf(open);
+        long lowest = 0;
+        for (ArchiveGap gap : open) {
+            MalformedException.require(gap.heldThrough() >= lowest && isOpen(gap), "gaps are empty or out of order");
+            lowest = gap.heldFrom() - 1;
+        }
     }
 
     static ArchiveGaps storedOn(Disk disk) {
@@ -43,7 +49,9 @@ public record ArchiveGaps(List<ArchiveGap> open) implements Encodable {
 
     /** The gap must lie above all the others. */
     ArchiveGaps with(ArchiveGap gap) {
-        return new ArchiveGaps(Stream.concat(open.stream(), Stream.of(gap)).toList());
+        return new ArchiveGaps(Stream.concat(open.stream(), Stream.of(gap))
+                .filter(ArchiveGaps::isOpen)
+                .toList());
     }
 
     ArchiveGaps without(long first, long last) {
@@ -51,7 +59,12 @@ public record ArchiveGaps(List<ArchiveGap> open) implements Encodable {
                 .flatMap(gap -> Stream.of(
                         new ArchiveGap(gap.heldThrough(), Math.min(gap.heldFrom(), first)),
                         new ArchiveGap(Math.max(gap.heldThrough(), last), gap.heldFrom())))
+                .filter(ArchiveGaps::isOpen)
                 .toList());
+    }
+
+    private static boolean isOpen(ArchiveGap gap) {
+        return gap.heldFrom() > gap.heldThrough() && !gap.isClosed();
     }
 
     @Override
