@@ -598,3 +598,8 @@ pays from any account through any member's client, so the first read could lack 
 The balance before is now the model's. The same reads are made, and the one after the payment must still show it exactly.
 | `GatewayIT.rememberedKeysCostOneRefusal…`, now `aLargeBulkIsSignedOnlyWith…` | The first bulk after the rekey must get `missing-signer`, as the second had to | It asserted [the bug](bugs/B23-bulk-signed-with-old-keys.md) |
 | `InterbankIT.aBankSignsNoNettingThatTheExchangeHasBent…` | Its drafts are given a netting's id, and list the two claims in the order of their accounts. The assertions are the same | Its fair draft would be refused for its id ([B19](bugs/B19-netting-takes-an-id.md)), and was fair only if earlier tests had opened more accounts for one bank |
+
+## A delay that ended before the message was sent
+
+`EmulatedLinkTest.onlyWhatTheNodeSendsIsHeld…` failed once on a busy machine. By reading, the hub's loop can deliver the other end's message before it has flushed its own, and the test then
+lifts the delay too soon. It now waits for that flush. Its delay and its assertions are the same.

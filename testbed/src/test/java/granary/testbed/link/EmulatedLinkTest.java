@@ -72,6 +72,7 @@ class EmulatedLinkTest {
         hub.set(LinkConditions.PERFECT.delayedBy(1000));
         long startNanos = System.nanoTime();
         hub.send(first, 1);
+        hub.awaitFlush();
         first.send(hub, 1);
         hub.arrivals.take();
         assertThat(first.arrivals).isEmpty();
@@ -185,6 +186,12 @@ class EmulatedLinkTest {
                     links.send(to.self, new Submit(List.of(Bytes.wrap(numbered))));
                 }
             });
+        }
+
+        /** Sending is one task on the loop, and it queues the flush as a second. */
+        void awaitFlush() {
+            loops.submit(() -> {}).syncUninterruptibly();
+            loops.submit(() -> {}).syncUninterruptibly();
         }
 
         List<Arrival> take(int messages) throws InterruptedException {
