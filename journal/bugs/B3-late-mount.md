@@ -25,3 +25,4 @@ Without `/proc`, a copy that is made of a running node's folder has the link too
 ## Tests
 
 `LateMountTest`, whose first two cases failed before. `MovedFolderTest` runs with and without `/proc`.
+On real processes, an orderer's ext4 volume was unmounted lazily under it. It halted, left the mount point empty, and was `ready` on its own data once the volume was mounted again.

@@ -30,3 +30,4 @@ so it stops the node with its data untouched.
 
 `ManifestDamageTest`, which failed before. `DamageSweepTest` flips, cuts, zeroes and deletes each file of a store: it must give all its data, or report damage and change nothing.
 `ScrubbingTest` and `AbsentPieceTest` remove blocks and pieces. On real processes, the gateway with the flipped bit now refuses to start.
+The sweep was also run once with 600 offsets in each file, for each of its four kinds of harm, and passed.
