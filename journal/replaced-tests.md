@@ -546,6 +546,16 @@ These changed with [the rules for holds](bugs/B12-stuck-hold.md).
 | `HoldRulesTest.onlyActiveHoldsTakeRoom…`, `KeptRegisterTest` | The member signs the placings too. The limits and the assertions are the same | They fill all of a member's places, and half now need its signature |
 | The simulator's traders | Half of the placings and releases have the member's signature, and a quarter of the releases the payee's in place of the releaser's | So that the model judges the new rules |
 
+## Payees' receipts that are complete
+
+These changed with [the format of a payee's receipt](bugs/B15-partial-receipt.md).
+
+| Test | Change | Why |
+|---|---|---|
+| The `payment` rows of `verdicts.csv` | Written anew in the new layout. Each false case is kept, and a true one's verdict now has the amounts too | The layout changed |
+| `SettlementIT.aPayeeGetsAReceipt…` | Demands that there is no caution about other entries, where it demanded one | The file now proves that there are none |
+| `StatementFileTest` | Asks `FileKind.of` in place of `StatementFile.isOne` | That method is gone |
+
 ## The faulty HSM lost a restart between two threads
 
 `HsmKeysIT.wrongPinIsOfferedOnceAndACorrectedOneIsTakenUp` once counted three logins where it allows one. The library that plays a faulty device deleted the file

@@ -12,6 +12,7 @@ export {
   type Problem,
   ProofError,
 } from './errors.ts';
+export { type FileKind, fileKindOf } from './files/file-kind.ts';
 export { type PaymentFile, verifyPaymentFile, writePaymentFile } from './files/payment-file.ts';
 export type { FileVerdict } from './files/proof-file.ts';
 export { type ReceiptFile, verifyReceiptFile, writeReceiptFile } from './files/receipt-file.ts';

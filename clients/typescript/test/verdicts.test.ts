@@ -3,7 +3,7 @@ import assert from 'node:assert/strict';
 import { describe, test } from 'node:test';
 import { decode } from '../src/codec/layout.ts';
 import { isVerdict } from '../src/errors.ts';
-import { checkPayment } from '../src/files/payment-file.ts';
+import { checkPayment, type PaymentFile } from '../src/files/payment-file.ts';
 import {
   type Account,
   type Answer,
@@ -13,10 +13,12 @@ import {
   type Outcome,
   Transaction,
   toBase64,
+  toHex,
   verifyAccount,
   verifyFeedPage,
   verifyReceiptFile,
   verifyRecord,
+  verifyStatement,
   writeReceiptFile,
 } from '../src/index.ts';
 import { RecordKey } from '../src/ledger/records.ts';
@@ -38,8 +40,8 @@ const ROWS = rowsOf('docs/vectors/verdicts.csv').map(
 );
 type Row = (typeof ROWS)[number];
 
-// A payee's receipt is only ever a file, the live client asks for no catalogue, and no file holds an expiry.
-holdToVerdicts('live', ['payment', 'absent-above-the-highest-key'], live);
+// A statement here is only a file, the live client asks for no catalogue, and no file holds an expiry.
+holdToVerdicts('live', ['statement', 'absent-above-the-highest-key'], live);
 holdToVerdicts('offline', ['expiry'], offline);
 
 function holdToVerdicts(title: string, leftOut: string[], verdictOn: (row: Row) => string | Promise<string>): void {
@@ -58,7 +60,7 @@ function holdToVerdicts(title: string, leftOut: string[], verdictOn: (row: Row) 
 
 async function live({ question, subject, proof, displacement }: Row): Promise<string> {
   const reply = {
-    [question === 'expiry' ? 'absence' : 'proof']: toBase64(proof),
+    [question === 'expiry' ? 'absence' : 'proof']: question === 'payment' ? { payment: toHex(proof) } : toBase64(proof),
     displacement: displacement && toBase64(displacement),
   };
   const client = new GranaryClient({
@@ -73,6 +75,10 @@ async function live({ question, subject, proof, displacement }: Row): Promise<st
       const asked = Transaction.parse(fromHex(subject));
       const answers = [await client.submit(asked), await client.outcome(asked.key)];
       return [...new Set(answers.map((answer) => describeAnswer(asked, answer)))].join(' or ');
+    }
+    case 'payment': {
+      const [account, sequence] = pageOf(subject);
+      return describePayment((await client.receipt({ account: BigInt(account), sequence })).value);
     }
     case 'account':
       return describeAccount((await client.account(BigInt(subject))).value);
@@ -96,7 +102,9 @@ function offline({ question, subject, proof, displacement }: Row): string {
       return finding.genuine ? describePlace(finding.value.outcome, finding.value) : UNPROVEN;
     }
     case 'payment':
-      return `settled by origin ${checkPayment(GENESIS, proof).entries[0]?.transaction.origin}`;
+      return describePayment(checkPayment(GENESIS, proof));
+    case 'statement':
+      return `${verifyStatement(GENESIS, proof).value.entries.length} entries`;
     case 'account':
       return describeAccount(verifyAccount(GENESIS, BigInt(subject), proof).value);
     case 'record':
@@ -123,6 +131,10 @@ function describeAnswer(asked: Transaction, answer: Answer): string {
 
 function describePlace(outcome: Outcome, { height, position }: { height: number; position: number }): string {
   return `${outcome === 'settled' ? outcome : `refused:${outcome}`} at ${height}:${position}`;
+}
+
+function describePayment({ entries }: PaymentFile): string {
+  return `origin ${entries[0]?.transaction.origin}: ${entries.map(({ amount }) => amount).join(' ')}`;
 }
 
 function describeAccount(account: Account | undefined): string {

@@ -1,10 +1,11 @@
 import { fromHex, toHex } from '../codec/bytes.ts';
 import { instant } from '../codec/instant.ts';
 import { type JsonObject, objectIn, printJson, textIn } from '../codec/json.ts';
-import { decode, list, struct, u16 } from '../codec/layout.ts';
-import { wellFormed } from '../errors.ts';
+import { decode, i32, list, optional, struct } from '../codec/layout.ts';
+import { ZERO_HASH } from '../crypto/hash.ts';
+import { holds, wellFormed } from '../errors.ts';
 import { formatAmount } from '../ledger/asset.ts';
-import type { Entry } from '../ledger/entry.ts';
+import { Entry, entryHash } from '../ledger/entry.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { isSameKey } from '../ledger/id.ts';
 import type { Account } from '../ledger/records.ts';
@@ -14,16 +15,25 @@ import { checkSeal, type Trail } from '../proof/seal.ts';
 import { EntryProof, provenScale } from '../proof/statement.ts';
 import { checkShown, type FileVerdict, find, openFile } from './proof-file.ts';
 
-const FORMAT = 'granary-payment-1';
+const FORMAT = 'granary-payment-2';
 
-const PaymentProof = struct({ entries: list(u16, EntryProof), account: RecordProof, asset: RecordProof });
+const PaymentProof = struct({
+  // The account's entry before the transaction, if it has one, and then the transaction's own.
+  chain: list(i32, Entry),
+  // The account's next entry. Without one, the account's own head must be the transaction's last entry.
+  later: optional(EntryProof),
+  account: RecordProof,
+  asset: RecordProof,
+});
 
-/** What a payee's receipt proves: entries that one transaction made in its account. */
+/** What a payee's receipt proves: all the entries that one transaction made in its account. */
 export interface PaymentFile {
   readonly id: string;
   /** What the payer wrote for the payee. */
   readonly reference: string;
+  /** As it stood at `height`, which may be long after the payment. */
   readonly account: Account;
+  readonly height: number;
   readonly scale: number;
   readonly entries: readonly Entry[];
 }
@@ -47,24 +57,30 @@ export function writePaymentFile(genesis: Genesis, proof: Uint8Array): string {
 
 export function checkPayment(genesis: Genesis, bytes: Uint8Array, trail?: Trail): PaymentFile {
   const proof = decode(PaymentProof, bytes);
-  const entries = proof.entries.flatMap(({ proven, block, seal }, at) => {
-    checkSeal(genesis, seal, at === 0 ? trail : undefined);
-    return checkEntries(seal, block, [proven]);
-  });
-  const key = entries[0]?.transaction;
-  wellFormed(key !== undefined, 'it shows no entry');
-  trail?.('each entry is in a block of the sealed history');
-
-  const account = provenAccount(genesis, proof.account);
+  const account = provenAccount(genesis, proof.account, trail);
   const scale = provenScale(genesis, account.asset, proof.asset);
   trail?.(`account ${account.number} holds ${account.asset}`);
-  entries.forEach((entry, at) => {
-    const belongs = entry.account === account.number && isSameKey(entry.transaction, key);
-    wellFormed(belongs, 'an entry is of another account or transaction');
-    wellFormed(entry.sequence > (entries[at - 1]?.sequence ?? -1), 'an entry is repeated, or out of order');
-  });
-  trail?.('the entries are of that account and one transaction, and none is repeated');
-  return { id: key.id, reference: entries[0]?.reference ?? '', account, scale, entries };
+  if (proof.later !== undefined) {
+    checkSeal(genesis, proof.later.seal);
+    checkEntries(proof.later.seal, proof.later.block, [proof.later.proven]);
+  }
+  const later = proof.later?.proven.entry;
+  const start = proof.chain.reduceRight((head, entry) => {
+    holds(entry.account === account.number && entryHash(entry) === head, 'bad-proof');
+    return entry.previous;
+  }, later?.previous ?? account.entries);
+  trail?.("the entries are an unbroken part of that account's chain");
+
+  const last = proof.chain.at(-1);
+  wellFormed(last !== undefined && last.kind !== 'expiry', 'it shows no entry of a transaction');
+  // An expiry only names the hold's transaction.
+  const isOwn = (entry: Entry) => isSameKey(entry.transaction, last.transaction) && entry.kind !== 'expiry';
+  wellFormed(proof.chain.slice(1).every(isOwn), 'an entry is of another transaction');
+  const entries = proof.chain.filter(isOwn);
+  holds((start === ZERO_HASH || entries.length < proof.chain.length) && !(later && isOwn(later)), 'withheld-entries');
+  trail?.('they are all the entries that one transaction made there');
+  const { height } = proof.account.seal.attestation;
+  return { id: last.transaction.id, reference: last.reference, account, height, scale, entries };
 }
 
 function fields(

@@ -9,12 +9,14 @@ import { ProvenBlock, Seal, Signatures } from '../proof/seal.ts';
 import { operationFields } from './operation-fields.ts';
 import { checkShown, type FileVerdict, find, openFile } from './proof-file.ts';
 
-const FORMAT = 'granary-receipt-1';
+const FORMAT = 'granary-receipt-2';
 
 /** What a receipt file proves: who paid what to whom, and how and when it ended. */
 export interface ReceiptFile {
   readonly transaction: Transaction;
   readonly outcome: Outcome;
+  /** What a refusal leaves open. Show it wherever the outcome is shown. */
+  readonly caution?: string;
   readonly height: number;
   readonly position: number;
   readonly timeMillis: number;
@@ -39,13 +41,43 @@ export function verifyReceiptFile(genesis: Genesis, text: string): FileVerdict<R
     checkShown(shown, fields(genesis, transaction, receipt));
     trail('every field of the file says what the proof shows');
     const { height, timeMillis } = receipt.block.record;
-    return { transaction, outcome, height, position: receipt.proven.position, timeMillis, receipt };
+    return {
+      transaction,
+      outcome,
+      ...cautionOn(outcome, transaction.key.origin),
+      height,
+      position: receipt.proven.position,
+      timeMillis,
+      receipt,
+    };
   });
 }
 
 /** The text of a receipt file, which `granary verify` and the console can check. */
 export function writeReceiptFile(genesis: Genesis, transaction: Transaction, receipt: Receipt): string {
   return `${printJson(fields(genesis, transaction, receipt))}\n`;
+}
+
+/** Anybody can have a copy of a payment refused, by signing it with other keys or under another origin. */
+function cautionOn(outcome: Outcome, origin: bigint): { caution?: string } {
+  const notOfTheId = (why: string) => ({
+    caution: `This is not the outcome of the id. ${why}. The payment with this id may have gone through.`,
+  });
+  switch (outcome) {
+    case 'settled':
+      return {};
+    case 'conflict':
+      return notOfTheId('Another body had used the id');
+    case 'wrong-key':
+    case 'unknown-origin':
+      return notOfTheId('This body was not signed for its origin, so anybody could have made it');
+    default:
+      return {
+        caution:
+          `This is the outcome of the id under origin ${origin} only. The same payment may have gone through under another origin. ` +
+          'Check that the origin and the body hash are those of your payment.',
+      };
+  }
 }
 
 function fields(genesis: Genesis, transaction: Transaction, receipt: Receipt): JsonObject {
@@ -59,12 +91,14 @@ function fields(genesis: Genesis, transaction: Transaction, receipt: Receipt): J
     id: key.id,
     origin: key.origin,
     outcome: outcome === 'settled' ? outcome : `refused:${outcome}`,
+    ...cautionOn(outcome, key.origin),
     height: BigInt(block.record.height),
     position: BigInt(proven.position),
     time: instant(block.record.timeMillis),
     operations: transaction.body.operations.map(operationFields),
     reference: transaction.body.reference,
     body_hash: key.bodyHash,
+    signers: transaction.body.signers,
     ...(isOwn ? {} : { id_used_by: proven.result.key.bodyHash }),
     sealed_height: BigInt(seal.attestation.height),
     state_root: seal.attestation.stateRoot,

@@ -7,6 +7,7 @@ import { formatAmount } from '../ledger/asset.ts';
 import { Entry } from '../ledger/entry.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { checkStatement, type Position, type Statement, StatementProof } from '../proof/statement.ts';
+import { isStatementCsv } from './file-kind.ts';
 import { checkShown, type FileVerdict, find, openFile } from './proof-file.ts';
 
 const FORMAT = 'granary-statement-1';
@@ -20,7 +21,7 @@ export type StatementFile = Statement & { readonly height: number };
 /** Checks the text of a statement file, JSON or CSV, as `granary verify` does, with no network. */
 export function verifyStatementFile(genesis: Genesis, text: string): FileVerdict<StatementFile> {
   return find((trail) => {
-    const lines = /^\uFEFF?row,/.test(text) ? text.trim().split(/\r\n|\r|\n/) : undefined;
+    const lines = isStatementCsv(text) ? text.trim().split(/\r\n|\r|\n/) : undefined;
     const shown = lines ?? openFile(genesis, FORMAT, text);
     const proof = Array.isArray(shown) ? proofInCsv(shown) : proofInJson(shown);
     const statement = checkStatement(genesis, proof, trail);

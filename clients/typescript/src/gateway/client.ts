@@ -157,25 +157,30 @@ export class GranaryClient {
   }
 
   /**
-   * A payee's receipt for one entry of a feed or a statement, with its amount and its reference. An entry is final, so
-   * its proof may be of any age. To keep it, give `proof` to `writePaymentFile`.
+   * A payee's receipt for the transaction that made an entry of a feed or a statement, with all its entries in that account.
+   * An expiry has none. The proof is at or above the floor, but may be of any age. To keep it, give it to `writePaymentFile`.
    */
   async receipt(
     entry: Pick<Entry, 'account' | 'sequence'>,
     options?: CallOptions,
   ): Promise<{ value: PaymentFile; proof: Uint8Array }> {
+    const floor = await this.#floor.height();
     const believe = (reply: Reply) => {
       const hex = (reply.proof as Reply | undefined)?.payment;
       if (typeof hex !== 'string') return undefined;
       const proof = fromHex(hex);
       const value = checkPayment(this.genesis, proof);
       const isAsked = ({ account, sequence }: Entry) => account === entry.account && sequence === entry.sequence;
-      holds(value.entries.every(isAsked), 'wrong-subject', 'the receipt is of another entry');
+      holds(value.entries.some(isAsked), 'wrong-subject', 'the receipt is of another entry');
+      requireAtFloor(value.height, floor);
       return { value, proof };
     };
     const about = `entry ${entry.sequence} of account ${entry.account}`;
-    const path = `/v1/accounts/${entry.account}/receipts/${entry.sequence}?floor=${await this.#floor.height()}`;
-    return within(options, (deadline) => this.#link.ask({ about, path, believe }, deadline));
+    const path = `/v1/accounts/${entry.account}/receipts/${entry.sequence}?floor=${floor}`;
+    const read = await within(options, (deadline) => this.#link.ask({ about, path, believe }, deadline));
+    // A later entry can prove the transaction's entries beside an account that was read before them.
+    await this.#floor.raise(Math.max(read.value.height, ...read.value.entries.map(({ height }) => height)));
+    return read;
   }
 
   async #record<K extends RecordKey>(key: K, about: string, path: string, options?: CallOptions) {
@@ -200,7 +205,7 @@ export class GranaryClient {
     const believe = (reply: Reply) => {
       const read = verify(reply);
       if (read === undefined) return undefined;
-      holds(read.height >= floor, 'stale-read', `it is from height ${read.height}, but height ${floor} has been seen`);
+      requireAtFloor(read.height, floor);
       // No lie: the ledger may be standing still, or our clock may be wrong.
       if (read.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS) throw new NoAnswerError('its proof is over 30 s old');
       return read;
@@ -224,6 +229,10 @@ export class GranaryClient {
       return { status: 'unknown', key, cause: cause instanceof Error ? cause : new Error(String(cause)) };
     }
   }
+}
+
+function requireAtFloor(height: number, floor: number): void {
+  holds(height >= floor, 'stale-read', `it is from height ${height}, but height ${floor} has been seen`);
 }
 
 function byProof<T>(verify: (proof: Uint8Array) => T): (reply: Reply) => T | undefined {

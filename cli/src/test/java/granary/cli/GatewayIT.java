@@ -44,6 +44,22 @@ import tools.jackson.databind.JsonNode;
 /** The gateway that {@code up} starts, on one small network. Each test has accounts of its own. */
 class GatewayIT extends GatewayFixture {
     @Test
+    void aPayeesReceiptHasEveryEntryOfItsTransactionWhicheverIsAskedFor() {
+        String move = "{'type': 'transfer', 'from': %d, 'to': %d, 'amount': '%d', 'asset': 'UNIT@0'}";
+        gateway.operate(move.formatted(871, 872, 9), move.formatted(872, 871, 8))
+                .ok();
+        gateway.operate(move.formatted(871, 872, 1)).ok();
+
+        List<String> sequences = gateway.get("/v1/accounts/872/statement").ok().findValuesAsString("sequence");
+
+        assertThat(sequences.subList(sequences.size() - 3, sequences.size()))
+                .map(sequence -> gateway.get("/v1/accounts/872/receipts/" + sequence)
+                        .ok()
+                        .findValuesAsString("amount"))
+                .containsExactly(List.of("9", "-8"), List.of("9", "-8"), List.of("1"));
+    }
+
+    @Test
     void itSaysWhichNetworkItServes() {
         assertThat(GenesisFile.parse(gateway.get("/v1/genesis").text().getBytes(StandardCharsets.UTF_8))
                         .network()

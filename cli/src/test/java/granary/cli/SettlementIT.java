@@ -57,6 +57,13 @@ class SettlementIT {
     }
 
     @Nested
+    class MisleadingFiles extends Verifying {
+        MisleadingFiles() {
+            super(granary, dir);
+        }
+    }
+
+    @Nested
     class FilesOfPayments extends Paying {
         FilesOfPayments() {
             super(granary);
@@ -357,7 +364,7 @@ class SettlementIT {
         Files.writeString(receipt, genuine.replace("INV-42", "INV-43"));
         granary.offline(verify).json(ExitCode.REFUSED);
         Files.writeString(receipt, genuine);
-        assertThat(granary.offline(verify).done().get("caution").asString()).contains("other entries");
+        assertThat(granary.offline(verify).done().has("caution")).isFalse();
         Files.writeString(receipt, Files.readString(receipt).replace("\"12.50\"", "\"125.00\""));
         granary.offline(verify).json(ExitCode.REFUSED);
         granary.run("receipt --account %d --id %s", payee, idAt(0)).json(ExitCode.UNKNOWN);

@@ -2,6 +2,7 @@ package granary.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.client.file.FileKind;
 import granary.client.file.FileVerdict;
 import granary.client.file.StatementFile;
 import granary.protocol.codec.LayoutReader;
@@ -30,7 +31,7 @@ class StatementFileTest {
         for (String[] vector : vectors()) {
             StatementFile file = fileOf(vector);
             for (String text : List.of(file.toJson(GENESIS), file.toCsv())) {
-                assertThat(StatementFile.isOne(text)).isTrue();
+                assertThat(FileKind.of(text)).isEqualTo(FileKind.STATEMENT);
                 assertThat(StatementFile.check(text, VERIFIER).equals(new FileVerdict.Genuine<>(file)))
                         .as(vector[0])
                         .isEqualTo(vector[1].equals("valid"));

@@ -9,6 +9,7 @@ import granary.client.answer.RecordReading;
 import granary.client.file.FileVerdict;
 import granary.client.file.PaymentFile;
 import granary.client.file.ReceiptFile;
+import granary.client.file.StatementFile;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
@@ -30,6 +31,7 @@ import granary.protocol.state.Displacement;
 import granary.protocol.state.OutcomeProof;
 import granary.protocol.state.Receipt;
 import granary.protocol.state.Seal;
+import granary.protocol.statement.AccountStatement;
 import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
@@ -44,6 +46,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
@@ -71,10 +74,10 @@ class VerdictsTest {
         }
     }
 
-    /** A payee's receipt is only ever a file. */
+    /** A payee's receipt and a whole statement are only ever files. */
     @TestFactory
     Stream<DynamicTest> theLiveClientReachesEachVerdict() throws IOException {
-        return allBut("payment", row -> switch (row.query()) {
+        return allBut(List.of("payment", "statement"), row -> switch (row.query()) {
             case "outcome", "expiry" -> liveOutcome(row);
             case "account" -> liveAccount(row);
             case "record" -> liveRecord(row);
@@ -86,7 +89,7 @@ class VerdictsTest {
     /** No file holds an expiry. */
     @TestFactory
     Stream<DynamicTest> theOfflineChecksReachEachVerdict() throws IOException {
-        return allBut("expiry", row -> {
+        return allBut(List.of("expiry"), row -> {
             try {
                 return offline(row).orElse(UNPROVEN);
             } catch (MalformedException e) {
@@ -95,12 +98,13 @@ class VerdictsTest {
         });
     }
 
-    private static Stream<DynamicTest> allBut(String query, Function<Row, String> verdictOn) throws IOException {
+    private static Stream<DynamicTest> allBut(List<String> queries, Function<Row, String> verdictOn)
+            throws IOException {
         return Files.readAllLines(VECTORS.resolve("verdicts.csv")).stream()
                 .skip(1)
                 .map(line -> line.split(",", -1))
                 .map(cells -> new Row(cells[0], cells[1], cells[2], cells[3], cells[4], cells[5]))
-                .filter(row -> !row.query().equals(query))
+                .filter(row -> !queries.contains(row.query()))
                 .map(row -> DynamicTest.dynamicTest(
                         row.query() + " " + row.name(),
                         () -> assertThat(verdictOn.apply(row)).as(row.name()).isEqualTo(row.verdict())));
@@ -213,7 +217,14 @@ class VerdictsTest {
                         .map(file -> describe(file.proof()));
             case "payment" ->
                 genuine(PaymentFile.check(decode(row.proof(), PaymentFile::read).toJson(GENESIS), VERIFIER))
-                        .map(file -> "settled by origin " + file.transaction().origin());
+                        .map(file -> file.entries().stream()
+                                .map(entry -> Long.toString(entry.amount()))
+                                .collect(Collectors.joining(
+                                        " ", "origin " + file.transaction().origin() + ": ", "")));
+            case "statement" ->
+                genuine(StatementFile.check(
+                                new StatementFile(decode(row.proof(), AccountStatement::read)).toCsv(), VERIFIER))
+                        .map(file -> file.statement().entries().size() + " entries");
             case "account" ->
                 Optional.of(VERIFIER.register()
                                 .record(decode(row.proof(), RecordProof::read))

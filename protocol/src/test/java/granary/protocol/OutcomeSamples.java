@@ -18,16 +18,13 @@ import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.BlockRecord;
-import granary.protocol.state.Entry;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.ProvenBlock;
-import granary.protocol.state.ProvenEntry;
 import granary.protocol.state.ProvenResult;
 import granary.protocol.state.Receipt;
 import granary.protocol.state.Result;
 import granary.protocol.state.Seal;
 import granary.protocol.state.StateSummary;
-import granary.protocol.statement.EntryProof;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
@@ -61,12 +58,6 @@ final class OutcomeSamples {
                     new Result(OF_ANOTHER_ORIGIN.key(), Outcome.SETTLED)),
             List.of());
 
-    /** Account 4's two credits, both in block 2. */
-    private static final List<Entry> CREDITS = credits();
-
-    private static final MerkleTree ENTRIES =
-            new MerkleTree(CREDITS.stream().map(Entry::hash).toList());
-
     private OutcomeSamples() {}
 
     /** Under a seal past the end of the id's window. */
@@ -89,12 +80,6 @@ final class OutcomeSamples {
             }
         }
         throw new IllegalArgumentException(transaction + " has no result");
-    }
-
-    static EntryProof credit(int index) {
-        Receipt ofItsBlock = receipt(PAID);
-        var proven = new ProvenEntry(CREDITS.get(index), index, ENTRIES.path(index));
-        return new EntryProof(proven, ofItsBlock.block(), ofItsBlock.seal());
     }
 
     static RecordProof record(RecordKey key) {
@@ -121,31 +106,6 @@ final class OutcomeSamples {
                 signer);
     }
 
-    private static List<Entry> credits() {
-        Entry first = credit(Hash.ZERO, 0, 1, PAID, 2, 1002);
-        return List.of(first, credit(first.hash(), 1, 3, OF_ANOTHER_ORIGIN, 5, 1007));
-    }
-
-    private static Entry credit(Hash previous, long sequence, int position, Transaction by, long amount, long balance) {
-        return new Entry(
-                previous,
-                4,
-                0,
-                sequence,
-                2,
-                Samples.NOW_MILLIS + 2,
-                position,
-                by.key(),
-                0,
-                Entry.Kind.TRANSFER,
-                by.key().origin(),
-                amount,
-                0,
-                balance,
-                0,
-                by.body().reference());
-    }
-
     private static MerkleTree tree(List<Result> results) {
         return new MerkleTree(results.stream().map(Result::leaf).toList());
     }
@@ -158,8 +118,8 @@ final class OutcomeSamples {
                         height == RESULTS.size() ? lastMillis : Samples.NOW_MILLIS + height,
                         RESULTS.get(height - 1).size(),
                         tree(RESULTS.get(height - 1)).root(),
-                        height == 2 ? CREDITS.size() : 0,
-                        height == 2 ? ENTRIES.root() : Hash.ZERO))
+                        0,
+                        Hash.ZERO))
                 .toList();
     }
 

@@ -10,7 +10,6 @@ import static granary.protocol.OutcomeSamples.OTHER_NETWORK;
 import static granary.protocol.OutcomeSamples.PAID;
 import static granary.protocol.OutcomeSamples.WRONGLY_SIGNED;
 import static granary.protocol.OutcomeSamples.account;
-import static granary.protocol.OutcomeSamples.credit;
 import static granary.protocol.OutcomeSamples.receipt;
 import static granary.protocol.OutcomeSamples.signed;
 import static granary.protocol.Samples.GENESIS;
@@ -38,6 +37,7 @@ import granary.protocol.state.ProvenResult;
 import granary.protocol.state.Receipt;
 import granary.protocol.state.Result;
 import granary.protocol.state.Seal;
+import granary.protocol.statement.EntryChainPage;
 import granary.protocol.statement.EntryProof;
 import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.AssetId;
@@ -48,6 +48,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -68,6 +70,7 @@ class VerdictVectorsTest {
         conflicts();
         expiries();
         payments();
+        references();
         accounts();
         records();
         feeds();
@@ -169,16 +172,47 @@ class VerdictVectorsTest {
         expiry("absence-under-another-origin", UNPROVEN, PAID, quorum(new Absence(underAnotherOrigin)));
     }
 
+    /** The numbers are those of {@link PaymentSamples}. */
     private void payments() {
-        payment("credit", "settled by origin 0", account(4), credit(0));
-        payment("credit-of-a-stranger-with-the-same-id", "settled by origin 1", account(4), credit(1));
+        int last = PaymentSamples.LAST;
+        payment("first-transaction", "origin 0: 900 -900", before(2), 0, 1);
+        payment("credit", "origin 1: 5", before(3), 1, 2);
+        payment("hold-before-its-expiry", "origin 0: -70", before(4), 2, 3);
+        payment("last-transaction", "origin 2: 300 -600 300", Optional.empty(), last - 3, last - 2, last - 1, last);
 
-        payment("two-transactions-shown-as-one", UNPROVEN, account(4), credit(0), credit(1));
-        payment("credit-shown-twice", UNPROVEN, account(4), credit(0), credit(0));
-        payment("credit-of-another-account", UNPROVEN, account(3), credit(0));
-        Encodable withoutItsAsset =
-                out -> out.u16(1).put(credit(0)).put(account(4)).put(account(4));
-        add("payment", "credit-without-its-asset", UNPROVEN, "", hex(withoutItsAsset), "");
+        payment("debit-hidden", UNPROVEN, before(1), 0);
+        payment("debit-skipped", UNPROVEN, before(2), 0);
+        payment("debit-hidden-behind-a-forgery", UNPROVEN, Optional.of(PaymentSamples.proofOfAnother(1)), 0);
+        payment("credit-shown-as-the-last-entry", UNPROVEN, Optional.empty(), 0);
+        payment("first-entry-hidden", UNPROVEN, before(2), 1);
+        payment("last-credit-alone", UNPROVEN, Optional.empty(), last);
+        payment("last-credit-after-its-own-debit", UNPROVEN, Optional.empty(), last - 1, last);
+        payment("debit-between-credits-dropped", UNPROVEN, Optional.empty(), last - 3, last - 2, last);
+        payment("last-entries-hidden", UNPROVEN, before(last - 1), last - 3, last - 2);
+        payment("earlier-entry-left-out", UNPROVEN, before(3), 2);
+        payment("earlier-entry-is-another", UNPROVEN, before(3), 0, 2);
+        payment("two-transactions-shown-as-one", UNPROVEN, before(3), 0, 1, 2);
+        payment("credit-shown-twice", UNPROVEN, before(3), 1, 2, 2);
+        payment("expiry-shown-as-a-credit", UNPROVEN, before(5), 3, 4);
+        payment("no-entry", UNPROVEN, before(0));
+        RecordProof own = PaymentSamples.account(4);
+        EntryChainPage credit = chain(before(3), 1, 2);
+        payment("credit-of-another-account", UNPROVEN, credit, PaymentSamples.account(3), PaymentSamples.ASSET);
+        payment("credit-without-its-asset", UNPROVEN, credit, own, own);
+    }
+
+    private void references() {
+        for (int at = 0; at < PaymentSamples.REFERENCES.size(); at++) {
+            int entry = PaymentSamples.FIRST_REFERENCE + at;
+            Receipt receipt = PaymentSamples.receiptOf(entry);
+            outcome(
+                    "reference-" + at,
+                    "settled at 2:" + receipt.position(),
+                    PaymentSamples.transactionOf(entry),
+                    receipt);
+            payment("reference-" + at, "origin 0: 5", before(entry + 1), entry - 1, entry);
+        }
+        add("statement", "references", PaymentSamples.LAST + 1 + " entries", "", hex(PaymentSamples.STATEMENT), "");
     }
 
     private void accounts() {
@@ -281,12 +315,23 @@ class VerdictVectorsTest {
         add("expiry", name, verdict, hex(asked), hex(absence), "");
     }
 
-    private void payment(String name, String verdict, RecordProof account, EntryProof... entries) {
-        Encodable proof = out -> out.u16(entries.length)
-                .each(List.of(entries))
-                .put(account)
-                .put(OutcomeSamples.record(new RecordKey.OfAsset(Samples.UNIT)));
-        add("payment", name, verdict, "", hex(proof), "");
+    private void payment(String name, String verdict, Optional<EntryProof> later, int... entries) {
+        payment(name, verdict, chain(later, entries), PaymentSamples.account(4), PaymentSamples.ASSET);
+    }
+
+    private void payment(String name, String verdict, EntryChainPage chain, RecordProof account, RecordProof asset) {
+        long asked = chain.entries().isEmpty() ? 0 : chain.entries().getLast().sequence();
+        Encodable proof = out -> out.put(chain).put(account).put(asset);
+        add("payment", name, verdict, "4:" + asked, hex(proof), "");
+    }
+
+    private static EntryChainPage chain(Optional<EntryProof> later, int... entries) {
+        return new EntryChainPage(
+                IntStream.of(entries).mapToObj(PaymentSamples::entry).toList(), later);
+    }
+
+    private static Optional<EntryProof> before(int later) {
+        return Optional.of(PaymentSamples.proof(later));
     }
 
     private void balance(String name, String verdict, long number, Encodable proof) {

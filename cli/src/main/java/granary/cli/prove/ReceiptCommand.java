@@ -15,12 +15,14 @@ import granary.protocol.state.Entry;
 import granary.protocol.statement.AccountStatement;
 import granary.protocol.statement.EntryProof;
 import granary.protocol.transaction.TransactionId;
+import granary.protocol.transaction.TransactionKey;
 import granary.runtime.SetupException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -70,13 +72,12 @@ public final class ReceiptCommand extends BaseCommand implements Callable<Intege
             var _ = session.client();
             Timing timing = ledger.genesis().timing();
             AccountStatement window = window(id, timing, session, deadline);
-            List<EntryProof> entries = entriesOf(id, window).stream()
-                    .map(entry -> prove(entry, session, deadline))
-                    .toList();
-            if (entries.isEmpty()) {
+            Optional<PaymentFile> found = transactionOf(id, window)
+                    .flatMap(key -> PaymentFile.of(window, key, entry -> prove(entry, session, deadline)));
+            if (found.isEmpty()) {
                 return reportNone(id, window.toMillis() > id.closesMillis(timing));
             }
-            var file = new PaymentFile(entries, window.accountProof(), window.assetProof());
+            PaymentFile file = found.get();
             if (out != null) {
                 AtomicFile.writeOrFail(out, file.toJson(ledger.genesis()));
             }
@@ -87,7 +88,7 @@ public final class ReceiptCommand extends BaseCommand implements Callable<Intege
     }
 
     /** Each origin has ids of its own, so a stranger can pay the same account under the same id. */
-    private List<Entry> entriesOf(TransactionId id, AccountStatement window) {
+    private Optional<TransactionKey> transactionOf(TransactionId id, AccountStatement window) {
         List<Entry> entries = window.entries().stream()
                 .filter(entry -> entry.transaction().id().equals(id))
                 .filter(entry -> origin == null || origin == entry.transaction().origin())
@@ -99,7 +100,7 @@ public final class ReceiptCommand extends BaseCommand implements Callable<Intege
         if (origins.size() > 1) {
             throw new SetupException("the origins " + origins + " have each used that id. Choose one with --origin");
         }
-        return entries;
+        return entries.stream().map(Entry::transaction).findFirst();
     }
 
     static OfflineCheck.Proven describe(PaymentFile file) {
@@ -109,11 +110,11 @@ public final class ReceiptCommand extends BaseCommand implements Callable<Intege
                 .formatted(
                         file.transaction().id(),
                         file.transaction().origin(),
-                        file.entries().getFirst().entry().account());
+                        file.entries().getFirst().account());
         return new OfflineCheck.Proven(
                 fields,
                 file.entries().stream()
-                        .map(proof -> line(proof.entry(), file))
+                        .map(entry -> line(entry, file))
                         .collect(Collectors.joining("\n", heading, EntryRows.referenceLine(file.reference()))));
     }
 
@@ -126,11 +127,19 @@ public final class ReceiptCommand extends BaseCommand implements Callable<Intege
                         file.assetId(),
                         entry.amount() == 0 && change != 0 ? " held" : "",
                         entry.kind(),
-                        entry.counterparty() == Entry.NOBODY
-                                ? ""
-                                : (change > 0 ? " from" : " to") + " account " + entry.counterparty(),
+                        counterparty(entry, change),
                         entry.height(),
                         Instant.ofEpochMilli(entry.timeMillis()));
+    }
+
+    /** A release gives the account its own money back, and must not read like a payment to it. */
+    private static String counterparty(Entry entry, long change) {
+        if (entry.counterparty() == Entry.NOBODY) {
+            return "";
+        }
+        String relation =
+                entry.kind() == Entry.Kind.RELEASE ? " of what it had held for" : change > 0 ? " from" : " to";
+        return relation + " account " + entry.counterparty();
     }
 
     /** Reads the statement of the id's window, which is the only time in which the transaction can have run. */
@@ -146,10 +155,7 @@ public final class ReceiptCommand extends BaseCommand implements Callable<Intege
                 .orElseThrow(() -> new SetupException("there is no account " + account));
     }
 
-    /**
-     * Fetches the entry's own proof from the feed. A statement proves its entries as a chain, which would show the
-     * others.
-     */
+    /** Fetches the entry's own proof from the feed. A statement proves its entries only as a chain. */
     private static EntryProof prove(Entry entry, ClientSession session, CommandDeadline deadline) {
         return session.proven(deadline, (client, left) -> client.feed(entry.member(), entry.sequence(), left))
                 .first()

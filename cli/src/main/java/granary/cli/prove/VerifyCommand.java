@@ -1,13 +1,16 @@
 package granary.cli.prove;
 
 import granary.cli.terminal.BaseCommand;
+import granary.client.file.FileKind;
 import granary.client.file.OperationFields;
 import granary.client.file.PaymentFile;
 import granary.client.file.ReceiptFile;
 import granary.client.file.StatementFile;
 import granary.client.trade.OperationDescriptions;
+import granary.protocol.crypto.PublicKey;
 import granary.protocol.state.Receipt;
 import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,22 +28,11 @@ public final class VerifyCommand extends BaseCommand implements Callable<Integer
 
     @Override
     public Integer call() {
-        if (StatementFile.isOne(check.text())) {
-            return check.run(common, StatementFile::check, (file, _) -> describe(file));
-        }
-        if (PaymentFile.isOne(check.text())) {
-            return check.run(common, PaymentFile::check, (file, _) -> describe(file));
-        }
-        return check.run(common, ReceiptFile::check, (file, _) -> describe(file));
-    }
-
-    /** Each entry has a proof of its own, so whoever made the file could show a credit and leave out a debit. */
-    private static OfflineCheck.Proven describe(PaymentFile file) {
-        String caution = "It does not prove that the transaction made no other entries there. A statement does.";
-        OfflineCheck.Proven proven = ReceiptCommand.describe(file);
-        var fields = new LinkedHashMap<>(proven.fields());
-        fields.put("caution", caution);
-        return new OfflineCheck.Proven(fields, proven.forPeople() + "\n" + caution);
+        return switch (FileKind.of(check.text())) {
+            case STATEMENT -> check.run(common, StatementFile::check, (file, _) -> describe(file));
+            case PAYMENT -> check.run(common, PaymentFile::check, (file, _) -> ReceiptCommand.describe(file));
+            case RECEIPT, OTHER -> check.run(common, ReceiptFile::check, (file, _) -> describe(file));
+        };
     }
 
     private static OfflineCheck.Proven describe(StatementFile file) {
@@ -53,9 +45,17 @@ public final class VerifyCommand extends BaseCommand implements Callable<Integer
     private static OfflineCheck.Proven describe(ReceiptFile file) {
         Receipt receipt = file.receipt();
         List<Operation> operations = file.transaction().body().operations();
+        TransactionKey key = file.transaction().key();
+        List<String> signers = file.transaction().body().signers().stream()
+                .map(PublicKey::toString)
+                .toList();
         var fields = new LinkedHashMap<String, Object>();
-        fields.put("id", receipt.key().id().toString());
+        fields.put("id", key.id().toString());
+        fields.put("origin", Long.toString(key.origin()));
+        fields.put("body_hash", key.bodyHash().toString());
+        fields.put("signers", signers);
         fields.put("outcome", file.outcome().toString());
+        file.caution().ifPresent(words -> fields.put("caution", words));
         fields.put("height", receipt.height());
         fields.put("position", receipt.position());
         fields.put("operations", operations.stream().map(OperationFields::of).toList());
@@ -64,9 +64,13 @@ public final class VerifyCommand extends BaseCommand implements Callable<Integer
 
         var lines = new ArrayList<String>();
         String where = file.proof().isOwn() ? " at" : ". It was never ordered: another used its id at";
-        lines.add("Transaction %s: %s%s height %d, position %d."
-                .formatted(receipt.key().id(), file.outcome(), where, receipt.height(), receipt.position()));
+        String what = file.outcome().usesId() ? "Transaction" : "One body that names the id";
+        lines.add("%s %s: %s%s height %d, position %d."
+                .formatted(what, key.id(), file.outcome(), where, receipt.height(), receipt.position()));
+        file.caution().ifPresent(words -> lines.add("CAUTION: " + words));
         operations.forEach(operation -> lines.add("  " + OperationDescriptions.BARE.of(operation)));
+        lines.add("Origin %d, body hash %s.".formatted(key.origin(), key.bodyHash()));
+        signers.forEach(signer -> lines.add("Sent with the key " + signer + "."));
         lines.add("Signed by %d orderers and %d executors."
                 .formatted(
                         receipt.seal().finalization().voters().count(),

@@ -9,6 +9,8 @@ import java.util.LinkedHashSet;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
@@ -39,6 +41,23 @@ final class ProofJson {
         return JSON.createObjectNode()
                 .put("format", format)
                 .put("network", genesis.network().toString());
+    }
+
+    /** Returns the object's own field {@code format}, or an empty text. It reads no further than that field. */
+    static String formatOf(String json) {
+        try (JsonParser parser = JSON.createParser(json)) {
+            if (parser.nextToken() == JsonToken.START_OBJECT) {
+                for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+                    if (parser.nextToken() == JsonToken.VALUE_STRING && name.equals("format")) {
+                        return parser.getString();
+                    }
+                    parser.skipChildren();
+                }
+            }
+            return "";
+        } catch (JacksonException _) {
+            return "";
+        }
     }
 
     /** @param verify reads and checks the proof, and throws {@link MalformedException} unless it holds */

@@ -22,7 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A receipt as JSON, with its transaction, so that it proves who paid what to whom. Every field is checked. */
 public record ReceiptFile(Transaction transaction, OutcomeProof proof) {
-    private static final String FORMAT = "granary-receipt-1";
+    private static final String FORMAT = "granary-receipt-2";
     private static final HexFormat HEX = HexFormat.of();
 
     /** Verifies the file offline. Throws {@link MalformedException} only if the text is not a JSON object at all. */
@@ -39,13 +39,35 @@ public record ReceiptFile(Transaction transaction, OutcomeProof proof) {
         return proof.receipt();
     }
 
+    /**
+     * Says what a refusal leaves open. Anybody can have a copy of a payment refused, by signing it with other keys or
+     * under another origin, and the copy's receipt is just as genuine.
+     */
+    public Optional<String> caution() {
+        if (outcome() == Outcome.SETTLED) {
+            return Optional.empty();
+        }
+        if (outcome().usesId()) {
+            return Optional.of(
+                    ("This is the outcome of the id under origin %d only. The same payment may have gone through"
+                                    + " under another origin. Check that the origin and the body hash are those of your payment.")
+                            .formatted(transaction.key().origin()));
+        }
+        String why = outcome() == Outcome.CONFLICT
+                ? "Another body had used the id"
+                : "This body was not signed for its origin, so anybody could have made it";
+        return Optional.of(
+                "This is not the outcome of the id. " + why + ". The payment with this id may have gone through.");
+    }
+
     public String toJson(Genesis genesis) {
         Receipt receipt = receipt();
         ObjectNode json = ProofJson.begin(FORMAT, genesis)
                 .put("id", transaction.key().id().toString())
                 .put("origin", transaction.key().origin())
-                .put("outcome", outcome().toString())
-                .put("height", receipt.height())
+                .put("outcome", outcome().toString());
+        caution().ifPresent(words -> json.put("caution", words));
+        json.put("height", receipt.height())
                 .put("position", receipt.position())
                 .put(
                         "time",
@@ -55,6 +77,8 @@ public record ReceiptFile(Transaction transaction, OutcomeProof proof) {
         transaction.body().operations().forEach(operation -> operations.add(OperationFields.of(operation)));
         json.put("reference", transaction.body().reference())
                 .put("body_hash", transaction.key().bodyHash().toString());
+        ArrayNode signers = json.putArray("signers");
+        transaction.body().signers().forEach(key -> signers.add(key.toString()));
         if (!proof.isOwn()) {
             json.put("id_used_by", receipt.key().bodyHash().toString());
         }

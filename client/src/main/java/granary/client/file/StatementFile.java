@@ -6,19 +6,12 @@ import granary.protocol.statement.AccountStatement;
 import granary.protocol.verify.Verifier;
 import java.time.Instant;
 import java.util.HexFormat;
-import java.util.regex.Pattern;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A statement as JSON or CSV. Either carries the whole proof, and every other field is checked against that. */
 public record StatementFile(AccountStatement statement) {
     private static final String FORMAT = "granary-statement-1";
-    private static final Pattern NAMES_FORMAT = Pattern.compile("\"format\"\\s*:\\s*\"" + FORMAT + "\"");
-
-    /** Whether the text is meant as a statement, genuine or not, rather than as another of the ledger's files. */
-    public static boolean isOne(String text) {
-        return StatementCsv.isOne(text) || NAMES_FORMAT.matcher(text).find();
-    }
 
     /** Verifies offline. Throws {@link MalformedException} only if the text is neither our CSV nor a JSON object. */
     public static FileVerdict<StatementFile> check(String text, Verifier verifier) {

@@ -47,7 +47,7 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
                 admission.admit(RequestClass.STATEMENTS, this::statement, "from", "to", "format", "floor", "wait"));
         routes.get(
                 "/v1/accounts/{number}/receipts/{sequence}",
-                admission.admit(RequestClass.LISTING, this::receipt, "floor", "wait"));
+                admission.admit(RequestClass.STATEMENTS, this::receipt, "floor", "wait"));
     }
 
     private void entries(ApiCall call) throws InterruptedException {
@@ -151,8 +151,9 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
         call.grant().requireAccount(number);
         requireExists(call, number);
         PaymentFile file = PaymentFile.fetch(services.client(), number, sequence, call::timeLeft)
-                .orElseThrow(() -> Problem.NOT_FOUND.because(
-                        "account %d has no entry with the sequence number %d".formatted(number, sequence)));
+                .orElseThrow(() ->
+                        Problem.NOT_FOUND.because("account %d has no entry of a transaction with the sequence number %d"
+                                .formatted(number, sequence)));
         services.reads().shown(file.height());
         call.context()
                 .contentType("application/json")

@@ -3692,6 +3692,23 @@ function layOut(id, words2) {
   ].join("\n");
 }
 
+// src/files/file-kind.ts
+var FORMAT2 = /^granary-(receipt|payment|statement|draft|evidence)-\d+$/;
+function fileKindOf(text2) {
+  if (isStatementCsv(text2)) return "statement";
+  let fields3;
+  try {
+    fields3 = JSON.parse(text2);
+  } catch {
+    return "other";
+  }
+  if (typeof fields3?.format === "string") return FORMAT2.exec(fields3.format)?.[1] ?? "other";
+  return fields3?.protocol_version === void 0 ? "other" : "genesis";
+}
+function isStatementCsv(text2) {
+  return /^\uFEFF?row,/.test(text2);
+}
+
 // src/ledger/entry.ts
 var Kind = oneOf("kind of entry", 0, [
   "transfer",
@@ -3818,11 +3835,18 @@ function before(entry) {
 }
 
 // src/files/payment-file.ts
-var FORMAT2 = "granary-payment-1";
-var PaymentProof = struct({ entries: list(u16, EntryProof), account: RecordProof, asset: RecordProof });
+var FORMAT3 = "granary-payment-2";
+var PaymentProof = struct({
+  // The account's entry before the transaction, if it has one, and then the transaction's own.
+  chain: list(i32, Entry),
+  // The account's next entry. Without one, the account's own head must be the transaction's last entry.
+  later: optional(EntryProof),
+  account: RecordProof,
+  asset: RecordProof
+});
 function verifyPaymentFile(genesis, text2) {
   return find((trail) => {
-    const shown = openFile(genesis, FORMAT2, text2);
+    const shown = openFile(genesis, FORMAT3, text2);
     const bytes2 = fromHex(textIn(objectIn(shown, "proof"), "payment"));
     const payment = checkPayment(genesis, bytes2, trail);
     checkShown(shown, fields(genesis, payment, bytes2));
@@ -3836,27 +3860,32 @@ function writePaymentFile(genesis, proof) {
 }
 function checkPayment(genesis, bytes2, trail) {
   const proof = decode(PaymentProof, bytes2);
-  const entries = proof.entries.flatMap(({ proven, block, seal }, at) => {
-    checkSeal(genesis, seal, at === 0 ? trail : void 0);
-    return checkEntries(seal, block, [proven]);
-  });
-  const key = entries[0]?.transaction;
-  wellFormed(key !== void 0, "it shows no entry");
-  trail?.("each entry is in a block of the sealed history");
-  const account = provenAccount(genesis, proof.account);
+  const account = provenAccount(genesis, proof.account, trail);
   const scale2 = provenScale(genesis, account.asset, proof.asset);
   trail?.(`account ${account.number} holds ${account.asset}`);
-  entries.forEach((entry, at) => {
-    const belongs = entry.account === account.number && isSameKey(entry.transaction, key);
-    wellFormed(belongs, "an entry is of another account or transaction");
-    wellFormed(entry.sequence > (entries[at - 1]?.sequence ?? -1), "an entry is repeated, or out of order");
-  });
-  trail?.("the entries are of that account and one transaction, and none is repeated");
-  return { id: key.id, reference: entries[0]?.reference ?? "", account, scale: scale2, entries };
+  if (proof.later !== void 0) {
+    checkSeal(genesis, proof.later.seal);
+    checkEntries(proof.later.seal, proof.later.block, [proof.later.proven]);
+  }
+  const later = proof.later?.proven.entry;
+  const start = proof.chain.reduceRight((head, entry) => {
+    holds(entry.account === account.number && entryHash(entry) === head, "bad-proof");
+    return entry.previous;
+  }, later?.previous ?? account.entries);
+  trail?.("the entries are an unbroken part of that account's chain");
+  const last = proof.chain.at(-1);
+  wellFormed(last !== void 0 && last.kind !== "expiry", "it shows no entry of a transaction");
+  const isOwn = (entry) => isSameKey(entry.transaction, last.transaction) && entry.kind !== "expiry";
+  wellFormed(proof.chain.slice(1).every(isOwn), "an entry is of another transaction");
+  const entries = proof.chain.filter(isOwn);
+  holds((start === ZERO_HASH || entries.length < proof.chain.length) && !(later && isOwn(later)), "withheld-entries");
+  trail?.("they are all the entries that one transaction made there");
+  const { height } = proof.account.seal.attestation;
+  return { id: last.transaction.id, reference: last.reference, account, height, scale: scale2, entries };
 }
 function fields(genesis, { id, reference, account, scale: scale2, entries }, proof) {
   return {
-    format: FORMAT2,
+    format: FORMAT3,
     network: genesis.network,
     id,
     outcome: "settled",
@@ -3963,10 +3992,10 @@ function goodsFields(goods) {
 }
 
 // src/files/receipt-file.ts
-var FORMAT3 = "granary-receipt-1";
+var FORMAT4 = "granary-receipt-2";
 function verifyReceiptFile(genesis, text2) {
   return find((trail) => {
-    const shown = openFile(genesis, FORMAT3, text2);
+    const shown = openFile(genesis, FORMAT4, text2);
     const proof = (name) => fromHex(textIn(objectIn(shown, "proof"), name));
     const transaction = Transaction.parse(proof("transaction"));
     const receipt = {
@@ -3981,12 +4010,38 @@ function verifyReceiptFile(genesis, text2) {
     checkShown(shown, fields2(genesis, transaction, receipt));
     trail("every field of the file says what the proof shows");
     const { height, timeMillis } = receipt.block.record;
-    return { transaction, outcome, height, position: receipt.proven.position, timeMillis, receipt };
+    return {
+      transaction,
+      outcome,
+      ...cautionOn(outcome, transaction.key.origin),
+      height,
+      position: receipt.proven.position,
+      timeMillis,
+      receipt
+    };
   });
 }
 function writeReceiptFile(genesis, transaction, receipt) {
   return `${printJson(fields2(genesis, transaction, receipt))}
 `;
+}
+function cautionOn(outcome, origin) {
+  const notOfTheId = (why) => ({
+    caution: `This is not the outcome of the id. ${why}. The payment with this id may have gone through.`
+  });
+  switch (outcome) {
+    case "settled":
+      return {};
+    case "conflict":
+      return notOfTheId("Another body had used the id");
+    case "wrong-key":
+    case "unknown-origin":
+      return notOfTheId("This body was not signed for its origin, so anybody could have made it");
+    default:
+      return {
+        caution: `This is the outcome of the id under origin ${origin} only. The same payment may have gone through under another origin. Check that the origin and the body hash are those of your payment.`
+      };
+  }
 }
 function fields2(genesis, transaction, receipt) {
   const { proven, block, seal, displacement } = receipt;
@@ -3994,17 +4049,19 @@ function fields2(genesis, transaction, receipt) {
   const isOwn = displacement === void 0;
   const outcome = isOwn ? proven.result.outcome : "conflict";
   return {
-    format: FORMAT3,
+    format: FORMAT4,
     network: genesis.network,
     id: key.id,
     origin: key.origin,
     outcome: outcome === "settled" ? outcome : `refused:${outcome}`,
+    ...cautionOn(outcome, key.origin),
     height: BigInt(block.record.height),
     position: BigInt(proven.position),
     time: instant(block.record.timeMillis),
     operations: transaction.body.operations.map(operationFields),
     reference: transaction.body.reference,
     body_hash: key.bodyHash,
+    signers: transaction.body.signers,
     ...isOwn ? {} : { id_used_by: proven.result.key.bodyHash },
     sealed_height: BigInt(seal.attestation.height),
     state_root: seal.attestation.stateRoot,
@@ -4019,13 +4076,13 @@ function fields2(genesis, transaction, receipt) {
 }
 
 // src/files/statement-file.ts
-var FORMAT4 = "granary-statement-1";
+var FORMAT5 = "granary-statement-1";
 var CSV_HEADER = "row,account,asset,time,sequence,kind,counterparty,amount,held_amount,balance,held,height,position,origin,id,body_hash,step,reference,proof";
 var COLUMNS = CSV_HEADER.split(",");
 function verifyStatementFile(genesis, text2) {
   return find((trail) => {
-    const lines = /^\uFEFF?row,/.test(text2) ? text2.trim().split(/\r\n|\r|\n/) : void 0;
-    const shown = lines ?? openFile(genesis, FORMAT4, text2);
+    const lines = isStatementCsv(text2) ? text2.trim().split(/\r\n|\r|\n/) : void 0;
+    const shown = lines ?? openFile(genesis, FORMAT5, text2);
     const proof = Array.isArray(shown) ? proofInCsv(shown) : proofInJson(shown);
     const statement = checkStatement(genesis, proof, trail);
     if (Array.isArray(shown)) checkCsv(shown, csvLines(statement, proof));
@@ -4047,7 +4104,7 @@ function proofInJson(file) {
 function jsonFields(genesis, statement, proof) {
   const { account, scale: scale2 } = statement;
   return {
-    format: FORMAT4,
+    format: FORMAT5,
     network: genesis.network,
     account: account.number,
     member: BigInt(account.member),
@@ -4413,22 +4470,26 @@ var GranaryClient = class {
     );
   }
   /**
-   * A payee's receipt for one entry of a feed or a statement, with its amount and its reference. An entry is final, so
-   * its proof may be of any age. To keep it, give `proof` to `writePaymentFile`.
+   * A payee's receipt for the transaction that made an entry of a feed or a statement, with all its entries in that account.
+   * An expiry has none. The proof is at or above the floor, but may be of any age. To keep it, give it to `writePaymentFile`.
    */
   async receipt(entry, options) {
+    const floor = await this.#floor.height();
     const believe = (reply) => {
       const hex2 = reply.proof?.payment;
       if (typeof hex2 !== "string") return void 0;
       const proof = fromHex(hex2);
       const value = checkPayment(this.genesis, proof);
       const isAsked = ({ account, sequence }) => account === entry.account && sequence === entry.sequence;
-      holds(value.entries.every(isAsked), "wrong-subject", "the receipt is of another entry");
+      holds(value.entries.some(isAsked), "wrong-subject", "the receipt is of another entry");
+      requireAtFloor(value.height, floor);
       return { value, proof };
     };
     const about = `entry ${entry.sequence} of account ${entry.account}`;
-    const path = `/v1/accounts/${entry.account}/receipts/${entry.sequence}?floor=${await this.#floor.height()}`;
-    return within(options, (deadline) => this.#link.ask({ about, path, believe }, deadline));
+    const path = `/v1/accounts/${entry.account}/receipts/${entry.sequence}?floor=${floor}`;
+    const read = await within(options, (deadline) => this.#link.ask({ about, path, believe }, deadline));
+    await this.#floor.raise(Math.max(read.value.height, ...read.value.entries.map(({ height }) => height)));
+    return read;
   }
   async #record(key, about, path, options) {
     encode(RecordKey, key);
@@ -4444,7 +4505,7 @@ var GranaryClient = class {
     const believe = (reply) => {
       const read2 = verify(reply);
       if (read2 === void 0) return void 0;
-      holds(read2.height >= floor, "stale-read", `it is from height ${read2.height}, but height ${floor} has been seen`);
+      requireAtFloor(read2.height, floor);
       if (read2.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS) throw new NoAnswerError("its proof is over 30 s old");
       return read2;
     };
@@ -4468,6 +4529,9 @@ var GranaryClient = class {
     }
   }
 };
+function requireAtFloor(height, floor) {
+  holds(height >= floor, "stale-read", `it is from height ${height}, but height ${floor} has been seen`);
+}
 function byProof(verify) {
   return (reply) => {
     const proof = proofIn(reply);
@@ -4711,6 +4775,7 @@ export {
   NoAnswerError,
   ProofError,
   Transaction,
+  fileKindOf,
   formatAmount,
   fromBase64,
   fromHex,

@@ -13,7 +13,7 @@ export async function journeyPage(path, signal) {
   const [{ genesis }, journey] = await Promise.all([ledger(), getJson(`v1/transactions/${path}/journey`, signal)]);
   const finding = verifyReceiptFile(genesis, journey.receipt_file);
   if (!finding.genuine) throw new Error(`The gateway sent a receipt that is not genuine: ${finding.reason}.`);
-  const { transaction, outcome, receipt } = finding.value;
+  const { transaction, outcome, caution, receipt } = finding.value;
   const { origin, id, bodyHash } = transaction.key;
   if (path !== `${origin}/${id}/${bodyHash}` || receipt.block.record.block !== journey.block.hash) {
     throw new Error('The gateway sent the journey of another transaction.');
@@ -41,12 +41,23 @@ export async function journeyPage(path, signal) {
         card(
           outcome === 'settled' ? 'What it did' : 'What it asked, and did not do',
           null,
-          h('div.body.stack', operationList(transaction), referenceLine(transaction.body.reference), memo(transaction)),
+          h(
+            'div.body.stack',
+            cautionLine(caution),
+            operationList(transaction),
+            referenceLine(transaction.body.reference),
+            memo(transaction),
+          ),
         ),
         card('Its receipt, verified in this browser', null, h('div.body', checks(finding))),
       ),
     ),
   ];
+}
+
+/** A refused copy of a payment must not pass for the payment. */
+export function cautionLine(caution) {
+  return caution !== undefined && h('p', h('strong', caution));
 }
 
 /** A memo is any bytes. Those that could reorder or hide the words around them are not shown. */

@@ -63,7 +63,12 @@ export function statementTable({ entries, opening, closing, scale, fromMillis, t
     ['On hold', (row) => sum(row.held), 'number'],
     [
       'Proof',
-      (row) => row.transaction && [h('a', { href: journeyPath(row.transaction) }, 'Journey'), ' ', receiptOf?.(row)],
+      (row) =>
+        row.transaction && [
+          h('a', { href: journeyPath(row.transaction) }, 'Journey'),
+          ' ',
+          row.kind !== 'expiry' && receiptOf?.(row),
+        ],
       'number',
     ],
   ];

@@ -1,12 +1,19 @@
 /** Checks a file in this browser. The file is sent nowhere. */
 
-import { Genesis, GranaryError, verifyPaymentFile, verifyReceiptFile, verifyStatementFile } from '../../granary.js';
+import {
+  fileKindOf,
+  Genesis,
+  GranaryError,
+  verifyPaymentFile,
+  verifyReceiptFile,
+  verifyStatementFile,
+} from '../../granary.js';
 import { h } from '../dom.js';
 import { amount, count, dateTime, number, spaced } from '../format.js';
 import { ledger } from '../gateway.js';
 import { operationList } from '../operations.js';
-import { accountLink, assetLink, blockLink, card, checks, heading, journeyPath, load } from '../parts.js';
-import { memo } from './journey.js';
+import { accountLink, assetLink, blockLink, card, checks, facts, heading, journeyPath, load } from '../parts.js';
+import { cautionLine, memo } from './journey.js';
 import { entryInWords, referenceLine, statementTable } from './statement.js';
 
 const MAX_FILE_BYTES = 64e6;
@@ -75,13 +82,19 @@ function trust({ name, members }) {
 async function judge(genesis, file) {
   if (file.size > MAX_FILE_BYTES) return unchecked(file, 'It is too large for a browser. Use the command line.');
   const text = await file.text();
-  if (/^row,|"granary-statement-/.test(text))
-    return show(file, verifyStatementFile(genesis, text), (proven) => statement(proven, genesis));
-  if (text.includes('"granary-payment-')) return show(file, verifyPaymentFile(genesis, text), payment);
-  if (/"granary-(draft|evidence)-/.test(text))
-    return unchecked(file, 'This page checks receipts and statements. Use the command line for drafts and evidence.');
-  if (text.includes('"protocol_version"')) return show(file, compare(genesis, text), () => ['The same network']);
-  return show(file, verifyReceiptFile(genesis, text), receipt);
+  switch (fileKindOf(text)) {
+    case 'statement':
+      return show(file, verifyStatementFile(genesis, text), (proven) => statement(proven, genesis));
+    case 'payment':
+      return show(file, verifyPaymentFile(genesis, text), payment);
+    case 'draft':
+    case 'evidence':
+      return unchecked(file, 'This page checks receipts and statements. Use the command line for drafts and evidence.');
+    case 'genesis':
+      return show(file, compare(genesis, text), () => ['The same network']);
+    default:
+      return show(file, verifyReceiptFile(genesis, text), receipt);
+  }
 }
 
 function compare(genesis, text) {
@@ -127,7 +140,7 @@ function verdict(tone, title, file, content, after) {
 }
 
 /** A true receipt of a refusal must not look like a payment. */
-function receipt({ transaction, outcome, height, position, timeMillis, receipt: { displacement } }) {
+function receipt({ transaction, outcome, caution, height, position, timeMillis, receipt: { displacement } }) {
   const settled = outcome === 'settled';
   const refused = displacement
     ? ', another transaction used the id of this one, which was never ordered and changed nothing:'
@@ -140,10 +153,26 @@ function receipt({ transaction, outcome, height, position, timeMillis, receipt: 
   );
   return [
     settled ? 'A genuine receipt: settled' : `A genuine receipt, of a refusal: ${spaced(outcome)}`,
-    [when, operationList(transaction), referenceLine(transaction.body.reference), memo(transaction)],
+    [
+      cautionLine(caution),
+      when,
+      operationList(transaction),
+      referenceLine(transaction.body.reference),
+      memo(transaction),
+      sender(transaction),
+    ],
     onward(transaction.key),
     settled ? 'good' : 'warn',
   ];
+}
+
+/** Ids, operations and references can be copied. These tell one body from another. */
+function sender({ key, body }) {
+  return facts([
+    ['Origin', h('code', String(key.origin))],
+    ['Body', h('code', key.bodyHash)],
+    ...body.signers.map((signer) => ['Sent with the key', h('code', signer)]),
+  ]);
 }
 
 function payment({ account, scale, entries, reference }) {
@@ -161,7 +190,7 @@ function payment({ account, scale, entries, reference }) {
       h('p', 'This happened to ', accountLink(account.number, `account ${account.number}`), ':'),
       h('ol.operations', entries.map(line)),
       referenceLine(reference),
-      h('p.soft.small', 'It does not prove that the transaction made no other entries there. A statement does.'),
+      h('p.soft.small', 'The transaction made no other entry there.'),
     ],
     onward(entries[0].transaction),
   ];
