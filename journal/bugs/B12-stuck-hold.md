@@ -33,4 +33,4 @@ can still take that half for good. In an escrow, the seller and the buyer's memb
 
 `StuckHoldTest`: five of its six cases failed before the fix, and the sixth shows that a debtor still cannot escape. The property
 `everyOpenHoldCanStillBeEndedByItsReleaserOrItsPayeeWithThePayersMember` in `TradePropertiesTest` failed before it too. `DraftTest`, `draft.test.ts` and
-`GatewayTokensIT` cover the parties and the token. The simulator's traders now sign in both new ways, and `testbed.model` judges them.
+`GatewayTokensIT` cover the parties and the token. On real processes, the original script now ends with the lien released. The simulator's traders now sign in both new ways, and `testbed.model` judges them.
