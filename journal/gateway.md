@@ -23,9 +23,9 @@ could get "the gateway does not hold that key" for a payment that had run before
 An expired transaction could safely be signed again, since its absence is proven. We do not, because a key would then
 have two outcomes, and a payment could go out hours after its caller last wanted it.
 
-A journal that is missing or damaged stops the gateway. One that was rolled back together with its token cannot be
-noticed locally, and nothing that we thought of changes that short of writing keys into the ledger, where every member
-would read them. [The manual](../docs/gateway.md#a-lost-journal) says so.
+A journal that is missing or damaged stops the gateway. We first thought that one which was rolled back could not be
+noticed short of writing keys into the ledger, where every member would read them. That was wrong: an id has room for a
+secret fingerprint of its key. [B10](bugs/B10-restored-gateway-journal.md) has the design.
 
 ## Unknown is 202
 

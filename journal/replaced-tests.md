@@ -613,3 +613,11 @@ The balance before is now the model's. The same reads are made, and the one afte
 
 `EmulatedLinkTest.onlyWhatTheNodeSendsIsHeld…` failed once on a busy machine. By reading, the hub's loop can deliver the other end's message before it has flushed its own, and the test then
 lifts the delay too soon. It now waits for that flush. Its delay and its assertions are the same.
+| `InterbankIT.aBankSignsNoNettingThatTheExchangeHasBent…` | Its drafts are given a netting's id, and the assertions are the same | Its fair draft would be refused for its id ([B19](bugs/B19-netting-takes-an-id.md)) |
+## A batch's work is compared before its signatures
+
+`CollidingSignaturesTest` fills a batch with more forgeries than any header can declare, and now expects `false-work` where it expected `bad-signature`.
+The batch and the limit on its time are the same, and all its claims are still collected, which is where colliding hash codes would cost.
+`searched-member-hoards.csv` names the orderers that lead views 76 to 85, as before. They are other ones under protocol version 2, and `HoardingMembersTest` now checks that.
+For B10, `JournalTest.aJournalOfAnUnknownFormatIsRefusedAndKept` uses formats 3 and 2 in place of 2 and 1, since the journal's format is now 2.
+`BankFilesIT` gives its `FilePayer` a `FileJournalFolder` in place of a path. Their assertions are the same.

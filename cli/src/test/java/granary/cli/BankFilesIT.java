@@ -3,6 +3,7 @@ package granary.cli;
 import static granary.cli.BankMessage.paying;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.backoffice.files.FileJournalFolder;
 import granary.backoffice.files.FilePayer;
 import granary.backoffice.files.Mandate;
 import granary.backoffice.iso20022.IbanTable;
@@ -344,7 +345,8 @@ class BankFilesIT extends GatewayFixture {
                             ledger.wallet(),
                             IbanTable.read(folder.ibans()),
                             new RouteTable(List.of()),
-                            folder.fileJournal(),
+                            FileJournalFolder.of(
+                                    folder.fileJournal(), ledger.genesis(), ledger.defaultMember(), session.client()),
                             Mandate.UNLIMITED,
                             behind,
                             () -> TIMEOUT)

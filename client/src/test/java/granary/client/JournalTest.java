@@ -202,14 +202,14 @@ class JournalTest {
         try (PaymentJournal journal = open(dir)) {
             journal.signOnce("key", REQUEST, this::sign);
         }
-        overwrite("v", new LayoutWriter().i32(2).toArray());
+        overwrite("v", new LayoutWriter().i32(3).toArray());
 
         assertThatThrownBy(() -> open(dir))
                 .isInstanceOf(SetupException.class)
                 .hasCauseInstanceOf(UnreadableDataException.class)
-                .hasMessageContaining("format 2");
+                .hasMessageContaining("format 3");
 
-        overwrite("v", new LayoutWriter().i32(1).toArray());
+        overwrite("v", new LayoutWriter().i32(2).toArray());
         try (PaymentJournal journal = open(dir)) {
             assertThat(journal.signed("key")).isPresent();
         }

@@ -1,7 +1,11 @@
 package granary.gateway;
 
+import granary.backoffice.files.FileJournalFolder;
 import granary.backoffice.iso20022.IbanTable;
 import granary.client.GranaryClient;
+import granary.client.journal.JournalAccess;
+import granary.client.journal.JournalRecovery;
+import granary.client.journal.MemberFeeds;
 import granary.client.journal.PaymentJournal;
 import granary.gateway.access.AccessLog;
 import granary.gateway.api.AboutRoutes;
@@ -29,6 +33,7 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.SetupException;
+import granary.runtime.disk.DiskFailedException;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
@@ -36,6 +41,7 @@ import io.javalin.http.HandlerType;
 import io.javalin.http.staticfiles.Location;
 import io.javalin.router.Endpoint;
 import io.javalin.util.JavalinException;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
@@ -45,16 +51,23 @@ import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A member's running HTTP gateway to the ledger. It needs no orderly shutdown, because a kill at any moment loses
  * nothing that it has told a caller.
  */
 public final class Gateway implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+    private static final String RECOVERING = "the journal of {} was restored or copied. It signs nothing new until what"
+            + " it may have forgotten has run or expired, and the feeds have been read";
     private static final int MAX_CONNECTIONS = 4096;
     private static final String CONSOLE = "/granary/gateway/console";
 
     private final PaymentJournal journal;
+    private final JournalRecovery recovery;
+    private final FileJournalFolder files;
     private final ClientRuntime runtime = new ClientRuntime(2);
     private final AccessLog accessLog;
     private final Javalin server;
@@ -68,6 +81,14 @@ public final class Gateway implements AutoCloseable {
         journal = data.journal();
         var verifier = new Verifier(credentials.genesis(), Ed25519.SCHEME);
         var client = GranaryClient.connect(runtime, verifier, credentials.member(), credentials.clientKey());
+        recovery = new JournalRecovery(
+                credentials.genesis(),
+                MemberFeeds.of(client),
+                JournalAccess.of(journal),
+                journal.secretIds(),
+                InstantSource.system());
+        files = FileJournalFolder.of(config.fileJournal(), credentials.genesis(), credentials.member(), client);
+        files.recovery().share();
         var services = new GatewayServices(
                 verifier,
                 runtime,
@@ -75,6 +96,7 @@ public final class Gateway implements AutoCloseable {
                 credentials.clientKey(),
                 client,
                 journal,
+                recovery,
                 new FreshReads(client, journal));
         var connections = new ConnectionTable(maxConnections);
         accessLog = new AccessLog(config.accessLog(), AccessLog.MAX_FILE_BYTES);
@@ -114,6 +136,7 @@ public final class Gateway implements AutoCloseable {
         Optional<TlsIdentity> tls = config.tls().map(TlsIdentity::read);
         var gateway =
                 new Gateway(config, credentials, tls, GatewayData.open(config, credentials.genesis()), maxConnections);
+        gateway.startRecovery(credentials.genesis());
         HostAndPort listen = config.listen();
         try {
             gateway.server.start();
@@ -140,6 +163,8 @@ public final class Gateway implements AutoCloseable {
     /** Requests in progress are cut off, and their callers retry. */
     @Override
     public synchronized void close() {
+        recovery.close();
+        files.recovery().close();
         runtime.close();
         server.stop();
         journal.close();
@@ -158,7 +183,23 @@ public final class Gateway implements AutoCloseable {
         return server.unsafe.internalRouter.allHttpHandlers().stream().map(parsed -> parsed.endpoint);
     }
 
-    private static List<RouteGroup> routes(
+    /** A journal of files that cannot be used stops only the files, whose callers are told so. */
+    private void startRecovery(Genesis genesis) {
+        if (journal.memory().isRecovering()) {
+            LOG.warn(RECOVERING, "idempotency keys");
+        }
+        recovery.start();
+        try {
+            if (FileJournalFolder.prepare(files.path(), genesis)) {
+                LOG.warn(RECOVERING, "files");
+                files.recovery().start();
+            }
+        } catch (DiskFailedException e) {
+            LOG.error("no file can be paid: {}", e.getMessage());
+        }
+    }
+
+    private List<RouteGroup> routes(
             GatewayServices services, Credentials credentials, GatewayConfig config, Optional<TlsIdentity> tls) {
         var accounts = new AccountCache(services.client());
         var scales = new AssetScaleCache(services.client(), accounts);
@@ -171,8 +212,7 @@ public final class Gateway implements AutoCloseable {
                         new GatewayReadiness(services.client())),
                 new PaymentRoutes(services, credentials.wallet(), scales, credentials.routes()),
                 new CorrespondentRoutes(services, credentials.wallet(), credentials.routes()),
-                new PaymentFileRoutes(
-                        services, credentials.wallet(), ibans, credentials.routes(), config.fileJournal()),
+                new PaymentFileRoutes(services, credentials.wallet(), ibans, credentials.routes(), files),
                 new DraftRoutes(services, credentials.wallet()),
                 new TransactionRoutes(services),
                 new ConsoleRoutes(services),

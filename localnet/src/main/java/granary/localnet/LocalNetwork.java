@@ -9,6 +9,7 @@ import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Seat;
+import granary.protocol.genesis.Timing;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage.Status;
 import granary.runtime.ClientRuntime;
@@ -78,6 +79,11 @@ public final class LocalNetwork implements AutoCloseable {
 
     /** Creates the folder with a genesis of that date. */
     public static LocalNetwork create(Path dir, NetworkPlan plan, Instant created) {
+        return create(dir, plan, created, plan.terms().timing());
+    }
+
+    /** Creates the folder with a timing that no plan can ask for, such as a short id window. */
+    public static LocalNetwork create(Path dir, NetworkPlan plan, Instant created, Timing timing) {
         var networkFolder = new NetworkFolder(dir);
         try {
             Files.createDirectories(networkFolder.dir());
@@ -89,7 +95,8 @@ public final class LocalNetwork implements AutoCloseable {
         try {
             var network = new LocalNetwork(
                     networkFolder,
-                    networkFolder.exclusively(() -> new LocalNetworkCreator(networkFolder, plan).found(ports, created)),
+                    networkFolder.exclusively(
+                            () -> new LocalNetworkCreator(networkFolder, plan).found(ports, created, timing)),
                     _ -> ports);
             network.processes.onKeysMade();
             return network;

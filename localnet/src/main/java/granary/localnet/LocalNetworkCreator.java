@@ -9,6 +9,7 @@ import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Seat;
+import granary.protocol.genesis.Timing;
 import granary.protocol.register.AccountsFile;
 import granary.protocol.register.OpeningAccounts;
 import granary.runtime.KeyFile;
@@ -36,7 +37,7 @@ final class LocalNetworkCreator {
         keys = new DemoKeys(secret, plan.signing());
     }
 
-    Genesis found(PortRange ports, Instant created) throws IOException {
+    Genesis found(PortRange ports, Instant created, Timing timing) throws IOException {
         if (networkFolder.holdsNetwork()) {
             throw new SetupException(networkFolder.dir() + " already holds a ledger, or a part of one");
         }
@@ -52,7 +53,7 @@ final class LocalNetworkCreator {
         var genesis = new Genesis(
                 "local",
                 created.toEpochMilli(),
-                plan.terms().timing(),
+                timing,
                 plan.capacity(),
                 members.members(),
                 committees(ports),

@@ -118,6 +118,10 @@ final class FileJournal {
         }
     }
 
+    PaymentJournal journal() {
+        return journal;
+    }
+
     Optional<DecidedFile> file(String messageId) {
         return journal.note(fileKey(messageId), DecidedFile::read);
     }

@@ -18,17 +18,14 @@ import granary.client.answer.Answer;
 import granary.client.interbank.PaymentRouter;
 import granary.client.interbank.Route;
 import granary.client.interbank.RouteTable;
+import granary.client.journal.JournalMemory;
 import granary.client.sign.Wallet;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
-import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
-import granary.protocol.transaction.TransactionId;
-import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.LocalDateTime;
@@ -59,12 +56,10 @@ public record FilePayer(
         Wallet wallet,
         IbanTable ibans,
         RouteTable routes,
-        Path journal,
+        FileJournalFolder journal,
         Mandate mandate,
         Clock clock,
         Supplier<Duration> timeLeft) {
-    private static final SecureRandom RANDOM = new SecureRandom();
-
     /** Decides the file unless that has been done, and sends whatever of it has no outcome yet. */
     public StatusReport pay(PaymentInitiation file) {
         return decisionOn(file)
@@ -122,8 +117,7 @@ public record FilePayer(
                                     .ifPresent(signed -> unresolved.put(signed, result));
                         }
                         return unresolved.isEmpty()
-                                ? Optional.of(record.decide(
-                                        file, sign(toPay(record, file, results, routing), routing.router())))
+                                ? Optional.of(decideNow(record, file, results, routing))
                                 : Optional.empty();
                     }));
             if (decided.isPresent()) {
@@ -133,6 +127,18 @@ public record FilePayer(
                     .map(earlier -> outcomeOf(earlier.getKey(), earlier.getValue()))
                     .toList());
         }
+    }
+
+    private DecidedFile decideNow(
+            FileJournal record, PaymentInitiation file, List<TransferCheck.Result> results, FileRouting routing) {
+        FileBodies bodies = bodies(record, file, routing);
+        return record.decide(file, sign(toPay(record, file, results, routing, bodies), routing.router(), bodies));
+    }
+
+    private FileBodies bodies(FileJournal record, PaymentInitiation file, FileRouting routing) {
+        JournalMemory memory = record.journal().memory();
+        memory.requireRecovered();
+        return new FileBodies(this, memory, file, routing.router());
     }
 
     /**
@@ -158,6 +164,7 @@ public record FilePayer(
     }
 
     private List<TransferCheck.Result> checked(PaymentInitiation file) {
+        journal.recovery().catchUp(timeLeft.get());
         var check = new TransferCheck(
                 ProofBundle.from(genesis, client, timeLeft.get()), wallet, ibans, LocalDateTime.now(clock));
         return file.transfers().stream().map(check::check).toList();
@@ -179,7 +186,7 @@ public record FilePayer(
 
     private List<PaymentStatus> foresee(PaymentInitiation file, List<TransferCheck.Result> results) {
         FileRouting routing = routing(results);
-        return exclusively(record -> toPay(record, file, results, routing)).stream()
+        return exclusively(record -> toPay(record, file, results, routing, bodies(record, file, routing))).stream()
                 .map(result -> result instanceof Unpayable(Rejection rejection)
                         ? declined(rejection)
                         : new PaymentStatus.Acceptable())
@@ -188,12 +195,19 @@ public record FilePayer(
 
     /** A repeat is named as one whatever else is wrong with it, since any other reason would say that it is unpaid. */
     private List<TransferCheck.Result> toPay(
-            FileJournal record, PaymentInitiation file, List<TransferCheck.Result> results, FileRouting routing) {
-        return IntStream.range(0, results.size())
-                .mapToObj(place -> unlessRepeated(record, file.transfers().get(place), results.get(place)))
-                .map(result -> result instanceof Unsignable unsignable ? unsignable.rejected() : result)
-                .map(routing::route)
-                .toList();
+            FileJournal record,
+            PaymentInitiation file,
+            List<TransferCheck.Result> results,
+            FileRouting routing,
+            FileBodies bodies) {
+        return bodies.unlessForgotten(
+                results,
+                IntStream.range(0, results.size())
+                        .mapToObj(
+                                place -> unlessRepeated(record, file.transfers().get(place), results.get(place)))
+                        .map(result -> result instanceof Unsignable unsignable ? unsignable.rejected() : result)
+                        .map(routing::route)
+                        .toList());
     }
 
     private TransferCheck.Result unlessRepeated(FileJournal record, CreditTransfer asked, TransferCheck.Result result) {
@@ -217,16 +231,14 @@ public record FilePayer(
                         : Reason.DUPLICATE_END_TO_END_ID.because("another payment with this EndToEndId " + fate));
     }
 
-    private List<PaymentDecision> sign(List<TransferCheck.Result> results, PaymentRouter router) {
+    private List<PaymentDecision> sign(List<TransferCheck.Result> results, PaymentRouter router, FileBodies maker) {
         var signersOf = new HashMap<Long, List<Signer>>();
         var bodies = new ArrayList<TransactionBody>();
         for (Payable payable : payables(results)) {
             mandate.spend(
                     payable.transfer().from(), payable.asset(), payable.asked().amount());
             signersOf.put(payable.transfer().from(), payable.signers());
-            TransactionBody direct = bodyOf(payable);
-            bodies.add(
-                    payable.route().map(route -> router.through(route, direct)).orElse(direct));
+            bodies.add(maker.of(payable));
         }
         List<Transaction> signed = router.sign(bodies, body -> Objects.requireNonNull(signersOf.get(body.origin())));
         mandate.signed(signed.stream().map(Transaction::key).toList());
@@ -236,17 +248,6 @@ public record FilePayer(
                         ? new PaymentDecision.Declined(rejection)
                         : new PaymentDecision.Signed(next.next()))
                 .toList();
-    }
-
-    private TransactionBody bodyOf(Payable payable) {
-        return new TransactionBody(
-                TransactionBody.networkTag(genesis),
-                TransactionId.at(clock.millis(), RANDOM),
-                payable.transfer().from(),
-                payable.signers().stream().map(Signer::publicKey).toList(),
-                List.of(payable.transfer()),
-                payable.asked().reference().forLedger(),
-                Bytes.EMPTY);
     }
 
     private StatusReport report(
@@ -296,7 +297,7 @@ public record FilePayer(
     }
 
     private <T> T exclusively(Function<FileJournal, T> step) {
-        return FileJournal.exclusively(journal, genesis, step);
+        return FileJournal.exclusively(journal.path(), genesis, step);
     }
 
     private Optional<EarlierSigning> earlier(FileJournal record, CreditTransfer asked) {

@@ -1,6 +1,7 @@
 package granary.cli.operate;
 
 import granary.cli.folder.DemoLedgerAccess;
+import granary.cli.pay.PaymentsFolder;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TermsOptions;
@@ -87,6 +88,9 @@ public final class UpCommand extends BaseCommand implements Callable<Integer> {
             Optional<LocalGateway> gateway =
                     network.isTrial() ? Optional.empty() : Optional.of(new LocalGateway(network.dir()));
             gateway.ifPresent(LocalGateway::start);
+            if (!network.isTrial()) {
+                new PaymentsFolder(network.dir()).prepare(network.genesis());
+            }
             StartupWatcher.await(network, !resumed || network.isTrial(), common::progress);
             gateway.ifPresent(LocalGateway::awaitListening);
             common.progress("Sending a first transfer.");

@@ -11,17 +11,23 @@ import granary.cli.terminal.Resumable;
 import granary.cli.terminal.TimeoutOption;
 import granary.client.interbank.PaymentRouter;
 import granary.client.interbank.RouteFile;
+import granary.client.journal.JournalAccess;
+import granary.client.journal.JournalRecovery;
+import granary.client.journal.MemberFeeds;
 import granary.client.journal.PaymentJournal;
+import granary.client.journal.TaggedIds;
 import granary.client.sign.Wallet;
 import granary.client.trade.ProofBundle;
 import granary.runtime.SetupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -83,7 +89,7 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
     public boolean mayResume(Path dir) {
         return isBankFile()
                 ? !Files.notExists(file) && PaymentInitiationRun.mayHaveRecordIn(dir)
-                : PaymentRunMatcher.mayHaveRunOf(folder(), file, runName);
+                : payments().isLost() || PaymentRunMatcher.mayHaveRunOf(folder(), file, runName);
     }
 
     @Override
@@ -96,20 +102,23 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
         }
         try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                 var session = new ClientSession(ledger, ledger.defaultMember());
-                PaymentJournal journal = openJournal(ledger)) {
+                PaymentJournal journal = payments().openJournal(ledger.genesis())) {
             if (!PaymentRunMatcher.existIn(folder())) {
                 common.sending().earlierTryMayHaveSent(hasSignedForNamedRun(journal));
             }
             session.rememberOrWarn(journal.floor(), common::progress);
+            TaggedIds ids = catchUp(ledger, session, journal);
+            session.rememberOrWarn(journal.floor(), common::progress);
             var problems = new FileProblems();
             ProofBundle assets = ProofBundle.from(ledger.genesis(), session.client(), timeout.duration());
             List<PaymentRow> rows = PaymentCsv.read(file, assets::scale, problems);
-            var runs = new PaymentRunMatcher(folder(), file, rows);
+            var forgotten = new ForgottenRuns(ids, journal.memory().allForgotten(), rows);
+            var runs = new PaymentRunMatcher(folder(), file, rows, Optional.of(forgotten));
             common.sending()
-                    .earlierTryMayHaveSent(
-                            runName == null
+                    .earlierTryMayHaveSent(journal.memory().isRecovering()
+                            || (runName == null
                                     ? runs.resemblesARun()
-                                    : hasSignedForNamedRun(journal) || runs.has(runName));
+                                    : hasSignedForNamedRun(journal) || runs.has(runName)));
             requireWritableReport();
             Wallet wallet = ledger.wallet().with(new KeyNames(common).signers(keys));
             var vetting = new RowValidator(session.client(), timeout.duration(), wallet);
@@ -117,8 +126,8 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
                 vetting.validateAccounts(rows, problems);
                 return refuse(problems);
             }
-            String name = runName == null ? runs.recognise() : PaymentRunMatcher.requireName(runName);
-            var run = new PaymentRun(name, journal, ledger.genesis());
+            String name = runName == null ? runs.recognise() : runs.filedAs(PaymentRunMatcher.requireName(runName));
+            var run = new PaymentRun(name, journal, ledger.genesis(), forgotten);
             run.resolveStrayAttempts(rows, session.client(), timeout.duration());
             if (retryRefused) {
                 run.forgetRefusals();
@@ -173,6 +182,7 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
 
         int pay(LedgerAccess ledger) {
             Reconciliation tally = run.tally(rows);
+            requireCertain(tally);
             int settledBefore = tally.settled();
             var problems = new FileProblems();
             tally.requireNoStrays(problems);
@@ -187,6 +197,7 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
                 answering = sending && send(validated, router, tally);
                 sent |= sending;
                 tally = run.tally(rows);
+                requireCertain(tally);
             }
             // A row that expired is validated again only after others have been paid. A problem found then must not be
             // reported as "nothing sent".
@@ -197,6 +208,13 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
                 noteFinished();
             }
             return report(name, tally, settledBefore, problems, ledger);
+        }
+
+        /** A journal that is still recovering may lack a later attempt at any row that it does not have as paid. */
+        private void requireCertain(Reconciliation tally) {
+            if (tally.settled() + tally.unknown() < tally.rows()) {
+                journal.memory().requireRecovered();
+            }
         }
 
         /** The outcomes are in the journal, so a failure here must not keep them from being reported. */
@@ -224,17 +242,27 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
         }
     }
 
-    /** Refuses to create a journal if earlier runs exist, since an empty one would have them all paid again. */
-    private PaymentJournal openJournal(LedgerAccess ledger) {
-        Path journal = folder().resolve("journal");
-        if (!PaymentJournal.exists(journal) && PaymentRunMatcher.existIn(folder())) {
-            throw new SetupException(journal + " is gone, and it alone says what earlier runs have paid. Restore it");
+    private TaggedIds catchUp(LedgerAccess ledger, ClientSession session, PaymentJournal journal) {
+        TaggedIds ids = TaggedIds.ofMember(ledger.genesis(), ledger.defaultMember(), "pay");
+        if (journal.memory().isRecovering()) {
+            common.sending().earlierTryMayHaveSent(true);
         }
-        return PaymentJournal.open(journal, ledger.genesis());
+        new JournalRecovery(
+                        ledger.genesis(),
+                        MemberFeeds.of(session.client()),
+                        JournalAccess.of(journal),
+                        ids,
+                        InstantSource.system())
+                .catchUp(timeout.duration());
+        return ids;
+    }
+
+    private PaymentsFolder payments() {
+        return new PaymentsFolder(common.dir());
     }
 
     private Path folder() {
-        return common.dir().resolve("payments");
+        return payments().path();
     }
 
     private List<FileProblems.Problem> tell(FileProblems problems) {

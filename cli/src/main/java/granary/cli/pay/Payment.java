@@ -17,6 +17,10 @@ record Payment(Operation.Transfer transfer, String reference, Bytes memo) {
                 transaction.body().memo());
     }
 
+    Payment withoutMemo() {
+        return new Payment(transfer, reference, Bytes.EMPTY);
+    }
+
     long from() {
         return transfer.from();
     }

@@ -1,5 +1,6 @@
 package granary.cli.pay;
 
+import granary.backoffice.files.FileJournalFolder;
 import granary.backoffice.files.FilePayer;
 import granary.backoffice.files.Mandate;
 import granary.backoffice.iso20022.IbanTable;
@@ -67,7 +68,8 @@ final class PaymentInitiationRun {
                     ledger.wallet().with(new KeyNames(common).signers(options.keys)),
                     IbanTable.read(folder.ibans()),
                     new RouteFile(common.dir()).read(),
-                    folder.fileJournal(),
+                    FileJournalFolder.of(
+                            folder.fileJournal(), ledger.genesis(), ledger.defaultMember(), session.client()),
                     Mandate.UNLIMITED,
                     Clock.system(ZoneId.systemDefault()),
                     options.timeout::duration);

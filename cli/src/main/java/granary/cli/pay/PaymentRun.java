@@ -4,15 +4,14 @@ import granary.client.GranaryClient;
 import granary.client.answer.Answer;
 import granary.client.interbank.PaymentRouter;
 import granary.client.journal.PaymentJournal;
+import granary.client.journal.TaggedIds;
 import granary.client.trade.TradeException;
 import granary.protocol.crypto.Signer;
 import granary.protocol.crypto.SignerUnavailableException;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
-import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,14 +38,18 @@ final class PaymentRun {
     private final String name;
     private final PaymentJournal journal;
     private final Genesis genesis;
-    private final SecureRandom random = new SecureRandom();
+    private final TaggedIds ids;
+    private final long fingerprint;
     private final Map<TransactionKey, PaymentAttempt> attempts = new LinkedHashMap<>();
     private int lots;
+    private long signed;
 
-    PaymentRun(String name, PaymentJournal journal, Genesis genesis) {
+    PaymentRun(String name, PaymentJournal journal, Genesis genesis, ForgottenRuns forgotten) {
         this.name = name;
         this.journal = journal;
         this.genesis = genesis;
+        ids = forgotten.ids();
+        fingerprint = forgotten.fingerprintOf(name);
         for (var lot = journal.signed(key(0)); lot.isPresent(); lot = journal.signed(key(++lots))) {
             for (Transaction transaction : lot.get()) {
                 Optional<Answer> answer = journal.answer(transaction.key());
@@ -54,6 +57,7 @@ final class PaymentRun {
                         .orElseGet(() -> PaymentAttempt.open(transaction)));
             }
         }
+        forgotten.ofPayers(name, attempts.values()).forEach(this::note);
     }
 
     static boolean hasSigned(String name, PaymentJournal journal) {
@@ -72,16 +76,13 @@ final class PaymentRun {
         List<PaymentAttempt> open = tally(rows).strays().stream()
                 .filter(attempt -> attempt.state() == PaymentAttempt.State.OPEN)
                 .toList();
-        List<Answer> answers =
-                open.stream()
-                        .map(attempt -> client.outcome(attempt.transaction().key(), timeout))
-                        .toList()
-                        .stream()
-                        .map(CompletableFuture::join)
-                        .toList();
+        List<Answer> answers = open.stream().map(attempt -> client.outcome(attempt.key(), timeout)).toList().stream()
+                .map(CompletableFuture::join)
+                .toList();
         journal.remember(answers);
         IntStream.range(0, open.size())
-                .forEach(index -> note(PaymentAttempt.of(open.get(index).transaction(), answers.get(index))));
+                .forEach(index ->
+                        note(PaymentAttempt.of(open.get(index).transaction().orElseThrow(), answers.get(index))));
     }
 
     /** A refusal is final and moved nothing, so its row may be signed anew. */
@@ -105,7 +106,7 @@ final class PaymentRun {
         var overdue = new AtomicBoolean();
         List<Transaction> open = attempts.values().stream()
                 .filter(attempt -> attempt.state() == PaymentAttempt.State.OPEN)
-                .map(PaymentAttempt::transaction)
+                .map(attempt -> attempt.transaction().orElseThrow())
                 .toList();
         Stream.concat(
                         open.stream().gather(Gatherers.windowFixed(LOT)),
@@ -165,7 +166,7 @@ final class PaymentRun {
         Payment payment = validated.payment();
         return new TransactionBody(
                 TransactionBody.networkTag(genesis),
-                TransactionId.at(System.currentTimeMillis(), random),
+                ids.id(System.currentTimeMillis(), fingerprint, signed++),
                 payment.from(),
                 validated.signers().stream().map(Signer::publicKey).toList(),
                 List.of(payment.transfer()),
@@ -174,7 +175,7 @@ final class PaymentRun {
     }
 
     private void note(PaymentAttempt attempt) {
-        attempts.put(attempt.transaction().key(), attempt);
+        attempts.put(attempt.key(), attempt);
     }
 
     private String key(int lot) {

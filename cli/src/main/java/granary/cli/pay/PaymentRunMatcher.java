@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -54,9 +55,15 @@ final class PaymentRunMatcher {
     private final Path folder;
     private final String source;
     private final List<Payment> payments;
+    private final Optional<ForgottenRuns> forgotten;
 
     /** The caller must hold the folder's journal open, which keeps other processes out. */
     PaymentRunMatcher(Path folder, Path file, List<PaymentRow> rows) {
+        this(folder, file, rows, Optional.empty());
+    }
+
+    PaymentRunMatcher(Path folder, Path file, List<PaymentRow> rows, Optional<ForgottenRuns> forgotten) {
+        this.forgotten = forgotten;
         this.folder = folder;
         source = file.toAbsolutePath().normalize().toString();
         payments = rows.stream().map(PaymentRow::payment).toList();
@@ -83,7 +90,19 @@ final class PaymentRunMatcher {
     }
 
     boolean has(String name) {
-        return NAME.matcher(name).matches() && !Files.notExists(folder.resolve(name + SUFFIX));
+        return NAME.matcher(name).matches()
+                && (isOnFile(name) || !forgottenPayments(name).isEmpty());
+    }
+
+    /** Returns the name under which the run is on file, since a run that has been recovered may have two. */
+    String filedAs(String name) {
+        return forgotten
+                .filter(_ -> !isOnFile(name))
+                .flatMap(runs -> files(folder).stream()
+                        .map(PaymentRunMatcher::nameOf)
+                        .filter(other -> runs.fingerprintOf(other) == runs.fingerprintOf(name))
+                        .findFirst())
+                .orElse(name);
     }
 
     /** A file with no readable row resembles the runs that were read from its path. */
@@ -154,17 +173,39 @@ final class PaymentRunMatcher {
         Map<Payment, Long> counts = counted(payments);
         Set<Pair> pairs = payments.stream().map(Pair::new).collect(Collectors.toSet());
         var alike = new ArrayList<Likeness>();
-        for (Path file : files(folder)) {
-            Manifest run = read(file);
+        manifests().forEach(run -> {
             boolean mayBeEdited = !run.finished() || run.source().equals(source);
-            if (run.payments().stream()
+            if (Stream.concat(run.payments().stream(), forgottenPayments(run.name()).stream())
                     .anyMatch(payment ->
                             counts.containsKey(payment) || (mayBeEdited && pairs.contains(new Pair(payment))))) {
                 boolean same = counted(run.payments()).equals(counts);
                 alike.add(new Likeness(run.name(), run.source(), run.writtenMillis(), run.finished(), same));
             }
-        }
+        });
         return alike;
+    }
+
+    /** Of a run that is not on file, the ledger shows only what settled, so it counts as unfinished. */
+    private Stream<Manifest> manifests() {
+        return Stream.concat(
+                files(folder).stream().map(PaymentRunMatcher::read),
+                forgotten.stream()
+                        .flatMap(runs -> runs.names().stream())
+                        .filter(name -> !isOnFile(filedAs(name)))
+                        .map(name -> new Manifest(name, "the ledger", 0, false, forgottenPayments(name))));
+    }
+
+    private List<Payment> forgottenPayments(String name) {
+        return forgotten.map(runs -> runs.paymentsOf(name)).orElse(List.of());
+    }
+
+    private boolean isOnFile(String name) {
+        return !Files.notExists(folder.resolve(name + SUFFIX));
+    }
+
+    private static String nameOf(Path manifest) {
+        String name = manifest.getFileName().toString();
+        return name.substring(0, name.length() - SUFFIX.length());
     }
 
     private static Map<Payment, Long> counted(List<Payment> payments) {
@@ -180,12 +221,11 @@ final class PaymentRunMatcher {
     }
 
     private static Manifest read(Path file) {
-        String name = file.getFileName().toString();
         try {
             return LayoutReader.decode(
                     Files.readAllBytes(file),
                     in -> new Manifest(
-                            name.substring(0, name.length() - SUFFIX.length()),
+                            nameOf(file),
                             new String(in.sized(), StandardCharsets.UTF_8),
                             in.i64(),
                             in.flag(),

@@ -32,14 +32,14 @@ final class Reconciliation {
     private final List<Line> lines = new ArrayList<>();
     private final List<PaymentAttempt> strays;
 
-    /** An expired attempt matches no row. A refused one matches a row only if no settled or open one does. */
+    /** An expired attempt matches no row. Settled ones are matched first, then open ones, and then refused ones. */
     Reconciliation(List<PaymentRow> rows, Collection<PaymentAttempt> attempts) {
         Map<Payment, Deque<PaymentAttempt>> unmatched = new HashMap<>();
         attempts.stream()
                 .filter(attempt -> attempt.state() != PaymentAttempt.State.EXPIRED)
-                .sorted(Comparator.comparing((PaymentAttempt attempt) -> !attempt.binds()))
+                .sorted(Comparator.comparing(PaymentAttempt::state))
                 .forEach(attempt -> unmatched
-                        .computeIfAbsent(Payment.in(attempt.transaction()), _ -> new ArrayDeque<>(1))
+                        .computeIfAbsent(attempt.payment(), _ -> new ArrayDeque<>(1))
                         .add(attempt));
         for (PaymentRow row : rows) {
             lines.add(new Line(
@@ -94,7 +94,7 @@ final class Reconciliation {
      */
     void requireNoStrays(FileProblems problems) {
         for (PaymentAttempt stray : strays) {
-            Payment payment = Payment.in(stray.transaction());
+            Payment payment = stray.payment();
             Operation.Transfer transfer = payment.transfer();
             problems.add(
                     0,
@@ -127,9 +127,7 @@ final class Reconciliation {
                         row.amount(),
                         row.asset(),
                         line.attempt().map(PaymentAttempt::outcome).orElse("unsent"),
-                        line.attempt()
-                                .map(attempt -> attempt.transaction().key().id())
-                                .orElse(null),
+                        line.attempt().map(attempt -> attempt.key().id()).orElse(null),
                         saved.map(PaymentAttempt::height).orElse(null),
                         saved.map(PaymentAttempt::position).orElse(null));
             }

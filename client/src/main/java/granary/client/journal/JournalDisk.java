@@ -1,11 +1,13 @@
 package granary.client.journal;
 
+import granary.protocol.port.Disk;
 import granary.protocol.port.Writes;
 import granary.runtime.disk.DataFolder;
 import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.GroupCommitDisk;
 import granary.runtime.monitor.MetricsRegistry;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,11 @@ final class JournalDisk implements AutoCloseable {
         return disk.get(key);
     }
 
+    List<Disk.Entry> scan(byte[] from, byte[] until, int limit) {
+        requireOpen();
+        return disk.scan(from, until, limit);
+    }
+
     /** Starts a durable write, and returns its number for {@link #await}. */
     synchronized long begin(Writes writes) {
         disk.sync(writes, () -> wake(1));
@@ -67,6 +74,11 @@ final class JournalDisk implements AutoCloseable {
         await(begin(writes));
     }
 
+    /** Ends the journal, as a failed write does. */
+    void fail(DiskFailedException failure) {
+        ended.completeExceptionally(failure);
+    }
+
     CompletableFuture<Void> ended() {
         return ended.copy();
     }
@@ -83,7 +95,7 @@ final class JournalDisk implements AutoCloseable {
         notifyAll();
     }
 
-    private void requireOpen() {
+    void requireOpen() {
         if (ended.isDone()) {
             throw new DiskFailedException("the journal in " + folder + " has failed, or is closed");
         }

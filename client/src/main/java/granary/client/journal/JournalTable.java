@@ -14,7 +14,15 @@ enum JournalTable {
     /** A block's record with a seal, shared by the receipts of that block. */
     ANCHOR('b'),
     /** By the caller's key: whatever the caller wrote. */
-    NOTE('o');
+    NOTE('o'),
+    /** The secret that the ids of this journal's idempotency keys are made with. */
+    SALT('t'),
+    /** Names one of the {@link JournalMarks}. */
+    MARK('m'),
+    /** The {@link JournalGap}, while there is one. */
+    GAP('g'),
+    /** By fingerprint: the entries of the transactions that the ledger has shown to have been forgotten. */
+    FORGOTTEN('r');
 
     private final int tag;
 

@@ -19,6 +19,7 @@ import granary.runtime.disk.DataFolder;
 import granary.runtime.disk.DiskFailedException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,9 +40,11 @@ import java.util.function.Supplier;
  */
 public final class PaymentJournal implements AutoCloseable {
     /** Raise this number with any change that the last release would misread. */
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
 
     private final JournalDisk disk;
+    private final JournalMemory memory;
+    private final TaggedIds secretIds;
     private final Map<String, CompletableFuture<Void>> signing = new ConcurrentHashMap<>();
     private final AtomicLong durableFloor = new AtomicLong();
     private long writtenFloor;
@@ -59,7 +62,7 @@ public final class PaymentJournal implements AutoCloseable {
         }
     }
 
-    private PaymentJournal(JournalDisk disk, Genesis genesis) {
+    private PaymentJournal(Path folder, JournalDisk disk, Genesis genesis, boolean lost) {
         this.disk = disk;
         byte[] storedFormat = disk.get(JournalTable.FORMAT.key().toArray());
         // The first journals had format 1, and no record of it.
@@ -69,7 +72,11 @@ public final class PaymentJournal implements AutoCloseable {
             throw new UnreadableDataException("it is in format " + format + ", and this release reads only format "
                     + FORMAT + ". Keep it, and go back to the release that wrote it");
         } else if (network == null) {
+            byte[] salt = new byte[Hash.BYTES];
+            new SecureRandom().nextBytes(salt);
             disk.sync(new Writes()
+                    .put(JournalTable.SALT.key().toArray(), salt)
+                    .put(JournalTable.GAP.key().toArray(), new JournalGap(0, lost, JournalGap.UNKNOWN).encode())
                     .put(
                             JournalTable.FORMAT.key().toArray(),
                             new LayoutWriter().i32(FORMAT).toArray())
@@ -80,6 +87,12 @@ public final class PaymentJournal implements AutoCloseable {
         byte[] floor = disk.get(JournalTable.FLOOR.key().toArray());
         writtenFloor = floor == null ? 0 : UnreadableDataException.decodeStored(floor, LayoutReader::i64);
         durableFloor.set(writtenFloor);
+        byte[] salt = disk.get(JournalTable.SALT.key().toArray());
+        if (salt == null) {
+            throw new UnreadableDataException("the secret of its ids is missing");
+        }
+        secretIds = new TaggedIds(UnreadableDataException.decodeStored(salt, Hash::read));
+        memory = new JournalMemory(folder, disk, writtenFloor);
     }
 
     /** Whether a journal was ever opened there. */
@@ -89,16 +102,30 @@ public final class PaymentJournal implements AutoCloseable {
 
     /** Opens or creates the journal. Throws a {@link SetupException} if it is in use, damaged or unreadable. */
     public static PaymentJournal open(Path folder, Genesis genesis) {
+        return open(folder, genesis, false);
+    }
+
+    /** With {@code lost}, there has been a journal before, so one that has to be created recovers as a copy does. */
+    public static PaymentJournal open(Path folder, Genesis genesis, boolean lost) {
         JournalDisk disk = null;
         try {
             disk = JournalDisk.open(folder);
-            return new PaymentJournal(disk, genesis);
+            return new PaymentJournal(folder, disk, genesis, lost);
         } catch (DiskFailedException | DiskDamagedException | UnreadableDataException e) {
             if (disk != null) {
                 disk.close();
             }
             throw new SetupException("cannot use the journal in " + folder + ": " + e.getMessage(), e);
         }
+    }
+
+    public JournalMemory memory() {
+        return memory;
+    }
+
+    /** Returns the ids that only this journal and its copies can make or recognise. */
+    public TaggedIds secretIds() {
+        return secretIds;
     }
 
     /**
@@ -138,7 +165,7 @@ public final class PaymentJournal implements AutoCloseable {
     public void writeNotes(Map<String, ? extends Encodable> notes) {
         var writes = new Writes();
         notes.forEach((key, note) -> writes.put(place(JournalTable.NOTE, key), note.encode()));
-        disk.sync(writes);
+        memory.syncSigned(writes);
     }
 
     public <T> Optional<T> note(String key, Function<LayoutReader, T> read) {
@@ -210,7 +237,7 @@ public final class PaymentJournal implements AutoCloseable {
     }
 
     private JournalEntry store(String key, JournalEntry entry) {
-        disk.sync(new Writes().put(place(JournalTable.SIGNED, key), entry.encode()));
+        memory.syncSigned(new Writes().put(place(JournalTable.SIGNED, key), entry.encode()));
         return entry;
     }
 

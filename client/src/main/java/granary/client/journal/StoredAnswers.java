@@ -74,6 +74,10 @@ final class StoredAnswers {
         return writes;
     }
 
+    boolean has(TransactionKey key) {
+        return disk.get(place(key)) != null;
+    }
+
     Optional<Answer> find(TransactionKey key) {
         return Optional.ofNullable(disk.get(place(key)))
                 .map(bytes -> UnreadableDataException.decodeStored(bytes, in -> read(key, in)));

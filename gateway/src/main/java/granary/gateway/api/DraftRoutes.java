@@ -20,6 +20,7 @@ import granary.protocol.register.RecordKey;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.TransactionId;
 import io.javalin.config.RoutesConfig;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -44,8 +45,7 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
         RequestFields fields = call.body(List.of("operations", "reference", "memo", "opens", "signers"));
         TransactionId id = fields.optionalText("opens")
                 .map(time -> Draft.idOpeningAt(services.genesis(), ApiCall.millis("opens", time)))
-                .orElseGet(
-                        () -> TransactionLabels.of(fields, services.genesis()).id());
+                .orElseGet(() -> TransactionId.at(System.currentTimeMillis(), new SecureRandom()));
         if (id.closesMillis(services.genesis().timing()) < System.currentTimeMillis()) {
             throw Problem.BAD_REQUEST.because("a window that opens then has closed already");
         }

@@ -1,6 +1,7 @@
 package granary.gateway.api;
 
 import granary.client.GranaryClient;
+import granary.client.journal.JournalRecovery;
 import granary.client.journal.PaymentJournal;
 import granary.client.trade.ProofBundle;
 import granary.gateway.http.ApiCall;
@@ -22,6 +23,7 @@ public record GatewayServices(
         Signer clientKey,
         GranaryClient client,
         PaymentJournal journal,
+        JournalRecovery recovery,
         FreshReads reads) {
     public Genesis genesis() {
         return verifier.genesis();

@@ -1,5 +1,6 @@
 package granary.gateway.api;
 
+import granary.backoffice.files.FileJournalFolder;
 import granary.backoffice.files.FilePayer;
 import granary.backoffice.files.Mandate;
 import granary.backoffice.iso20022.IbanTable;
@@ -18,7 +19,6 @@ import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.config.RoutesConfig;
 import java.math.BigDecimal;
-import java.nio.file.Path;
 import java.time.Clock;
 import java.time.ZoneId;
 import java.util.List;
@@ -29,7 +29,11 @@ import java.util.function.Supplier;
  * apply to the whole file as one request.
  */
 public record PaymentFileRoutes(
-        GatewayServices services, Wallet wallet, Supplier<IbanTable> ibans, RouteFile routeFile, Path journal)
+        GatewayServices services,
+        Wallet wallet,
+        Supplier<IbanTable> ibans,
+        RouteFile routeFile,
+        FileJournalFolder journal)
         implements RouteGroup {
     private record TokenMandate(ApiCall call, SpendingTotal spending) implements Mandate {
         @Override

@@ -28,10 +28,13 @@ import granary.protocol.transaction.TransactionId;
 import io.javalin.config.RoutesConfig;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -67,23 +70,29 @@ public final class PaymentRoutes implements RouteGroup {
     }
 
     private void transfer(ApiCall call) {
-        report(call, signOnce(call, TransferOrder.FIELDS, fields -> {
+        report(call, signOnce(call, TransferOrder.FIELDS, (fields, ids) -> {
             TransferOrder order = TransferOrder.read(fields, services.genesis(), call.grant());
             PayerReader.Payer payer = Objects.requireNonNull(
                     payers.of(List.of(order.from()), call).get(order.from()));
-            TransactionBody body = order.body(payer, services.genesis(), new SpendingTotal(call.grant()));
+            TransactionBody body = order.body(payer, services.genesis(), new SpendingTotal(call.grant()), ids.at(0));
             RequestRouting routing = routing(call, List.of(order), _ -> payer);
             return routing.sign(List.of(routing.route(body)));
         }));
     }
 
     private void operations(ApiCall call) {
-        report(call, signOnce(call, List.of("operations", "reference", "memo", "id"), fields -> {
+        report(call, signOnce(call, List.of("operations", "reference", "memo", "id"), (fields, ids) -> {
             TransactionLabels labels = TransactionLabels.of(fields, services.genesis());
             ProofBundle proofBundle = services.proofBundle(call);
             List<Operation> operations = OperationJson.read(fields.list("operations"), proofBundle);
             Draft draft = Draft.of(
-                    labels.id(), operations, labels.reference(), labels.memo(), proofBundle, wallet, List.of());
+                    labels.id().orElse(ids.at(0)),
+                    operations,
+                    labels.reference(),
+                    labels.memo(),
+                    proofBundle,
+                    wallet,
+                    List.of());
             new SpendingTotal(call.grant()).add(draft.body(), draft.proofBundle());
             return List.of(draft.signedBy(wallet).transaction());
         }));
@@ -91,9 +100,9 @@ public final class PaymentRoutes implements RouteGroup {
 
     private void bulk(ApiCall call) {
         boolean proofs = call.choice("proofs", "false", "true").equals("true");
-        List<Transaction> signed = signOnce(call, List.of("transfers"), fields -> {
+        List<Transaction> signed = signOnce(call, List.of("transfers"), (fields, ids) -> {
             requireAtMost(proofs, fields.list("transfers").size());
-            return signAll(call, fields.list("transfers"));
+            return signAll(call, fields.list("transfers"), ids);
         });
         List<Answer> answers = send(call, signed);
         // A retry may ask for proofs that the first try did not. If they are too many they are left out, because an
@@ -112,13 +121,13 @@ public final class PaymentRoutes implements RouteGroup {
         }
     }
 
-    private List<Transaction> signAll(ApiCall call, JsonNode transfers) {
+    private List<Transaction> signAll(ApiCall call, JsonNode transfers, KeyIds ids) {
         Genesis genesis = services.genesis();
-        var ids = new HashSet<TransactionId>();
+        var given = new HashSet<TransactionId>();
         List<TransferOrder> orders = each(transfers.valueStream().toList(), json -> {
             TransferOrder order =
                     TransferOrder.read(new RequestFields(json, TransferOrder.FIELDS), genesis, call.grant());
-            if (!ids.add(order.labels().id())) {
+            if (order.labels().id().filter(id -> !given.add(id)).isPresent()) {
                 throw Problem.BAD_REQUEST.because("an earlier transfer has the same id");
             }
             return order;
@@ -128,8 +137,11 @@ public final class PaymentRoutes implements RouteGroup {
         Function<Long, PayerReader.Payer> payerOf = account -> Objects.requireNonNull(known.get(account));
         var spending = new SpendingTotal(call.grant());
         RequestRouting routing = routing(call, orders, payerOf);
+        Iterator<TransactionId> next =
+                IntStream.range(0, orders.size()).mapToObj(ids::at).toList().iterator();
         return routing.sign(each(
-                orders, order -> routing.route(order.body(payerOf.apply(order.from()), genesis, spending))));
+                orders,
+                order -> routing.route(order.body(payerOf.apply(order.from()), genesis, spending, next.next()))));
     }
 
     private RequestRouting routing(
@@ -144,12 +156,12 @@ public final class PaymentRoutes implements RouteGroup {
     }
 
     private List<Transaction> signOnce(
-            ApiCall call, List<String> known, Function<RequestFields, List<Transaction>> sign) {
+            ApiCall call, List<String> known, BiFunction<RequestFields, KeyIds, List<Transaction>> sign) {
         String key = call.idempotencyKey();
         RequestFields fields = call.body(known);
         // No body is valid for two routes, so the body alone tells one request from another.
         List<Transaction> filed = services.journal().signOnce(key, Json.canonical(fields.json()), () -> {
-            List<Transaction> signed = sign.apply(fields);
+            List<Transaction> signed = new KeyIds(services, call).signed(ids -> sign.apply(fields, ids));
             call.logSignatures(signed.stream().map(Transaction::key).toList());
             return signed;
         });

@@ -7,18 +7,15 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.References;
 import granary.protocol.transaction.TransactionId;
 import java.nio.charset.StandardCharsets;
-import java.security.SecureRandom;
+import java.util.Optional;
 
 /** The id, reference and memo that a caller may give to any transaction that the gateway makes. */
-record TransactionLabels(TransactionId id, String reference, Bytes memo) {
+record TransactionLabels(Optional<TransactionId> id, String reference, Bytes memo) {
     private static final int MAX_MEMO_BYTES = 1024;
-    private static final SecureRandom RANDOM = new SecureRandom();
 
     static TransactionLabels of(RequestFields fields, Genesis genesis) {
-        long nowMillis = System.currentTimeMillis();
-        TransactionId id =
-                fields.optional("id", TransactionId::parse).orElseGet(() -> TransactionId.at(nowMillis, RANDOM));
-        if (id.opensMillis(genesis.timing()) > nowMillis) {
+        Optional<TransactionId> id = fields.optional("id", TransactionId::parse);
+        if (id.isPresent() && id.get().opensMillis(genesis.timing()) > System.currentTimeMillis()) {
             throw Problem.BAD_REQUEST.because("the id's time lies ahead; use a draft for a transaction that must wait");
         }
         return new TransactionLabels(id, referenceIn(fields), memoIn(fields));

@@ -11,6 +11,7 @@ import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Origins;
 import granary.protocol.transaction.TransactionBody;
+import granary.protocol.transaction.TransactionId;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +32,7 @@ record TransferOrder(long from, long to, String amount, Optional<AssetId> asset,
     }
 
     /** Builds the transaction's body. The payee is not checked: the ledger does that, and gives a receipt. */
-    TransactionBody body(PayerReader.Payer payer, Genesis genesis, SpendingTotal spending) {
+    TransactionBody body(PayerReader.Payer payer, Genesis genesis, SpendingTotal spending, TransactionId otherwise) {
         if (!asset.orElse(payer.asset()).equals(payer.asset())) {
             throw Problem.WRONG_ASSET.because(
                     "account %d holds %s, not %s".formatted(from, payer.asset(), asset.orElseThrow()));
@@ -40,7 +41,7 @@ record TransferOrder(long from, long to, String amount, Optional<AssetId> asset,
         spending.add(from, payer.asset(), BigDecimal.valueOf(minorUnits, payer.scale()));
         return new TransactionBody(
                 TransactionBody.networkTag(genesis),
-                labels.id(),
+                labels.id().orElse(otherwise),
                 from,
                 payer.signers().stream().map(Signer::publicKey).toList(),
                 List.of(new Operation.Transfer(from, to, minorUnits)),

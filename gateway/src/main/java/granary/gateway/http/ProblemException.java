@@ -35,7 +35,7 @@ public final class ProblemException extends RuntimeException {
         return new ProblemException(type, place + ": " + getMessage());
     }
 
-    RetryAdvice retry() {
+    public RetryAdvice retry() {
         return type.retry();
     }
 

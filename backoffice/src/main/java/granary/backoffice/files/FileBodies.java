@@ -1,0 +1,106 @@
+package granary.backoffice.files;
+
+import granary.backoffice.files.TransferCheck.Payable;
+import granary.backoffice.files.TransferCheck.Result;
+import granary.backoffice.files.TransferCheck.Unpayable;
+import granary.backoffice.files.TransferCheck.Unsignable;
+import granary.backoffice.iso20022.CreditTransfer;
+import granary.backoffice.iso20022.PaymentInitiation;
+import granary.backoffice.iso20022.Rejection.Reason;
+import granary.client.interbank.PaymentRouter;
+import granary.client.journal.ForgottenTransaction;
+import granary.client.journal.JournalMemory;
+import granary.client.journal.TaggedIds;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Signer;
+import granary.protocol.transaction.TransactionBody;
+import granary.protocol.transaction.TransactionId;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Makes the bodies of one file's transactions, and knows by their ids the payments that the journal has forgotten. An id
+ * has a fingerprint of its payment's debtor and end-to-end id, and a short one of its file as its serial number. A file
+ * that was itself forgotten gets the ids that it had, so it makes the same transactions and has the same outcomes.
+ */
+final class FileBodies {
+    private final FilePayer payer;
+    private final PaymentRouter router;
+    private final TaggedIds ids;
+    private final int serial;
+    private final List<Optional<ForgottenTransaction>> forgotten;
+    private final long timeMillis;
+
+    FileBodies(FilePayer payer, JournalMemory memory, PaymentInitiation file, PaymentRouter router) {
+        this.payer = payer;
+        this.router = router;
+        ids = payer.journal().recovery().ids();
+        serial = Math.floorMod(ids.fingerprint("file/" + file.messageId()), TaggedIds.SERIALS);
+        forgotten = file.transfers().stream().map(asked -> find(memory, asked)).toList();
+        timeMillis = forgotten.stream()
+                .flatMap(Optional::stream)
+                .map(paid -> paid.key().id())
+                .filter(id -> TaggedIds.serialIn(id) == serial)
+                .findFirst()
+                .map(TransactionId::timeMillis)
+                .orElseGet(payer.clock()::millis);
+    }
+
+    TransactionBody of(Payable payable) {
+        long debtor = payable.transfer().from();
+        var direct = new TransactionBody(
+                TransactionBody.networkTag(payer.genesis()),
+                ids.id(timeMillis, fingerprint(debtor, payable.asked()), serial),
+                debtor,
+                payable.signers().stream().map(Signer::publicKey).toList(),
+                List.of(payable.transfer()),
+                payable.asked().reference().forLedger(),
+                Bytes.EMPTY);
+        return payable.route().map(route -> router.through(route, direct)).orElse(direct);
+    }
+
+    /**
+     * Rejects each payment that the ledger has shown as paid, unless it makes that very transaction again.
+     *
+     * @param checked the file's payments as they were first checked, in its order
+     * @param routed the same, as they would now be signed or rejected
+     */
+    List<Result> unlessForgotten(List<Result> checked, List<Result> routed) {
+        return IntStream.range(0, routed.size())
+                .mapToObj(place -> forgotten
+                        .get(place)
+                        .filter(paid -> !(routed.get(place) instanceof Payable payable
+                                && of(payable).hash().equals(paid.key().bodyHash())))
+                        .map(paid -> repeated(paid, checked.get(place)))
+                        .orElse(routed.get(place)))
+                .toList();
+    }
+
+    /** Anybody can make such an id, so only a transaction that the debtor has signed counts. */
+    private Optional<ForgottenTransaction> find(JournalMemory memory, CreditTransfer asked) {
+        return payer.ibans()
+                .numberOf(asked.debtor())
+                .flatMap(debtor -> memory.forgotten(fingerprint(debtor, asked)).stream()
+                        .filter(paid -> paid.key().origin() == debtor)
+                        .findFirst());
+    }
+
+    private long fingerprint(long debtor, CreditTransfer asked) {
+        return ids.fingerprint("payment/" + debtor + "/" + asked.endToEndId());
+    }
+
+    private static Result repeated(ForgottenTransaction paid, Result asked) {
+        boolean same = switch (asked) {
+            case Payable payable -> paid.payment().equals(payable.transfer());
+            case Unsignable unsignable -> paid.payment().equals(unsignable.transfer());
+            case Unpayable _ -> false;
+        };
+        String fate = "was paid as transaction %s, by a file that the journal does not have"
+                .formatted(paid.key().id());
+        return new Unpayable(
+                same
+                        ? Reason.DUPLICATION.because("it " + fate)
+                        : Reason.DUPLICATE_END_TO_END_ID.because("another payment with this EndToEndId " + fate));
+    }
+}

@@ -1,0 +1,44 @@
+package granary.backoffice.files;
+
+import granary.client.GranaryClient;
+import granary.client.journal.JournalAccess;
+import granary.client.journal.JournalRecovery;
+import granary.client.journal.MemberFeeds;
+import granary.client.journal.PaymentJournal;
+import granary.client.journal.TaggedIds;
+import granary.protocol.genesis.Genesis;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.function.Function;
+
+/** The folder of the journal of files, with the recovery that all of one process's files share. */
+public record FileJournalFolder(Path path, JournalRecovery recovery) {
+    public static FileJournalFolder of(Path path, Genesis genesis, int member, GranaryClient client) {
+        return new FileJournalFolder(
+                path,
+                new JournalRecovery(
+                        genesis,
+                        MemberFeeds.of(client),
+                        access(path, genesis),
+                        TaggedIds.ofMember(genesis, member, "files"),
+                        InstantSource.system()));
+    }
+
+    /**
+     * Creates the journal ahead of the first file, so that every copy of its surroundings has one and is noticed.
+     *
+     * @return whether the journal is such a copy, and has yet to recover
+     */
+    public static boolean prepare(Path path, Genesis genesis) {
+        return access(path, genesis).use(journal -> journal.memory().isRecovering());
+    }
+
+    private static JournalAccess access(Path path, Genesis genesis) {
+        return new JournalAccess() {
+            @Override
+            public <T> T use(Function<PaymentJournal, T> step) {
+                return FileJournal.exclusively(path, genesis, record -> step.apply(record.journal()));
+            }
+        };
+    }
+}

@@ -1,0 +1,98 @@
+package granary.cli.pay;
+
+import granary.client.journal.ForgottenTransaction;
+import granary.client.journal.TaggedIds;
+import granary.protocol.codec.Bytes;
+import granary.protocol.transaction.TransactionKey;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * The payments that the ledger has shown and the journal had forgotten, by run. Their ids hold a fingerprint of their
+ * run's name, so a run whose name is lost too is called after that fingerprint.
+ */
+final class ForgottenRuns {
+    private static final String PREFIX = "recovered-";
+    private static final Pattern RECOVERED = Pattern.compile(PREFIX + "[0-9a-f]{12}");
+
+    private final TaggedIds ids;
+    private final Map<Long, List<ForgottenTransaction>> byRun;
+    private final List<PaymentRow> rows;
+
+    ForgottenRuns(TaggedIds ids, List<ForgottenTransaction> forgotten, List<PaymentRow> rows) {
+        this.ids = ids;
+        byRun = forgotten.stream().collect(Collectors.groupingBy(ForgottenTransaction::fingerprint));
+        this.rows = rows;
+    }
+
+    TaggedIds ids() {
+        return ids;
+    }
+
+    /** Names with the same fingerprint are names of one run. */
+    long fingerprintOf(String name) {
+        return RECOVERED.matcher(name).matches()
+                ? HexFormat.fromHexDigitsToLong(name.substring(PREFIX.length()))
+                : ids.fingerprint(name);
+    }
+
+    List<String> names() {
+        return byRun.keySet().stream()
+                .sorted()
+                .map(fingerprint -> PREFIX + "%012x".formatted(fingerprint))
+                .toList();
+    }
+
+    /**
+     * Returns what the run has paid besides its known attempts. Anybody can make such an id, so only what the file's own
+     * payers have signed counts.
+     */
+    List<PaymentAttempt> ofPayers(String name, Collection<PaymentAttempt> known) {
+        Set<Long> payers = rows.stream().map(row -> row.payment().from()).collect(Collectors.toSet());
+        return of(name, known).stream()
+                .filter(attempt -> payers.contains(attempt.payment().from()))
+                .toList();
+    }
+
+    List<Payment> paymentsOf(String name) {
+        return of(name, List.of()).stream().map(PaymentAttempt::payment).toList();
+    }
+
+    /** An entry shows no memo, so each payment takes that of a row which is otherwise the same, and not known as paid. */
+    private List<PaymentAttempt> of(String name, Collection<PaymentAttempt> known) {
+        List<ForgottenTransaction> forgotten = byRun.getOrDefault(fingerprintOf(name), List.of());
+        if (forgotten.isEmpty()) {
+            return List.of();
+        }
+        Set<TransactionKey> paid =
+                forgotten.stream().map(ForgottenTransaction::key).collect(Collectors.toSet());
+        List<PaymentAttempt> binding = known.stream()
+                .filter(attempt -> attempt.state() == PaymentAttempt.State.SETTLED || paid.contains(attempt.key()))
+                .toList();
+        Map<Payment, Deque<Payment>> unmatched = new HashMap<>();
+        for (PaymentRow row : new Reconciliation(rows, binding).unsigned()) {
+            unmatched
+                    .computeIfAbsent(row.payment().withoutMemo(), _ -> new ArrayDeque<>(1))
+                    .add(row.payment());
+        }
+        Set<TransactionKey> keys = known.stream().map(PaymentAttempt::key).collect(Collectors.toSet());
+        var attempts = new ArrayList<PaymentAttempt>();
+        for (ForgottenTransaction transaction : forgotten) {
+            var shown = new Payment(transaction.payment(), transaction.entry().reference(), Bytes.EMPTY);
+            Deque<Payment> alike = unmatched.getOrDefault(shown, new ArrayDeque<>(0));
+            if (!keys.contains(transaction.key())) {
+                attempts.add(PaymentAttempt.settled(transaction, alike.isEmpty() ? shown : alike.remove()));
+            }
+        }
+        return attempts;
+    }
+}

@@ -1,0 +1,208 @@
+package granary.cli;
+
+import static granary.cli.BankMessage.paying;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.cli.BankMessage.Payment;
+import granary.cli.GatewayCaller.Reply;
+import granary.cli.terminal.ExitCode;
+import granary.localnet.LocalNetwork;
+import granary.localnet.NetworkPlan;
+import granary.protocol.genesis.Timing;
+import granary.runtime.disk.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The gateway, the bank files and the commands on older copies of their journals, in a network with a short id window. */
+class RestoredJournalsIT extends GatewayFixture {
+    private static final Timing TIMING = Timing.STANDARD.withWindows(20_000, 5_000, 10_000);
+    private static final String WAIT = "?wait=120";
+    private static final String RESTORED = "restored or copied";
+
+    private Terminal terminal;
+
+    @Override
+    @BeforeAll
+    void up(@TempDir Path dir) {
+        var plan = new NetworkPlan(NetworkPlan.Size.SMALL, 1000, OPENING, NetworkPlan.Signing.EACH);
+        LocalNetwork.create(dir, plan, Instant.now(), TIMING).close();
+        super.up(dir);
+        terminal = new Terminal(dir);
+    }
+
+    @Test
+    void onACopyOfAllTheFoldersNothingIsPaidTwiceAndEveryRetryGetsItsOutcome(@TempDir Path copy) throws IOException {
+        List<String> all = List.of("gateway", "payments", "payments.kept", "floor", "sent", "imports");
+        String bulk = bulk(3, place -> transfer(12, 13, place == 1 ? "9000000" : "7"));
+        var paid = new Payment("paid", 15, "10");
+        String file = paying("first", 14, List.of(paid, new Payment("dear", 15, "9000000")))
+                .replace("USD", "XXX");
+        write("whole.csv", "16,17,5", "16,17,5");
+        write("named.csv", "18,19,5");
+        Files.write(network.dir().resolve("accounts.csv"), List.of("serial,asset,balance", "5000,UNIT,3"));
+        takeCopy(all, copy);
+        String single = gist(sign(TRANSFERS, "single", transfer(10, 11, "500")).ok());
+        sign(TRANSFERS, "changed", transfer(10, 11, "1")).ok();
+        List<String> bulked = gists(sign(BULK, "bulk", bulk));
+        assertThat(statuses(payFile(file))).isEqualTo("PART ACSC RJCT AM04");
+        terminal.run("pay ~/whole.csv").done();
+        terminal.run("pay ~/named.csv --run march").done();
+        String transfer = "transfer --from 20 --to 21 --amount 9";
+        String id = terminal.run(transfer).done().get("id").asString();
+        terminal.run("account import ~/accounts.csv --member 0").done();
+
+        restore(all, copy);
+
+        assertThat(gist(recovered(() -> sign(TRANSFERS, "single", transfer(10, 11, "500")))
+                        .ok()))
+                .isEqualTo(single);
+        sign(TRANSFERS, "changed", transfer(10, 11, "2")).problem("key-forgotten");
+        assertThat(gists(sign(BULK, "bulk", bulk))).isEqualTo(bulked);
+        String other =
+                paying("second", 14, List.of(paid, new Payment("new", 15, "1"))).replace("USD", "XXX");
+        assertThat(statuses(recovered(() -> payFile(other)))).isEqualTo("PART RJCT AM05 ACSC");
+        assertThat(statuses(payFile(file))).isEqualTo("PART ACSC RJCT AM04");
+        assertThat(payOnceRecovered("whole.csv").done().get("settled_before").asInt())
+                .isEqualTo(2);
+
+        write("named.csv", "18,19,5", "18,19,6");
+        String asked = terminal.run("pay ~/named.csv").err();
+        assertThat(asked).contains("add --run recovered-");
+        terminal.run("pay ~/named.csv --run %s", asked.replaceFirst("(?s).*--run (recovered-\\w+).*", "$1"))
+                .done();
+        terminal.run("pay ~/named.csv --run march").done();
+        terminal.run(transfer + " --id " + id).done();
+        assertThat(terminal.run("account import ~/accounts.csv --member 0").exitCode())
+                .isNotZero();
+        assertThat(gains(11, 13, 15, 17, 19, 21)).containsExactly(501L, 14L, 11L, 10L, 11L, 9L);
+        assertThat(gateway.balance(5000L * NetworkPlan.MEMBERS)).isEqualTo("3");
+    }
+
+    @Test
+    void onACopyOfTheJournalsAloneWhatTheyHaveIsServedAtOnceAndTheRestIsRecovered(@TempDir Path copy)
+            throws IOException {
+        List<String> journals = List.of("gateway/journal/db", "gateway/files/db", "payments/journal");
+        String file = paying("third", 34, List.of(new Payment("A", 35, "10"))).replace("USD", "XXX");
+        write("monday.csv", "36,37,1");
+        write("tuesday.csv", "36,38,100");
+        String kept = gist(sign(TRANSFERS, "kept", transfer(30, 31, "1")).ok());
+        terminal.run("pay ~/monday.csv").done();
+        takeCopy(journals, copy);
+        String lost = gist(sign(TRANSFERS, "lost", transfer(30, 31, "10")).ok());
+        payFile(file);
+        terminal.run("pay ~/tuesday.csv").done();
+
+        restore(journals, copy);
+
+        assertThat(gist(sign(TRANSFERS, "kept", transfer(30, 31, "1")).ok())).isEqualTo(kept);
+        terminal.run("pay ~/monday.csv").done();
+        assertThat(payOnceRecovered("tuesday.csv").done().get("settled_before").asInt())
+                .isEqualTo(1);
+        assertThat(gist(recovered(() -> sign(TRANSFERS, "lost", transfer(30, 31, "10")))
+                        .ok()))
+                .isEqualTo(lost);
+        assertThat(statuses(recovered(() -> payFile(file)))).isEqualTo("ACSC ACSC");
+        terminal.run("pay ~/tuesday.csv --run afresh").done();
+        assertThat(gains(31, 35, 37, 38)).containsExactly(11L, 10L, 1L, 200L);
+    }
+
+    private void takeCopy(List<String> parts, Path copy) throws IOException {
+        process.kill();
+        for (String part : parts) {
+            copy(network.dir().resolve(part), copy.resolve(part));
+        }
+        killAndStartAgain();
+    }
+
+    /** A command's wait begins when it first finds its journal restored, and its first try must say what is wrong. */
+    private void restore(List<String> parts, Path copy) throws IOException {
+        process.kill();
+        for (String part : parts) {
+            Folders.delete(network.dir().resolve(part));
+            copy(copy.resolve(part), network.dir().resolve(part));
+        }
+        write("probe.csv", "50,51,1");
+        Terminal.Ended probe = terminal.run("pay ~/probe.csv");
+        assertThat(probe.exitCode()).as(probe.out()).isEqualTo(ExitCode.UNKNOWN);
+        assertThat(probe.err()).contains(RESTORED, "Try the same again after");
+        killAndStartAgain();
+    }
+
+    private Terminal.Ended payOnceRecovered(String file) {
+        return repeat(
+                () -> terminal.run("pay ~/%s", file),
+                ended -> ended.exitCode() == ExitCode.UNKNOWN && ended.err().contains(RESTORED));
+    }
+
+    private static Reply recovered(Supplier<Reply> request) {
+        return repeat(request, reply -> reply.status() == 503 && reply.text().contains(RESTORED));
+    }
+
+    private static <T> T repeat(Supplier<T> attempt, Predicate<T> tooEarly) {
+        T answer = attempt.get();
+        for (; tooEarly.test(answer); answer = attempt.get()) {
+            LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
+        }
+        return answer;
+    }
+
+    private Reply sign(String path, String key, String body) {
+        return gateway.signed(path + WAIT, key, body).join();
+    }
+
+    private Reply payFile(String file) {
+        return gateway.payFile(WAIT, file).join();
+    }
+
+    private static String statuses(Reply reply) {
+        assertThat(reply.status()).as(reply.text()).isEqualTo(200);
+        return BankMessage.of(reply.text()).statuses();
+    }
+
+    private static List<String> gists(Reply bulk) {
+        JsonNode results = bulk.ok().get("results");
+        return results.valueStream().map(GatewayFixture::gist).toList();
+    }
+
+    private List<Long> gains(long... accounts) {
+        return LongStream.of(accounts)
+                .mapToObj(account -> terminal.run("balance %d", account)
+                                .done()
+                                .get("balance")
+                                .asLong()
+                        - OPENING)
+                .toList();
+    }
+
+    private void write(String name, String... rows) throws IOException {
+        Files.write(
+                network.dir().resolve(name),
+                Stream.concat(Stream.of("from,to,amount,asset"), Stream.of(rows).map(row -> row + ",UNIT@0"))
+                        .toList());
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        if (Files.exists(from)) {
+            Files.createDirectories(to.getParent());
+            try (Stream<Path> files = Files.walk(from)) {
+                for (Path file : files.toList()) {
+                    Files.copy(file, to.resolve(from.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,234 @@
+package granary.client.journal;
+
+import granary.client.trade.TradeException;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Timing;
+import granary.protocol.state.Entry;
+import granary.protocol.statement.FeedPage;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Reminds a journal of the transactions that it has forgotten, from the ledger, which no restore rolls back. It reads
+ * every member's feed over the journal's gap, since a transaction's entries may be in any of them.
+ *
+ * <p>A journal that is known to be a copy first waits until all that it may have forgotten has run or expired, and has
+ * recovered only once the feeds have been read to the end. Any other journal could still be on a snapshot of its disk.
+ * It gets one brief check in each process, which gives up rather than stop payments. This class is thread-safe.
+ */
+public final class JournalRecovery implements AutoCloseable {
+    private static final Duration CHECK_TIME = Duration.ofSeconds(5);
+    private static final Duration BACKGROUND_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration BACKGROUND_PAUSE = Duration.ofSeconds(1);
+    private static final int FEEDS_AT_ONCE = 16;
+    private static final int RECALLED_AT_ONCE = 16_384;
+
+    /** Most feeds have little that is new, so the first pages are short. */
+    private static final int PAGE_GROWTH = 32;
+
+    private final Genesis genesis;
+    private final MemberFeeds feeds;
+    private final JournalAccess journal;
+    private final TaggedIds ids;
+    private final InstantSource clock;
+    private volatile boolean checked;
+    private volatile boolean shared;
+    private volatile boolean closed;
+    private CompletableFuture<Void> sharedAttempt = CompletableFuture.completedFuture(null);
+
+    public JournalRecovery(
+            Genesis genesis, MemberFeeds feeds, JournalAccess journal, TaggedIds ids, InstantSource clock) {
+        this.genesis = genesis;
+        this.feeds = feeds;
+        this.journal = journal;
+        this.ids = ids;
+        this.clock = clock;
+    }
+
+    public TaggedIds ids() {
+        return ids;
+    }
+
+    /**
+     * Does what can be done now, and must be called before anything new is signed. {@link JournalMemory#requireRecovered}
+     * then says whether that was enough. Throws a {@link TradeException} if the ledger did not answer.
+     *
+     * @param timeout is for each read, or for the whole call once the work is {@linkplain #share shared}
+     */
+    public void catchUp(Duration timeout) {
+        if (!shared) {
+            attempt(timeout);
+        } else if (!isDone()) {
+            try {
+                sharedAttempt()
+                        .copy()
+                        .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+                        .join();
+            } catch (CompletionException e) {
+                throw e.getCause() instanceof RuntimeException cause
+                        ? cause
+                        : unanswered("the ledger is still being read for payments that the journal may lack");
+            }
+        }
+    }
+
+    /** From now on the work is done on a thread of its own, and goes on when a caller stops waiting for it. */
+    public void share() {
+        shared = true;
+    }
+
+    /** Shares the work, and keeps at it until it is done, without waiting for a caller. */
+    public void start() {
+        share();
+        Thread.startVirtualThread(() -> {
+            try {
+                while (!closed && !isDone()) {
+                    sharedAttempt().exceptionally(_ -> null).join();
+                    Thread.sleep(BACKGROUND_PAUSE);
+                }
+            } catch (InterruptedException | RuntimeException _) {
+                // The journal is closed or has failed. The next caller is told so, and starts the work again.
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    private boolean isDone() {
+        return checked && !journal.use(open -> open.memory().isRecovering());
+    }
+
+    private synchronized CompletableFuture<Void> sharedAttempt() {
+        if (sharedAttempt.isDone()) {
+            sharedAttempt = CompletableFuture.runAsync(() -> attempt(BACKGROUND_TIMEOUT), Thread::startVirtualThread);
+        }
+        return sharedAttempt;
+    }
+
+    private void attempt(Duration timeout) {
+        Optional<JournalGap> gap = journal.use(open -> open.memory().gap());
+        if (gap.isPresent() && gap.get().restored()) {
+            recover(gap.get(), timeout);
+        } else if (gap.isPresent() && !checked) {
+            check(gap.get(), timeout);
+        }
+        checked = true;
+    }
+
+    private void recover(JournalGap gap, Duration timeout) {
+        MemberFeeds.Extent now = now(timeout);
+        if (gap.untilMillis() == JournalGap.UNKNOWN) {
+            // The journal's last user has stopped. What it sent was dated at most the skew ahead of the ledger, and a
+            // seal may be old, so the later of the two clocks counts.
+            Timing timing = genesis.timing();
+            long untilMillis =
+                    Math.max(now.timeMillis(), clock.millis()) + timing.idSkewMillis() + timing.idWindowMillis();
+            update(open -> open.memory().replace(gap, Optional.of(gap.until(untilMillis))));
+        } else if (now.timeMillis() > gap.untilMillis()) {
+            if (!readFeeds(gap, now, () -> timeout)) {
+                throw unanswered("the journal was restored or copied, and must read the members' feeds before it signs"
+                        + " anything new, but no indexer served them in time. See 'Indexers' in docs/statements.md");
+            }
+            update(open -> open.memory().replace(gap, Optional.empty()));
+        }
+    }
+
+    private void check(JournalGap gap, Duration timeout) {
+        MemberFeeds.Extent now = now(timeout);
+        long endNanos = System.nanoTime() + CHECK_TIME.toNanos();
+        var _ = readFeeds(gap, now, () -> Duration.ofNanos(endNanos - System.nanoTime()));
+        update(open -> open.memory().replace(gap, Optional.empty()));
+    }
+
+    private MemberFeeds.Extent now(Duration timeout) {
+        try {
+            return feeds.extent(0, timeout);
+        } catch (CompletionException _) {
+            throw unanswered("no executor proved a fresh answer in time");
+        }
+    }
+
+    /** Returns whether all the feeds were read. What has been found is kept either way. */
+    private boolean readFeeds(JournalGap gap, MemberFeeds.Extent now, Supplier<Duration> timeLeft) {
+        var found = new LinkedBlockingQueue<Entry>();
+        List<Boolean> read = IntStream.range(0, genesis.members().size())
+                .boxed()
+                .gather(Gatherers.mapConcurrent(FEEDS_AT_ONCE, member -> readFeed(member, gap, timeLeft, found)))
+                .toList();
+        recall(found);
+        if (read.contains(false)) {
+            return false;
+        }
+        update(open -> open.raiseFloor(now.height()));
+        return true;
+    }
+
+    private boolean readFeed(int member, JournalGap gap, Supplier<Duration> timeLeft, Queue<Entry> found) {
+        try {
+            long end = feeds.extent(member, positive(timeLeft)).entries();
+            for (int size = 1; end > 0; size = Math.min(size * PAGE_GROWTH, FeedPage.FULL)) {
+                long cursor = Math.max(0, end - size);
+                List<Entry> page = feeds.entries(member, cursor, positive(timeLeft));
+                page.stream()
+                        .limit(end - cursor)
+                        .filter(entry -> entry.height() > gap.afterHeight()
+                                && ids.mayHaveMade(entry.transaction().id()))
+                        .forEach(found::add);
+                if (found.size() >= RECALLED_AT_ONCE) {
+                    recall(found);
+                }
+                end = page.getFirst().height() > gap.afterHeight() ? cursor : 0;
+            }
+            return true;
+        } catch (CompletionException _) {
+            return false;
+        }
+    }
+
+    private void recall(Queue<Entry> found) {
+        List<Entry> entries =
+                Stream.generate(found::poll).takeWhile(Objects::nonNull).toList();
+        if (!entries.isEmpty()) {
+            update(open -> {
+                open.memory().recall(entries);
+                open.raiseFloor(entries.stream().mapToLong(Entry::height).max().orElseThrow());
+            });
+        }
+    }
+
+    private void update(Consumer<PaymentJournal> change) {
+        var _ = journal.use(open -> {
+            change.accept(open);
+            return true;
+        });
+    }
+
+    private static Duration positive(Supplier<Duration> timeLeft) {
+        Duration left = timeLeft.get();
+        if (!left.isPositive()) {
+            throw new CompletionException(new TimeoutException());
+        }
+        return left;
+    }
+
+    private static TradeException unanswered(String problem) {
+        return new TradeException(TradeException.Reason.UNANSWERED, problem);
+    }
+}

@@ -1,0 +1,309 @@
+package granary.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.client.journal.ForgottenTransaction;
+import granary.client.journal.JournalAccess;
+import granary.client.journal.JournalRecovery;
+import granary.client.journal.MemberFeeds;
+import granary.client.journal.PaymentJournal;
+import granary.client.journal.TaggedIds;
+import granary.client.trade.TradeException;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Capacity;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.state.Entry;
+import granary.protocol.statement.FeedPage;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionBody;
+import granary.protocol.transaction.TransactionId;
+import granary.protocol.transaction.TransactionKey;
+import granary.runtime.disk.Folders;
+import granary.testkit.KnownBug;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A journal goes back to an earlier copy, beside a fake ledger that has only feeds and a clock. */
+class JournalRecoveryTest {
+    private static final Genesis GENESIS = SampleGenesis.with(Capacity.standard(2, 60));
+    private static final Signer PAYER = SampleGenesis.signer("payer");
+    private static final long WINDOW_MILLIS = GENESIS.timing().idWindowMillis();
+    private static final long SKEW_MILLIS = GENESIS.timing().idSkewMillis();
+
+    private final FakeLedger ledger = new FakeLedger();
+    private Path folder;
+    private Path copy;
+
+    /** All entries are in the feed of member 1. */
+    private static final class FakeLedger implements MemberFeeds {
+        private final List<Entry> feed = new ArrayList<>();
+        private long nowMillis = 1_800_000_000_000L;
+        private boolean indexed = true;
+
+        void run(TransactionKey key) {
+            nowMillis++;
+            if (key.id().mayRunAt(nowMillis, GENESIS.timing())) {
+                long place = feed.size();
+                feed.add(new Entry(
+                        Hash.ZERO,
+                        0,
+                        1,
+                        place,
+                        place + 1,
+                        nowMillis,
+                        0,
+                        key,
+                        0,
+                        Entry.Kind.TRANSFER,
+                        1,
+                        -5,
+                        0,
+                        0,
+                        0,
+                        ""));
+            }
+        }
+
+        @Override
+        public Extent extent(int member, Duration timeout) {
+            return new Extent(member == 1 ? feed.size() : 0, feed.size(), nowMillis);
+        }
+
+        @Override
+        public List<Entry> entries(int member, long cursor, Duration timeout) {
+            if (!indexed) {
+                throw new CompletionException(new TimeoutException());
+            }
+            return feed.stream().skip(cursor).limit(FeedPage.FULL).toList();
+        }
+    }
+
+    @BeforeEach
+    void createTheJournal(@TempDir Path dir) {
+        folder = dir.resolve("journal");
+        copy = dir.resolve("copy");
+        open().close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".", "db"})
+    void aCopyTakenWhileItWasOpenWaitsOutTheWindowAndThenKnowsWhatItForgot(String part) throws IOException {
+        TransactionKey paid;
+        try (PaymentJournal journal = open()) {
+            ledger.run(sign(journal, "before"));
+            copy(folder.resolve(part), copy);
+            paid = sign(journal, "after");
+            ledger.run(paid);
+        }
+        runOthers(3000);
+        Folders.delete(folder.resolve(part).normalize());
+        copy(copy, folder.resolve(part).normalize());
+
+        assertRefuses("after");
+        try (PaymentJournal journal = open()) {
+            assertThat(journal.signed("before")).isPresent();
+            journal.raiseFloor(ledger.feed.size());
+        }
+        ledger.nowMillis += WINDOW_MILLIS + SKEW_MILLIS;
+        assertRefuses("after");
+        ledger.nowMillis++;
+
+        assertThat(sign("after")).isEqualTo(paid);
+        assertThat(sign("new").id().timeMillis()).isEqualTo(ledger.nowMillis);
+    }
+
+    @Test
+    void filesThatAreOverwrittenWhereTheyLieAreNoticed() throws IOException {
+        copy(folder, copy);
+        ledger.run(sign("key"));
+        Folders.delete(folder.resolve("db"));
+        copy(copy.resolve("db"), folder.resolve("db"));
+        for (String mark : List.of("mark-0", "mark-1")) {
+            Files.write(folder.resolve(mark), Files.readAllBytes(copy.resolve(mark)));
+            Files.setLastModifiedTime(folder.resolve(mark), Files.getLastModifiedTime(copy.resolve(mark)));
+        }
+
+        assertRefuses("key");
+    }
+
+    @Test
+    void aPaymentThatRunsAtTheLastMomentAfterTheRestoreIsFound() throws IOException {
+        copy(folder, copy);
+        TransactionKey underWay = sign("key");
+        restore();
+        assertRefuses("key");
+
+        ledger.nowMillis += WINDOW_MILLIS - 1;
+        assertRefuses("key");
+        ledger.run(underWay);
+        ledger.nowMillis += SKEW_MILLIS + 1;
+
+        assertThat(ledger.feed).hasSize(1);
+        assertThat(sign("key")).isEqualTo(underWay);
+    }
+
+    @Test
+    void aSecondRestoreDuringTheWaitBeginsItAgain() throws IOException {
+        Files.delete(folder.resolve("mark-0"));
+        Files.delete(folder.resolve("mark-1"));
+        assertRefuses("key");
+        copy(folder, copy);
+        ledger.nowMillis += 2 * WINDOW_MILLIS;
+        sign("key");
+
+        restore();
+
+        assertRefuses("key");
+    }
+
+    @Test
+    void onlyACopyNeedsAnIndexer() throws IOException {
+        runOthers(1);
+        ledger.indexed = false;
+        copy(folder, copy);
+        TransactionKey paid = sign("key");
+        ledger.run(paid);
+        ledger.run(sign("another"));
+
+        restore();
+        assertRefuses("key");
+        ledger.nowMillis += 2 * WINDOW_MILLIS;
+
+        assertThatThrownBy(() -> sign("key")).hasMessageContaining("no indexer");
+        ledger.indexed = true;
+        assertThat(sign("key")).isEqualTo(paid);
+    }
+
+    /** A power cut can leave anything in the one mark that was being written. */
+    @Test
+    void aMarkThatWasTornWhileItWasWrittenCostsNoWait() throws IOException {
+        // The journal's creation named mark 0, and each opening and each signing names the other.
+        Files.write(folder.resolve("mark-1"), new byte[3]);
+        sign("first");
+        Files.delete(folder.resolve("mark-1"));
+
+        assertThat(sign("second").id().timeMillis()).isEqualTo(ledger.nowMillis);
+    }
+
+    @Test
+    void aSnapshotOfTheDiskIsRemindedOfWhatHasRun() throws IOException {
+        TransactionKey paid = signAfterASnapshot("key");
+        ledger.run(paid);
+
+        assertThat(sign("key")).isEqualTo(paid);
+    }
+
+    @Test
+    @KnownBug(value = "B85", failsWith = "payments under one key")
+    void aSnapshotOfTheDiskDoesNotSignAgainWhatIsStillUnderWay() throws IOException {
+        TransactionKey underWay = signAfterASnapshot("key");
+        ledger.nowMillis++;
+
+        assertThat(sign("key")).as("payments under one key").isEqualTo(underWay);
+    }
+
+    @Test
+    @KnownBug(value = "B86", failsWith = "a key that had expired")
+    void aForgottenKeyThatMovedNothingKeepsItsOutcome() throws IOException {
+        copy(folder, copy);
+        TransactionKey expired = sign("key");
+        restore();
+        assertRefuses("key");
+        ledger.nowMillis += 2 * WINDOW_MILLIS;
+
+        assertThat(sign("key")).as("a key that had expired").isEqualTo(expired);
+    }
+
+    /** The journal's own files are set aside meanwhile, and so come back with their change times, as on a snapshot. */
+    private TransactionKey signAfterASnapshot(String key) throws IOException {
+        Files.move(folder, copy);
+        copy(copy, folder);
+        assertRefuses(key);
+        ledger.nowMillis += 2 * WINDOW_MILLIS;
+        TransactionKey signed = sign(key);
+        Folders.delete(folder);
+        Files.move(copy, folder);
+        return signed;
+    }
+
+    private void assertRefuses(String key) {
+        assertThatThrownBy(() -> sign(key))
+                .isInstanceOfSatisfying(
+                        TradeException.class,
+                        refusal -> assertThat(refusal.reason()).isEqualTo(TradeException.Reason.UNANSWERED))
+                .hasMessageContaining("was restored or copied");
+    }
+
+    private TransactionKey sign(String key) {
+        try (PaymentJournal journal = open()) {
+            return sign(journal, key);
+        }
+    }
+
+    /** Signs as the gateway does: a forgotten key gets the id that it had. */
+    private TransactionKey sign(PaymentJournal journal, String key) {
+        TaggedIds ids = journal.secretIds();
+        new JournalRecovery(
+                        GENESIS, ledger, JournalAccess.of(journal), ids, () -> Instant.ofEpochMilli(ledger.nowMillis))
+                .catchUp(Duration.ofMinutes(1));
+        journal.memory().requireRecovered();
+        TransactionId id = journal.memory().forgotten(ids.fingerprint(key)).stream()
+                .map(ForgottenTransaction::key)
+                .map(TransactionKey::id)
+                .findFirst()
+                .orElse(ids.id(ledger.nowMillis, ids.fingerprint(key), 0));
+        var body = new TransactionBody(
+                TransactionBody.networkTag(GENESIS),
+                id,
+                0,
+                List.of(PAYER.publicKey()),
+                List.of(new Operation.Transfer(0, 1, 5)),
+                Bytes.EMPTY);
+        return journal.signOnce(key, new byte[0], () -> List.of(Transaction.signAlone(GENESIS, body, PAYER)))
+                .getFirst()
+                .key();
+    }
+
+    private void runOthers(int count) {
+        var random = new SplittableRandom(1);
+        for (int index = 0; index < count; index++) {
+            ledger.run(new TransactionKey(7, TransactionId.at(ledger.nowMillis, random), Hash.ZERO));
+        }
+    }
+
+    private PaymentJournal open() {
+        return PaymentJournal.open(folder, GENESIS);
+    }
+
+    private void restore() throws IOException {
+        Folders.delete(folder);
+        copy(copy, folder);
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        try (Stream<Path> files = Files.walk(from.normalize())) {
+            for (Path file : files.toList()) {
+                Files.copy(file, to.resolve(from.normalize().relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package granary.gateway.api;
+
+import granary.client.journal.ForgottenTransaction;
+import granary.client.journal.TaggedIds;
+import granary.gateway.access.NotGrantedException;
+import granary.gateway.http.ApiCall;
+import granary.gateway.http.ErrorMapper;
+import granary.gateway.http.Problem;
+import granary.gateway.http.ProblemException;
+import granary.gateway.http.RetryAdvice;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import granary.protocol.transaction.TransactionKey;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Makes the ids for an idempotency key that the journal does not have. If the ledger has shown that the journal has
+ * only forgotten the key, they are the ids that it had. A retry then makes the same transactions again, and gets their
+ * outcomes.
+ */
+final class KeyIds {
+    private final GatewayServices services;
+    private final ApiCall call;
+    private final TaggedIds ids;
+    private final long fingerprint;
+    private long timeMillis;
+
+    KeyIds(GatewayServices services, ApiCall call) {
+        this.services = services;
+        this.call = call;
+        ids = services.recovery().ids();
+        fingerprint = ids.fingerprint(call.idempotencyKey());
+    }
+
+    /** The first call may wait for the journal's recovery, so a request's mistakes should be found before it. */
+    TransactionId at(int place) {
+        if (timeMillis == 0) {
+            services.recovery().catchUp(call.timeLeft());
+            services.journal().memory().requireRecovered();
+            timeMillis = first(forgotten()).map(TransactionId::timeMillis).orElseGet(System::currentTimeMillis);
+        }
+        return ids.id(timeMillis, fingerprint, place);
+    }
+
+    /** Returns what {@code sign} makes, unless that is not what a forgotten key has paid. */
+    List<Transaction> signed(Function<KeyIds, List<Transaction>> sign) {
+        List<Transaction> signed;
+        try {
+            signed = sign.apply(this);
+        } catch (RuntimeException e) {
+            throw isMistake(e)
+                    ? first(forgotten()).<RuntimeException>map(KeyIds::paidAs).orElse(e)
+                    : e;
+        }
+        List<ForgottenTransaction> forgotten = forgotten();
+        if (!forgotten.isEmpty()) {
+            // Anybody can copy an id to another origin, so an id is accounted for by any one of its transactions.
+            Set<TransactionKey> made = signed.stream().map(Transaction::key).collect(Collectors.toSet());
+            Set<TransactionId> madeAgain = forgotten.stream()
+                    .map(ForgottenTransaction::key)
+                    .filter(made::contains)
+                    .map(TransactionKey::id)
+                    .collect(Collectors.toSet());
+            for (ForgottenTransaction paid : forgotten) {
+                if (!madeAgain.contains(paid.key().id())) {
+                    throw paidAs(paid.key().id());
+                }
+            }
+        }
+        return signed;
+    }
+
+    private List<ForgottenTransaction> forgotten() {
+        return services.journal().memory().forgotten(fingerprint);
+    }
+
+    private static Optional<TransactionId> first(List<ForgottenTransaction> forgotten) {
+        return forgotten.stream()
+                .min(Comparator.comparingLong(paid -> paid.entry().height()))
+                .map(paid -> paid.key().id());
+    }
+
+    /** A caller that is not granted the accounts is told nothing about the key. */
+    private static boolean isMistake(RuntimeException failure) {
+        return !(failure instanceof NotGrantedException)
+                && ErrorMapper.foreseen(failure)
+                        .filter(problem -> problem.retry() == RetryAdvice.CORRECTED)
+                        .isPresent();
+    }
+
+    private static ProblemException paidAs(TransactionId id) {
+        return Problem.KEY_FORGOTTEN.because(
+                "transaction %s settled under this key before the journal was restored. This request differs, or its"
+                                .formatted(id)
+                        + " keys or its route have changed. Find the outcome in the feed, and do not pay it again");
+    }
+}
