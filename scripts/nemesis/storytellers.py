@@ -5,7 +5,7 @@ import threading
 import traceback
 
 from record import STORY_MEMBERS, entry_of
-from stories import STORIES
+from stories import STORIES, TELLERS
 from stories.story import MONEY, Abandoned, Story, money
 
 
@@ -18,7 +18,7 @@ class Storytellers:
         Story("assets", self.callers, self.dice).arrange(
             *({"type": "define-asset", "asset": money(member), "issuer": member, "scale": 0, "currency": MONEY} for member in STORY_MEMBERS))
         self.threads = [threading.Thread(target=self.repeat, args=[tell, random.Random(self.dice.random())], name=tell.__name__, daemon=True)
-                        for tell in self.stories]
+                        for tell in self.stories for _ in range(TELLERS.get(tell, 1))]
         for thread in self.threads:
             thread.start()
 
@@ -26,7 +26,7 @@ class Storytellers:
         pause = dice.uniform(0, min(120, STORIES[tell]))
         while not self.callers.no_more.wait(pause):
             story, end = Story(tell.__name__, self.callers, dice), "told"
-            self.newest[tell] = story
+            self.newest[threading.current_thread()] = story
             try:
                 tell(story)
             except Abandoned:

@@ -61,7 +61,7 @@ def wrong_keys(story):
     if "receipt" in first.get("result", {}):
         code, shown = story.granary("verify", story.write("stranger.json", json.dumps(first["result"]["receipt"])), "--genesis", story.network.folder / "genesis.json")
         story.step("receipt-does-not-mislead", "a stranger's body under a settled id is shown as that payment's refusal",
-                   code == 0 and shown.get("id") == shared_id and "body_hash" not in shown, False, shown=shown)
+                   code == 0 and not {"body_hash", "caution"} <= shown.keys(), False, shown=shown)
 
 
 def rekeyed_bulk(story):

@@ -1,9 +1,10 @@
 """Payments by another bank's route, and the netting of what they leave."""
 
+import base64
 import json
 import threading
 
-from record import iso, now_millis
+from record import MEMBERS, iso, now_millis
 from .journals import payment_file, run_and_claim
 from .story import Abandoned, money, transfer
 
@@ -22,8 +23,11 @@ def route(story):
     story.until_known("route", "add", "--in", way_in, "--out", way_out, "--gateway", f"http://127.0.0.1:{owner.port}",
                       "--token-file", story.folder / "token", folder=office.folder)
 
-    def ask_to_sign(*operations, **more):
+    def ask_to_sign(*operations, only_signer=None, **more):
         body = story.final("/v1/drafts", {"operations": operations, **more})["draft"]["body"]
+        if only_signer:
+            true = base64.b64decode(body)
+            body = base64.b64encode(true[:28] + b"\1" + bytes.fromhex(only_signer) + true[29 + 32 * true[28]:]).decode()
         return owner.final("/v1/routes/sign", {"key": route_key[1], "bodies": [body]}, token=token)
 
     first, second = transfer(payer, way_in, 10), transfer(way_out, payee, 10, PAYEES_BANK)
@@ -34,6 +38,7 @@ def route(story):
                              "a first leg to somebody else": [{**first, "to": story.open(payee_key, 0)[0]}, second]}.items():
         story.step("route-signs-only-legs", what, ask_to_sign(*operations)[0] == 200, False)
     story.step("route-signs-only-legs", "a window in an hour", ask_to_sign(first, second, opens=iso(now_millis() + 3_600_000))[0] == 200, False)
+    story.step("route-signs-only-legs", "legs that do not need the payer's key", ask_to_sign(first, second, only_signer=route_key[1])[0] == 200, False)
     plain = {"from": way_out, "to": payee, "amount": "1"}
     story.step("route-signs-only-legs", "a plain transfer with the route's token", owner.final("/v1/transfers", plain, story.ref(), token=token)[0], 403)
 
@@ -70,6 +75,12 @@ def netting(story):
                              "the difference the wrong way": fair + [transfer(payee, payer, abs(debt - claim), EXCHANGE)], "no difference": fair}.items():
         altered = story.write("altered.json", json.dumps(story.final("/v1/drafts", {"operations": operations})["draft"]))
         story.step("netting-is-fair", what, story.until_known("netting", "sign", scheme, altered, folder=dice.choice(banks).folder)[0], 1, 2)
+    # The exchange drafts by a scheme of its own, in which the difference goes to another account of the bank that is owed.
+    stranger, = story.open(story.new_keys(1)[0], 0, member=payee % MEMBERS, issuer=EXCHANGE)
+    bent = {"settlement_asset": money(EXCHANGE), "accounts": [stranger if account == payee else account for account in accounts]}
+    story.until_known("netting", "draft", story.write("bent-scheme.json", json.dumps(bent)), "--out", story.folder / "bent.json")
+    story.step("netting-is-fair", "another scheme's draft", (story.folder / "bent.json").exists()
+               and story.until_known("netting", "sign", scheme, story.folder / "bent.json", folder=dice.choice(banks).folder)[0], 1, 2)
 
     for draft in drafts:
         for bank in banks:

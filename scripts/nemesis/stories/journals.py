@@ -9,9 +9,10 @@ import disks
 from forms import new_id, pain_001, pain_002
 from .story import SERIALS, money, outcome_of
 
+ANOTHER_FILE = object()
 HARMLESS = ("nothing", "torn tail")
-# A gateway may put off a doubtful retry until an id's window has closed, so some callers outlast that.
-RETRY_SECONDS = (25, 25, 25, 25, 25, 330)
+# A restored journal may put off every retry until an id's window has closed, so the callers outlast that.
+RETRY_SECONDS = 420
 
 
 def restore(copy, target):
@@ -30,7 +31,7 @@ class Sender:
     """A caller of an office's gateway, which remembers its requests so as to retry them."""
 
     def __init__(self, story, check):
-        self.story, self.check, self.sent = story, check, []
+        self.story, self.check, self.repeated = story, check, set()
         self.office, self.payer, self.payee = payer_in_office(story)
 
     def transfers(self):
@@ -40,12 +41,18 @@ class Sender:
 
     def bank_file(self):
         refs = [self.story.ref() for _ in range(3)]
-        return [("/v1/payment-files", pain_001(self.story.ref(), {ref: [["transfer", self.payer, self.payee, 5]] for ref in refs}), None, refs)]
+        return [("/v1/payment-files", pain_001(self.story.ref(), self.payments(refs)), None, refs)]
+
+    def in_another_file(self, requests):
+        return [(path, pain_001(self.story.ref(), self.payments(refs)), ANOTHER_FILE, refs) for path, body, _, refs in requests if isinstance(body, str)]
+
+    def payments(self, refs):
+        return {ref: [["transfer", self.payer, self.payee, 5]] for ref in refs}
 
     def send(self, request, when, wait=5):
         """Says whether the answer was final."""
         (path, body, key, refs), sent = request, time.time()
-        status, answer = self.office.http(f"{path}?wait={wait}", body, key)
+        status, answer = self.office.http(f"{path}?wait={wait}", body, None if key is ANOTHER_FILE else key)
         if isinstance(answer, str):
             outcomes = [result.outcome for result in pain_002(answer)]
         else:
@@ -53,6 +60,8 @@ class Sender:
         for ref, outcome in zip(refs, outcomes):
             told = {"settled": "paid", "paid-elsewhere": "paid", "corrected": "unsent", "new-key": "unpaid", "expired": "unpaid"}.get(outcome)
             told = told or ("unpaid" if outcome.startswith("refused") or isinstance(answer, str) and outcome != "unknown" else "unknown")
+            # A rejection speaks only for its own file, and another file may pay the payment later.
+            told = "unknown" if told == "unpaid" and (key is ANOTHER_FILE or ref in self.repeated) else told
             self.story.claim(self.check, [ref], told, [when, path, status, outcome, isinstance(answer, dict) and answer.get("code")], sent)
         return status != 202 and "same" not in outcomes
 
@@ -84,6 +93,8 @@ def go_back_in_time(story, check, make_requests, store):
             office.stop()
             office.start()
     under_way = make_requests(sender)
+    repeated = [dice.choice(requests + under_way)]
+    sender.repeated = {ref for _, body, _, refs in repeated if isinstance(body, str) for ref in refs}
     for request in under_way:
         sender.send(request, "under way", wait=dice.choice([0, 1]))
     requests += under_way
@@ -105,11 +116,13 @@ def go_back_in_time(story, check, make_requests, store):
         story.step("gateway-starts-rightly", f"after a kill and {harm}", state, "listening", log=office.last_words())
     elif harm == "missing store" and store.endswith("journal"):
         story.step("gateway-starts-rightly", "with no journal", state == "listening", False)
-    end = time.time() + dice.choice(RETRY_SECONDS)
+    requests += sender.in_another_file(repeated) + make_requests(sender)
+    end = time.time() + (RETRY_SECONDS if harm.startswith("old") else 30)
     while state == "listening" and requests and (harm in HARMLESS or time.time() < end and not story.callers.no_more.is_set()):
-        requests = [request for request in dice.sample(requests, len(requests)) if not sender.send(request, f"after {harm}")]
-        if story.callers.over.wait(1):
+        requests = [request for request in dice.sample(requests, len(requests)) if not sender.send(request, f"after {harm}", wait=1)]
+        if requests and story.callers.over.wait(3):
             return
+    story.recorder.note("retries", story=story.name, was_old=harm.startswith("old"), ended=not requests)
 
 
 def restored_gateway(story):
@@ -150,8 +163,11 @@ def restored_payments(story):
     else:
         restore(copy / harm, office.folder / harm)
     story.recorder.note("journal", story=story.name, harm=harm)
-    for file in (second, first, second):
-        pay(file, f"after the harm to {harm}")
+    end, waiting = time.time() + (30 if " " in harm else RETRY_SECONDS), [second, first, second]
+    while waiting := [file for file in waiting if pay(file, f"after the harm to {harm}") == 3]:
+        if time.time() > end or story.callers.no_more.wait(65):
+            break
+    story.recorder.note("retries", story=story.name, was_old=" " not in harm, ended=not waiting)
 
 
 def unwritable_files(story):
