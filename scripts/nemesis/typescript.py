@@ -33,7 +33,7 @@ class TypeScriptReader:
                 self.recorder.note("payee-receipt", height=shown["height"], **common)
         elif self.callers.watchable and dice.random() < 0.3:
             known = dice.choice(self.callers.watchable[-50:])
-            shown, common = self.ask(key={"origin": known.origin, "id": known.id, "bodyHash": known.body_hash})
+            shown, common = self.ask(key={"origin": str(known.origin), "id": known.id, "bodyHash": known.body_hash})
             result = known._replace(outcome=shown["outcome"], height=shown.get("height"), position=shown.get("position"), time=None, displaced=None)
             self.recorder.note("try", request=None, way="watch", status=200, final=True, results=[result], **common)
         shown, common = self.ask(account=account)

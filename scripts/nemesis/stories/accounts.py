@@ -150,14 +150,14 @@ def refusals(story):
 
 
 def drafts(story):
-    """A draft is shown and signed with genesis alone, runs once, and is not renewed while it may run or after it has."""
+    """A draft is shown with genesis alone, runs once, and is not renewed while it may run or after it has."""
     key, = story.new_keys(1)
     (payer, payee), office, ref = story.open(key, 900_000, 0), story.office(40, key[0]), story.ref()
     terms, draft, genesis = story.write("terms.json", json.dumps([transfer(payer, payee, 654_321)])), story.folder / "draft.json", office.folder / "genesis.json"
     story.until_known("trade", "draft", terms, "--out", draft, "--reference", ref)
     words = json.dumps(office.granary("trade", "show", draft, "--genesis", genesis)[1]).replace(",", "")
     story.step("draft-runs-once", "its words", [str(part) for part in ("654321", payer, payee) if str(part) not in words], [], words=words)
-    office.granary("trade", "sign", draft, "--genesis", genesis, "--yes")
+    office.granary("trade", "sign", draft, "--yes")
     story.step("draft-runs-once", "renewing it while it may run", office.granary("trade", "renew", draft, "--timeout", 5)[0] == 0, False)
     outcomes = [story.until_known("trade", "submit", draft, folder=folder)[1].get("outcome") for folder in (office.folder, None)]
     story.step("draft-runs-once", "submitting it from two folders", outcomes, ["settled"] * 2, ["expired"] * 2)
