@@ -35,6 +35,7 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.state.Entry;
 import granary.protocol.statement.AccountStatement;
 import java.math.BigDecimal;
+import java.util.AbstractList;
 import java.util.List;
 
 /**
@@ -58,13 +59,13 @@ public final class Camt053 {
     }
 
     /** Throws a {@link TradeException} if an amount has more digits than the standard allows, since nothing is rounded. */
-    public static String write(AccountStatement statement, Genesis genesis, IbanTable ibans, long nowMillis) {
+    public static XmlDocument of(AccountStatement statement, Genesis genesis, IbanTable ibans, long nowMillis) {
         String id = MessageWriter.idOf(new LayoutWriter()
                 .put(genesis.network())
                 .i64(statement.number())
                 .i64(statement.fromMillis())
                 .i64(statement.toMillis()));
-        return WRITER.write(
+        return WRITER.document(
                 "camt.053.001.08",
                 new BankToCustomerStatementV08()
                         .setGrpHdr(new GroupHeader81().setMsgId(id).setCreDtTm(MessageWriter.time(nowMillis)))
@@ -78,7 +79,8 @@ public final class Camt053 {
         AccountStatement.Position closing = statement.closing();
         List<Entry> booked =
                 statement.entries().stream().filter(entry -> change(entry) != 0).toList();
-        var body = new AccountStatement9()
+        booked.forEach(entry -> withinStandard(decimal(change(entry))));
+        return new LazyEntries(booked)
                 .setFrToDt(new DateTimePeriod1()
                         .setFrDtTm(MessageWriter.time(statement.fromMillis()))
                         .setToDtTm(MessageWriter.time(lastMillis)))
@@ -95,8 +97,23 @@ public final class Camt053 {
                                 .setSum(sum(booked)))
                         .setTtlCdtNtries(total(booked, CreditDebitCode.CRDT))
                         .setTtlDbtNtries(total(booked, CreditDebitCode.DBIT)));
-        booked.forEach(entry -> body.addNtry(entry(entry)));
-        return body;
+    }
+
+    /** Makes each entry's elements only when they are written, since they are many times the entry's size. */
+    private final class LazyEntries extends AccountStatement9 {
+        LazyEntries(List<Entry> booked) {
+            ntry = new AbstractList<>() {
+                @Override
+                public ReportEntry10 get(int index) {
+                    return entry(booked.get(index));
+                }
+
+                @Override
+                public int size() {
+                    return booked.size();
+                }
+            };
+        }
     }
 
     private CashBalance8 balance(String type, long minorUnits, long millis) {

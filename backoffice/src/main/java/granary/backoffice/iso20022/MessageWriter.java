@@ -7,11 +7,12 @@ import jakarta.xml.bind.JAXBContext;
 import jakarta.xml.bind.JAXBElement;
 import jakarta.xml.bind.JAXBException;
 import jakarta.xml.bind.Marshaller;
-import java.io.StringWriter;
+import java.io.IOException;
+import java.io.Writer;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
-import java.util.regex.Pattern;
+import java.util.Arrays;
 import javax.xml.namespace.QName;
 
 /**
@@ -19,9 +20,6 @@ import javax.xml.namespace.QName;
  * thread-safe.
  */
 final class MessageWriter<T> {
-    /** XML cannot hold these characters in any form, and one in a reference would make a whole statement unreadable. */
-    private static final Pattern NOT_XML = Pattern.compile("[\\x00-\\x08\\x0b\\x0c\\x0e-\\x1f\\x{fffe}\\x{ffff}]");
-
     private static final int ID_DIGITS = 32;
 
     private final Class<T> model;
@@ -38,9 +36,12 @@ final class MessageWriter<T> {
         }
     }
 
+    XmlDocument document(String messageName, T message) {
+        return out -> write(messageName, message, new OnlyXmlCharacters(out));
+    }
+
     /** The namespace is the default one, since many importers cannot cope with a prefix. */
-    String write(String messageName, T message) {
-        var xml = new StringWriter();
+    private void write(String messageName, T message, Writer xml) throws IOException {
         xml.write("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
         xml.write("<Document xmlns=\"" + MessageSchemas.NAMESPACE_PREFIX + messageName + "\">\n");
         try {
@@ -49,10 +50,15 @@ final class MessageWriter<T> {
             marshaller.setProperty(Marshaller.JAXB_FORMATTED_OUTPUT, true);
             marshaller.marshal(new JAXBElement<>(element, model, message), xml);
         } catch (JAXBException e) {
+            for (Throwable cause = e; cause != null; cause = cause.getCause()) {
+                if (cause instanceof IOException failedWrite) {
+                    throw failedWrite;
+                }
+            }
             throw new IllegalStateException(e);
         }
         xml.write("\n</Document>\n");
-        return NOT_XML.matcher(xml.getBuffer()).replaceAll("?");
+        xml.flush();
     }
 
     static OffsetDateTime time(long millis) {
@@ -67,5 +73,36 @@ final class MessageWriter<T> {
     /** Returns a transaction's id without its dashes, with which it would be one character too long. */
     static String servicerReference(TransactionKey transaction) {
         return transaction.id().toString().replace("-", "");
+    }
+
+    /** XML cannot hold some characters in any form, and one in a reference would make a whole statement unreadable. */
+    private static final class OnlyXmlCharacters extends Writer {
+        private final Writer out;
+
+        OnlyXmlCharacters(Writer out) {
+            this.out = out;
+        }
+
+        @Override
+        public void write(char[] text, int offset, int length) throws IOException {
+            char[] lawful = Arrays.copyOfRange(text, offset, offset + length);
+            for (int i = 0; i < length; i++) {
+                char next = lawful[i];
+                if (next >= 0xfffe || (next < ' ' && next != '\t' && next != '\n' && next != '\r')) {
+                    lawful[i] = '?';
+                }
+            }
+            out.write(lawful);
+        }
+
+        @Override
+        public void flush() throws IOException {
+            out.flush();
+        }
+
+        @Override
+        public void close() throws IOException {
+            out.close();
+        }
     }
 }

@@ -45,7 +45,8 @@ public final class Pain002 {
                 .collect(Collectors.groupingBy(
                         place -> file.transfers().get(place).blockId(), LinkedHashMap::new, Collectors.toList()))
                 .forEach((blockId, places) -> message.addOrgnlPmtInfAndSts(block(blockId, places, report)));
-        return WRITER.write(file.messageName().endsWith(".03") ? "pain.002.001.03" : "pain.002.001.10", message);
+        return WRITER.document(file.messageName().endsWith(".03") ? "pain.002.001.03" : "pain.002.001.10", message)
+                .text();
     }
 
     /** Importers drop a report whose id they have seen, so the id changes exactly when a status does. */

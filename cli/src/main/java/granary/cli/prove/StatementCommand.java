@@ -126,7 +126,10 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
         boolean camt = hasSuffix(path, ".xml");
         if (camt) {
             IbanTable ibans = IbanTable.read(common.dir().resolve(IbanTable.FILE));
-            AtomicFile.writeOrFail(path, Camt053.write(file.statement(), genesis, ibans, System.currentTimeMillis()));
+            AtomicFile.writeOrFail(
+                    path,
+                    Camt053.of(file.statement(), genesis, ibans, System.currentTimeMillis())
+                            .text());
         } else {
             AtomicFile.writeOrFail(path, hasSuffix(path, ".csv") ? file.toCsv() : file.toJson(genesis));
         }

@@ -1,11 +1,15 @@
 package granary.gateway.http;
 
+import granary.backoffice.iso20022.XmlDocument;
 import granary.client.answer.Answer;
 import granary.gateway.access.TokenGrant;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.http.Context;
+import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -158,6 +162,16 @@ public final class ApiCall {
 
     public void answerXml(String xml) {
         context.contentType("application/xml").result(xml.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Writes the document as the caller reads it. */
+    public void streamXml(XmlDocument document) {
+        try {
+            OutputStream out = context.contentType("application/xml").res().getOutputStream();
+            document.writeTo(new BufferedWriter(new OutputStreamWriter(out, StandardCharsets.UTF_8)));
+        } catch (IOException _) {
+            // The caller has gone.
+        }
     }
 
     public void answer(JsonNode json) {
