@@ -39,3 +39,12 @@ Two commands, and nothing while the ledger runs. The recovery needs every ordere
   at random moments on a rough network, twice in each run, with the fewest survivors in the quorum.
 - `CeremonyIT` restores two of four real orderers, recovers with the commands, and then settles a transfer and passes the audit.
 - `RestoreFromBackupsTest.orderingGoesOnOnceTwoThirdsOfTheDisksAreRestored` is expected to fail.
+
+## Attempts to break it
+
+A second reader found the four steps sound, and two holes in the procedure around them, which tests showed and which are fixed: [a report could be used again](B110-report-used-twice.md), and
+[an orderer passed for whole after an abandoned recovery](B111-recovered-passed-for-whole.md). The rest was by reading:
+
+- A report of another network is refused. Another orderer's stale report is caught only by the operators' comparing their views.
+- Votes go only to orderers, and are kept only in memory. What other nodes keep of a certificate above H is its view, which ordering reaches again.
+- The checkers forget only votes and certificates above H, and fail if a block was final there. They still judge every vote of a whole orderer.

@@ -181,6 +181,9 @@ class CeremonyIT {
                 DiskImage.delete(home(orderer).resolve("data"));
                 DiskImage.copy(home(orderer).resolve("backup"), home(orderer).resolve("data"));
             }
+            if (orderer.equals(lost.getLast())) {
+                DiskImage.delete(home(orderer).resolve("mark"));
+            }
             String file = " ~/report-" + orderer.index() + ".json";
             assertThat(granary(onOrderer("report", orderer) + " --out" + file)
                             .get("whole")
@@ -194,6 +197,20 @@ class CeremonyIT {
             start(orderer);
         }
 
+        awaitReady();
+        reportsDoNotFitTheSameLossAgain(lost.getLast(), reports.toString());
+    }
+
+    private void reportsDoNotFitTheSameLossAgain(NodeId orderer, String reports)
+            throws IOException, InterruptedException {
+        stop(orderer);
+        DiskImage.delete(home(orderer).resolve("mark"));
+        DiskImage.delete(home(orderer).resolve("data"));
+        DiskImage.copy(home(orderer).resolve("backup"), home(orderer).resolve("data"));
+
+        granary(onOrderer("recover", orderer) + reports, ExitCode.BAD_INPUT);
+
+        start(orderer);
         awaitReady();
     }
 

@@ -18,6 +18,7 @@ import granary.runtime.SetupException;
 import granary.runtime.StoppedNode;
 import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.ReadOnlyDisk;
+import granary.runtime.disk.VoteMarkFile;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -92,7 +93,8 @@ final class NodeRecoveryCommands {
                     };
             JointRecovery.Report own = orderer.report();
             if (!reports.contains(own)) {
-                throw new SetupException("cannot recover: the data of " + own.node() + " is not as its report says");
+                throw new SetupException(
+                        "cannot recover: " + own.node() + " has run, been recovered or changed since its report");
             }
             if (!own.whole()) {
                 orderer.fence(plan);
@@ -121,16 +123,26 @@ final class NodeRecoveryCommands {
                 throw new SetupException(files.dataDir() + " holds no data. Start the node once, and stop it again");
             }
             try (var disk = ReadOnlyDisk.open(database)) {
-                return JointRecovery.Report.of(
-                        genesis, node, disk, files.voteMark(node).read());
+                return JointRecovery.Report.of(genesis, node, disk, stampInMark());
             } catch (DiskFailedException | DiskDamagedException | UnreadableDataException | IllegalStateException e) {
                 throw new SetupException("cannot read the data of " + node + ": " + e.getMessage(), e);
             }
         }
 
+        /** A missing mark is given a stamp of its own, or one report would fit every loss of the machine. */
+        private Stamp stampInMark() {
+            VoteMarkFile mark = files.voteMark(node);
+            Stamp stamp = mark.read();
+            if (stamp == null) {
+                stamp = JointRecovery.freshStamp(new SecureRandom());
+                mark.write(stamp);
+            }
+            return stamp;
+        }
+
         /** The node counts as having lost data until the mark is written, so this can be run again if it is cut short. */
         void fence(Plan.FenceThrough plan) {
-            var fresh = new Stamp(new SecureRandom().nextLong(), 0);
+            Stamp fresh = JointRecovery.freshStamp(new SecureRandom());
             new StoppedNode(genesis, node, files.dataDir()).amend(JointRecovery.writes(genesis, node, plan, fresh));
             try {
                 files.voteMark(node).write(fresh);

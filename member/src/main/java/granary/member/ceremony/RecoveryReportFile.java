@@ -4,6 +4,7 @@ import granary.ordering.vote.JointRecovery.Report;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.port.VoteMark.Stamp;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,7 +14,14 @@ public final class RecoveryReportFile {
     /** A report that is left over from an earlier recovery names too low a view, and must not be used again. */
     private static final Duration LIFETIME = Duration.ofHours(24);
 
-    record Document(String network, int orderer, long certifiedView, boolean whole, long madeAtMillis) {}
+    record Document(
+            String network,
+            int orderer,
+            long certifiedView,
+            boolean whole,
+            long markIncarnation,
+            long markCount,
+            long madeAtMillis) {}
 
     private RecoveryReportFile() {}
 
@@ -25,6 +33,8 @@ public final class RecoveryReportFile {
                         report.node().index(),
                         report.certifiedView(),
                         report.whole(),
+                        report.marked().incarnation(),
+                        report.marked().count(),
                         now.toEpochMilli()));
     }
 
@@ -36,7 +46,11 @@ public final class RecoveryReportFile {
             MalformedException.require(
                     Instant.ofEpochMilli(document.madeAtMillis()).isAfter(now.minus(LIFETIME)),
                     "it is over a day old. Its operator must make a new one");
-            return new Report(NodeId.ordering(document.orderer()), document.certifiedView(), document.whole());
+            return new Report(
+                    NodeId.ordering(document.orderer()),
+                    document.certifiedView(),
+                    document.whole(),
+                    new Stamp(document.markIncarnation(), document.markCount()));
         });
     }
 }

@@ -10,7 +10,7 @@ import granary.protocol.port.DiskHeader;
 import granary.protocol.port.VoteMark.Stamp;
 import granary.protocol.port.Writes;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.random.RandomGenerator;
 
 /**
  * The way back when more than f orderers have lost data, so that none of them can take a fence. No node takes it by
@@ -33,19 +33,23 @@ public final class JointRecovery {
      * What one stopped orderer's disk holds.
      *
      * @param whole whether it has lost nothing, or has since recovered all that it lost
+     * @param marked the stamp in its vote mark. A recovery or a vote changes that, so the report fits only until then
      */
-    public record Report(NodeId node, long certifiedView, boolean whole) {
-        /** Reads a stopped orderer's disk, beside the stamp in its vote mark. */
-        public static Report of(Genesis genesis, NodeId node, Disk disk, @Nullable Stamp marked) {
+    public record Report(NodeId node, long certifiedView, boolean whole, Stamp marked) {
+        /** Reads a stopped orderer's disk. One that has no vote mark must be given a {@link #freshStamp} first. */
+        public static Report of(Genesis genesis, NodeId node, Disk disk, Stamp marked) {
             var tree = BlockTree.on(disk, genesis);
             long fence = OrderingTable.FENCE.number(disk);
             boolean hasRefilled = fence == 0
                     || (tree.chain().head().view() >= fence && tree.chain().missingBlocks() == 0);
+            // A recovery that the operators gave up before the start may have set the fence too low.
+            boolean awaitsStart = marked.count() == 0 && !marked.equals(Stamp.FIRST);
             boolean whole = DiskHeader.isOn(disk, genesis, node)
                     && OrderingTable.LOSS.number(disk) == 0
                     && StampRange.on(disk).admits(marked)
-                    && hasRefilled;
-            return new Report(node, tree.certificates().highestView(), whole);
+                    && hasRefilled
+                    && !awaitsStart;
+            return new Report(node, tree.certificates().highestView(), whole, marked);
         }
     }
 
@@ -77,10 +81,15 @@ public final class JointRecovery {
                 reports.stream().mapToLong(Report::certifiedView).max().orElseThrow());
     }
 
+    /** Returns a stamp that no disk admits yet. Its count is zero, which that of a running orderer never is. */
+    public static Stamp freshStamp(RandomGenerator random) {
+        return new Stamp(random.nextLong(), 0);
+    }
+
     /**
      * Returns the writes for an orderer that is not whole. They replace any higher fence, which it could never pass.
      *
-     * @param fresh a random stamp, to be written to the vote mark afterwards
+     * @param fresh a {@link #freshStamp}, to be written to the vote mark afterwards
      */
     public static Writes writes(Genesis genesis, NodeId node, Plan.FenceThrough plan, Stamp fresh) {
         Writes writes = DiskHeader.of(genesis, node).delete(OrderingTable.LOSS.key());
