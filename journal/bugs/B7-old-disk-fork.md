@@ -8,7 +8,7 @@ other side. It said `ready`, voted again in views that it had voted in, and hone
 ## Cause
 
 A start took the disk for current unless one of the first n−f−1 peers to answer showed a lost vote. Those peers may be f liars and f
-honest nodes that lag. No rule of the protocol can do better ([B75](B75-machine-snapshot.md)).
+honest nodes that lag. No rule among the orderers can do better ([B75](B75-machine-snapshot.md)).
 
 ## Fix
 
@@ -31,9 +31,9 @@ An orderer keeps a *vote mark* outside its data folder, in `mark/` beside its ke
 ## Cost
 
 - One more sync before each vote, and so three on a block's way. On ext4 on a busy virtual machine, overwriting and syncing 20 bytes took
-  0.19 ms at the median, against 0.51 ms for appending to a log. The simulator therefore gives the mark half of a disk's sync.
-- In the simulator, with syncs of up to 4 ms, the longest wait for ordering was 114 to 117 ms over 16 seeds without the mark. It is 118 to 122 ms
-  with it, and would be 118 to 126 ms if the mark were as slow as the disk.
+  0.19 ms at the median, against 0.51 ms for appending to a log. The simulator charges the mark a whole sync ([it did not at first](../replaced-tests.md#the-vote-marks-cost-in-the-simulator)).
+- In the simulator, with syncs of up to 4 ms, the longest wait for ordering was 114 to 117 ms over 16 seeds without the mark. It is 118 to 126 ms
+  with it, and 127 ms in one test of a lying holder.
 - An orderer that loses only its mark needs a fence, and counts as faulty until it is `ready`.
 - The mark is one sector, overwritten in place. A disk that tears a sector leaves a damaged mark, which is safe, but costs a fence.
 - The disk has a new record, a node's folder has `mark/`, and the systemd unit lets the node write there.
@@ -46,3 +46,17 @@ An orderer keeps a *vote mark* outside its data folder, in `mark/` beside its ke
 - `spec/mark.pml` holds, and breaks without each rule. Its twelve searches take 9 s.
 - The simulator no longer excuses a restored orderer's second vote, the evidence against it or an early `ready`, and `SweepTest` restores
   disks without forcing the fence.
+
+## Attempts to break it
+
+A second reader found no second vote while the mark stays out of the restore. These were followed through the code, and not run:
+
+- A crash at each point of a first start, of `node create`, of a vote and of a fence. The mark stays within the disk's two stamps, or the node was already lost. A folder gets its key only after its mark.
+- Each pairing of an old, current or empty disk with an old, current or missing mark. Only a disk that holds every vote that has left passes, or [a pair from one snapshot](B75-machine-snapshot.md).
+- A full or failing disk under the mark. The node halts and keeps its verdict, and a write of an ended incarnation cannot overtake its successor's.
+- A wrapper of the disk that forgets to pass the mark on. It throws as the node starts, so it cannot hide a loss.
+
+One cost is larger than the list above says. A lost mark counts as a lost disk in [a joint recovery](B40-restore-from-backups.md) too, so ordering halts for good if 21 orderers lose their marks at once, even with all
+their data whole. The key's folder must therefore not be one that a reboot empties.
+
+The simulator's charge for the mark did not stand, and [was restored](../replaced-tests.md#the-vote-marks-cost-in-the-simulator).

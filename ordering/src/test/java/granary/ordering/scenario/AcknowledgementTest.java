@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sixty holders, of which the first forty are honest and the last twenty lie. */
@@ -27,8 +28,13 @@ class AcknowledgementTest {
     private final Cluster cluster = new Cluster(new SimWorld(1, new NetworkSize(4, 60, 4)));
     private final List<NodeId> orderers = cluster.world.genesis().ordering().nodes();
 
-    @Test
-    void holderThatNamesEndlessJunkFillsOnlyItsOwnPlacesAndStopsNobody() {
+    /** A tick and a round take under 125 ms, apart from the three writes of a vote mark, of up to 4 ms each. */
+    @ParameterizedTest(name = "vote marks take time: {0}")
+    @CsvSource({"false, 125", "true, 137"})
+    void holderThatNamesEndlessJunkFillsOnlyItsOwnPlacesAndStopsNobody(boolean marksTakeTime, long limitMillis) {
+        if (!marksTakeTime) {
+            cluster.orderers().forEach(node -> node.voteMark().makeInstant());
+        }
         List<Principal> lanes = new ArrayList<>(cluster.world.genesis().lanes());
         int places = 64 * lanes.size();
         lanes.add(NodeId.storage(59));
@@ -38,7 +44,7 @@ class AcknowledgementTest {
                         lane -> tell(orderers, 59, cluster.batches.several(Acknowledgement.MAX_BATCHES, lane, 16))));
         cluster.startLoad();
 
-        assertThat(cluster.waitsOver(3000).getLast()).isLessThan(125);
+        assertThat(cluster.waitsOver(3000).getLast()).isLessThan(limitMillis);
         assertThat(cluster.orderer(0).monitor().metric("pool")).isLessThan(places + 10);
     }
 

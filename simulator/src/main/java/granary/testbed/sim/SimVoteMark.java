@@ -4,15 +4,16 @@ import granary.protocol.port.VoteMark;
 import granary.protocol.port.VoteMark.Stamp;
 import org.jspecify.annotations.Nullable;
 
-/** A node's vote mark, which stays as it is when the disk is replaced. A crash keeps or loses the write under way. */
+/**
+ * A node's vote mark, which stays as it is when the disk is replaced. A write takes as long as a sync of the disk, and a
+ * crash keeps or loses the one under way.
+ */
 public final class SimVoteMark {
-    /** Overwriting one sector changes no metadata, and was measured at under half the time of appending to a log. */
-    private static final int WRITES_PER_DISK_SYNC = 2;
-
     private final SimNode node;
     private @Nullable Stamp durable = Stamp.FIRST;
     private @Nullable Stamp underWay;
     private boolean broken;
+    private boolean instant;
 
     SimVoteMark(SimNode node) {
         this.node = node;
@@ -29,6 +30,11 @@ public final class SimVoteMark {
 
     public boolean isBeingWritten() {
         return underWay != null;
+    }
+
+    /** Later writes take no time, so that a test can time everything else. */
+    public void makeInstant() {
+        instant = true;
     }
 
     /** The next write fails, which ends the machine. It starts again after {@link #mend}. */
@@ -61,9 +67,10 @@ public final class SimVoteMark {
                 if (!incarnation.hasEnded()) {
                     Violation.unless(underWay == null, () -> node + " writes its vote mark twice at once");
                     underWay = stamp;
-                    incarnation.runAfter(
-                            node.delayOfWorkMicros(node.world.conditions().syncMicros() / WRITES_PER_DISK_SYNC),
-                            () -> finish(written));
+                    long micros = instant
+                            ? 0
+                            : node.delayOfWorkMicros(node.world.conditions().syncMicros());
+                    incarnation.runAfter(micros, () -> finish(written));
                 }
             }
         };
