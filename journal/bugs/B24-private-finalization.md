@@ -25,3 +25,8 @@ while a recent gap is open. No format changed.
 
 `PrivateFinalizationTest` plays the attack with and without a restart, at 4 to 10 orderers. All four cases failed before the fix. The cases that first
 showed the bug, up to 31 orderers, were run again and pass.
+
+## Attempts to break it
+
+A second reader tried, by reading alone, liars that answer each request for history with one block, so that none is ever repeated. The gap then closes all the same, and the requests by hash go on beside it.
+A restart changes nothing, since the gap and its finalization are on the disk.

@@ -7,7 +7,7 @@ notices only if a peer shows it a vote that it has lost. In a partition, beside 
 
 ## Cause
 
-No fix is possible on a machine whose every byte can be restored. Take n = 3f + 1, an honest orderer x, and groups A, B and L of f nodes each.
+The orderers cannot fix it among themselves, on machines whose every byte can be restored. Take n = 3f + 1, an honest orderer x, and groups A, B and L of f nodes each.
 
 - In the first run, x stops at a moment t, and is started later. A is Byzantine and silent. B and L are honest, and have seen nothing since t.
   Only f nodes are faulty and every quorum needs x, so x must vote on the word of B and L, or one restart halts the ledger for good.
@@ -19,7 +19,7 @@ it has voted before. Waiting for one more answer, or taking a fence at every sta
 
 ## Fix
 
-None in software. The mark would have to live where a snapshot does not reach: in a counter of a TPM or an HSM, or on a volume that is left out
+None. The mark would have to live where a snapshot does not reach: in a counter of a TPM or an HSM, in another layer (see below), or on a volume that is left out
 of snapshots. `mark/` may be such a volume today. Otherwise such a node is one of the f faults, unless
 the operator runs `node fence` after restoring a whole machine.
 
@@ -31,3 +31,12 @@ None.
 
 `OldDiskTest.oneOrdererOnASnapshotOfItsWholeMachineBesideAThirdOfLiarsForksNothing` is expected to fail. Its control, with a forced fence,
 passes. `spec/check machine-snapshot` prints the shortest such run.
+
+## Attempts to break it
+
+A second reader found the two runs sound, for any rule that uses only the orderers. But this record first said that no fix is possible in software, and **that is not shown**.
+The runs leave out the other layers, whose faults are counted apart. An orderer could have 9 of the 13 executors store each stamp before its vote leaves, and ask 9 at
+each start. Any two such sets share an honest executor, so the second run would differ from the first.
+
+That was not built or tried. Every vote would wait for a round trip and a sync in another layer. Ordering would stop whenever 5 executors were down, and its safety after a restore
+would rest on executors' disks, which today may all be wiped and recomputed.

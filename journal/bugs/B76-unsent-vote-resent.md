@@ -20,3 +20,8 @@ A fenced orderer no longer repeats its votes from before the fence. It counts as
 ## Tests
 
 `VoteMarkTest.copyFromAnotherHistoryOfTheDiskIsNoticed` failed with "voted both" without the fix.
+
+## Attempts to break it
+
+A second reader looked for another way out for a stored vote. Every resending goes through `VoteSigner.storedFrom`, and sends nothing while the signer is closed. No view needs a withheld vote, since a
+node's own fence is reached by a quorum without it, and a joint recovery's fence is a view that has already ended. This was by reading alone.

@@ -22,3 +22,8 @@ None beyond B9's. An orderer that was refilled by a liar still keeps few finaliz
 ## Tests
 
 `RefillFromALiarTest` wipes each honest orderer in turn beside such a liar. A follower must then verify the whole chain from each of them alone. It failed before the fix.
+
+## Attempts to break it
+
+A second reader looked for a finalization that a liar could have stored inside a gap, where it would hide the ones above it. A segment fills only the highest gap, and has a finalization at or above its top, so there is none.
+This was by reading alone.

@@ -39,3 +39,8 @@ Bridges are now at most 1,024 headers, so a shorter run is no longer read again 
 
 The first two failed before the fix. 200 chaos runs also passed on a copy whose orderers detached segments wherever they could.
 The case that plays all 52 minutes of the run takes over an hour, and was not run again. Nothing was run with real processes.
+
+## Attempts to break it
+
+A second reader found nothing, by reading alone. A detached segment with false heights, or with blocks beyond its anchor or gap, is cut and must end on a proven hash. A true finalization of another block is stored only
+under that block's own height, and executors take it only for the block that it names. A liar that names a far finalization cannot displace a nearer anchor, and one that sends a block at a time is dropped as slow.
