@@ -20,6 +20,12 @@ final class RocksErrors {
 
     private static final Pattern OTHER_FORMAT = Pattern.compile("unsupported format_version");
 
+    /**
+     * RocksDB wraps some failures of the system in errors of other kinds. It blames direct I/O, which no store uses, for a
+     * file that opens only at the second try.
+     */
+    private static final Pattern FAILURE = Pattern.compile("IO error: |Direct I/O is not supported");
+
     private RocksErrors() {}
 
     /**
@@ -31,6 +37,9 @@ final class RocksErrors {
         Status status = e.getStatus();
         if (problem.contains("No such file or directory")) {
             return new DiskDamagedException(problem, e);
+        }
+        if (FAILURE.matcher(problem).find()) {
+            return new DiskFailedException(problem, e);
         }
         boolean damage = ownWriting
                 ? !OTHER_FORMAT.matcher(problem).find()

@@ -98,11 +98,14 @@ final class RocksSettings implements AutoCloseable {
                 new ColumnFamilyDescriptor("short-lived".getBytes(StandardCharsets.US_ASCII), family));
     }
 
-    /** Returns the column families on disk. A database whose creation was cut short has only the default one. */
+    /**
+     * Returns the column families on disk. A database whose creation was cut short has only the default one. If RocksDB
+     * fails to read the list, it returns an empty one and hides the error, which the opening must then find again.
+     */
     List<ColumnFamilyDescriptor> familiesIn(Path folder) throws RocksDBException {
-        return RocksDB.listColumnFamilies(options, folder.toString()).size() > 1
-                ? families()
-                : families().subList(0, 1);
+        return RocksDB.listColumnFamilies(options, folder.toString()).size() == 1
+                ? families().subList(0, 1)
+                : families();
     }
 
     @Override
