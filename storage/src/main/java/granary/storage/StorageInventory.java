@@ -36,9 +36,12 @@ public final class StorageInventory {
 
     /** Reads every piece that is kept for good, and throws an {@link UnreadableDataException} at one that is absent. */
     public static void requireComplete(Disk disk) {
-        PieceIndex.Listed listed = PieceIndex.read(disk, PieceIndex.firstKey());
-        while (listed != null) {
-            listed = PieceIndex.read(disk, listed.next().array());
+        PieceIndex.Found found = PieceIndex.read(disk, PieceIndex.firstKey());
+        while (found instanceof PieceIndex.Listed listed) {
+            found = PieceIndex.read(disk, listed.next().array());
+        }
+        if (found instanceof PieceIndex.Absent(String problem)) {
+            throw new UnreadableDataException(problem);
         }
     }
 }

@@ -72,7 +72,7 @@ public final class StorageNode implements NodeMachine {
         server = new PieceServer(identity.genesis(), host, disk, cache);
         repairer = new PieceRepairer(
                 identity, host, missing, pieceStore.index(), readiness, evidenceStore, retention::review);
-        scrubber = new PieceScrubber(identity, host, disk, pieceStore);
+        scrubber = new PieceScrubber(identity, host, disk, pieceStore, retention::findAbsentPieces);
     }
 
     @Override

@@ -14,7 +14,7 @@
  *   <li>The {@code PieceServer} hands pieces to executors, repairing nodes and members, but never to an orderer.
  *   <li>The {@code RetentionTracker} follows the finalized chain. A piece that the chain names stays for good, and one whose
  *       expiry it passes is deleted. The {@code PieceRepairer} rebuilds those that are {@code MissingPieces}, and the
- *       {@code PieceScrubber} reads them all again, and notices one that is absent.
+ *       {@code PieceScrubber} reads them all again, and notices one that is absent, which is then rebuilt.
  *   <li>{@code StorageReadiness} says whether the node may sign, and whether it is ready.
  * </ol>
  *

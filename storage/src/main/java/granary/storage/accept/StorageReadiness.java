@@ -48,6 +48,8 @@ public final class StorageReadiness {
     private boolean reachedTip;
     private boolean behind;
     private long tipHeight;
+    /** The height that it had reached when it last began to follow the chain again. */
+    private long rewoundHeight;
     /** The gaps before this number are in its history: they are from before it last caught up with the chain. */
     private long historyEnd;
 
@@ -96,9 +98,14 @@ public final class StorageReadiness {
         writes.put(StorageTable.LOSS.first(), new byte[0]);
     }
 
+    /** The piece store is about to go back to the start of the chain. */
+    public void onRewind() {
+        rewoundHeight = Math.max(rewoundHeight, pieceStore.followed().height());
+    }
+
     public void review(ChainFollower follower) {
         long followedMillis = pieceStore.followed().timeMillis();
-        reachedTip = follower.hasReachedTip();
+        reachedTip = follower.hasReachedTip() && follower.head().height() >= rewoundHeight;
         oldPromises.review(follower);
         tipHeight = follower.tip().height();
         behind = follower.tip().timeMillis() - followedMillis > PieceAdmission.MAX_LEAD_MILLIS;

@@ -14,12 +14,11 @@ import granary.storage.store.StorageTable;
 import granary.storage.store.StoredPiece;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Rereads every stored piece slowly and checks it against its batch's Merkle root, to find corruption while the other
  * pieces still exist. A pass reads the pieces that the chain has not yet passed, and then all that the {@link PieceIndex}
- * names, so it also finds one that is absent. A piece that passes the store's own checks and fails here may show a bug
+ * names, so it also finds one that is absent, which is then rebuilt. A piece that passes the store's own checks and fails here may show a bug
  * in this code, so the node stops and keeps its data.
  */
 public final class PieceScrubber {
@@ -31,12 +30,21 @@ public final class PieceScrubber {
     private static final int PAGE = 4;
     private static final int REST_LIFETIMES = 10;
 
+    private sealed interface Slice {}
+
+    private record GoOn(Bytes from) implements Slice {}
+
+    private record EndOfPass(boolean foundAbsence) implements Slice {}
+
     private final NodeIdentity identity;
     private final Host host;
     private final Disk disk;
     private final PieceStore pieceStore;
+    private final Runnable absent;
 
-    public PieceScrubber(NodeIdentity identity, Host host, Disk disk, PieceStore pieceStore) {
+    /** @param absent is told that a piece has vanished, and must begin the index afresh */
+    public PieceScrubber(NodeIdentity identity, Host host, Disk disk, PieceStore pieceStore, Runnable absent) {
+        this.absent = absent;
         this.identity = identity;
         this.host = host;
         this.disk = disk;
@@ -57,19 +65,22 @@ public final class PieceScrubber {
         host.clock().after(delayMillis, () -> host.workers().runInBackground(() -> checkSlice(from), this::onChecked));
     }
 
-    private void onChecked(Optional<byte[]> rest) {
-        byte[] next = rest.orElseGet(this::startOfPass);
+    private void onChecked(Slice slice) {
+        if (slice instanceof EndOfPass(boolean foundAbsence) && foundAbsence) {
+            absent.run();
+        }
+        byte[] next = slice instanceof GoOn(Bytes from) ? from.array() : startOfPass();
         long restMillis = REST_LIFETIMES * identity.genesis().timing().batchLifetimeMillis();
-        if (rest.isEmpty()) {
+        if (slice instanceof EndOfPass) {
             host.monitor().count("scrub_passes", 1);
         }
         disk.write(
                 new Writes().put(StorageTable.SCRUBBED.first(), next),
-                () -> scrubAfter(rest.isEmpty() ? restMillis : SLICE_MILLIS, next));
+                () -> scrubAfter(slice instanceof EndOfPass ? restMillis : SLICE_MILLIS, next));
     }
 
-    /** Runs as a task. Returns the key to continue from, or nothing at the end. */
-    private Optional<byte[]> checkSlice(byte[] from) {
+    /** Runs as a task. */
+    private Slice checkSlice(byte[] from) {
         byte[] next = from;
         int bytes = 0;
         while (bytes < SLICE_BYTES && Arrays.compareUnsigned(next, StorageTable.PIECES.end()) < 0) {
@@ -80,14 +91,14 @@ public final class PieceScrubber {
             next = page.isEmpty() ? PieceIndex.firstKey() : page.getLast().nextKey();
         }
         while (bytes < SLICE_BYTES) {
-            PieceIndex.Listed listed = PieceIndex.read(disk, next);
-            if (listed == null) {
-                return Optional.empty();
+            PieceIndex.Found found = PieceIndex.read(disk, next);
+            if (!(found instanceof PieceIndex.Listed listed)) {
+                return new EndOfPass(found != null);
             }
             bytes += check(listed.batch(), listed.stored());
             next = listed.next().array();
         }
-        return Optional.of(next);
+        return new GoOn(Bytes.wrap(next));
     }
 
     /** Returns what the piece counts towards a slice. */

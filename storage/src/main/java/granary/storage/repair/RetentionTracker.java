@@ -75,6 +75,17 @@ public final class RetentionTracker {
         host.monitor().gauge("pieces_missing", missing.size());
     }
 
+    /** Follows the chain again from its start, as after a loss of the disk, but keeps every piece that is here. */
+    public void findAbsentPieces() {
+        var writes = new Writes();
+        readiness.recordLoss(writes);
+        readiness.onRewind();
+        pieceStore.rewind(writes);
+        disk.write(writes, this::review);
+        follower.jumpTo(pieceStore.followed());
+        review();
+    }
+
     /** The follower may find that it is at the tip without having anything to deliver. */
     private void reviewUntilAtTip() {
         review();

@@ -3,7 +3,6 @@ package granary.storage.store;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.port.Disk;
-import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import java.util.Arrays;
 import java.util.List;
@@ -16,8 +15,13 @@ import org.jspecify.annotations.Nullable;
 public final class PieceIndex {
     private long nextNumber;
 
+    /** What a place in the index leads to. */
+    public sealed interface Found {}
+
+    public record Absent(String problem) implements Found {}
+
     /** A piece as it is stored, and the key of the entry after the one that names it. */
-    public record Listed(BatchKey batch, Bytes stored, Bytes next) {}
+    public record Listed(BatchKey batch, Bytes stored, Bytes next) implements Found {}
 
     PieceIndex(Disk disk) {
         Disk.Entry last = disk.last(firstKey(), StorageTable.INDEX.end());
@@ -29,12 +33,17 @@ public final class PieceIndex {
         return writes.put(key(nextNumber++), batch.encode());
     }
 
+    void clear(Writes writes) {
+        nextNumber = 0;
+        writes.deleteRange(StorageTable.INDEX.first(), StorageTable.INDEX.end());
+    }
+
     public static byte[] firstKey() {
         return key(0);
     }
 
-    /** Returns the piece of the entry with this key, or null at the index's end. It throws if either is absent. */
-    public static @Nullable Listed read(Disk disk, byte[] key) {
+    /** Looks for the entry with this key, and for its piece. It returns null at the index's end. */
+    public static @Nullable Found read(Disk disk, byte[] key) {
         List<Disk.Entry> found = disk.scan(key, StorageTable.INDEX.end(), 1);
         if (found.isEmpty()) {
             return null;
@@ -42,12 +51,12 @@ public final class PieceIndex {
         Disk.Entry entry = found.getFirst();
         long number = StorageTable.decodeKey(entry.key(), LayoutReader::i64);
         if (!Arrays.equals(entry.key().array(), key)) {
-            throw new UnreadableDataException("pieces that were kept before piece number " + number + " are absent");
+            return new Absent("pieces that were kept before piece number " + number + " are absent");
         }
         BatchKey batch = entry.decode(BatchKey::read);
         byte[] stored = disk.get(StorageTable.PIECES.key(batch));
         if (stored == null) {
-            throw new UnreadableDataException("the piece of batch " + batch.batch() + " is absent");
+            return new Absent("the piece of batch " + batch.batch() + " is absent");
         }
         return new Listed(batch, Bytes.wrap(stored), Bytes.wrap(key(number + 1)));
     }

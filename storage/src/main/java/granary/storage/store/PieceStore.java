@@ -41,6 +41,7 @@ public final class PieceStore {
      *   <li>Unknown, {@code SYNCING} or {@code HELD} to {@code ORDERED}, when a final block names it.
      *   <li>Any state to unknown, when the chain passes its expiry. The piece is then deleted, unless the batch is
      *       {@code ORDERED}.
+     *   <li>{@code ORDERED} to unknown, when the chain is {@linkplain #rewind followed again}. The piece stays.
      * </ul>
      */
     private enum State {
@@ -75,12 +76,14 @@ public final class PieceStore {
         }
     }
 
+    private final Genesis genesis;
     private final Disk disk;
     private final NavigableMap<BatchKey, Current> current = new TreeMap<>();
     private final PieceIndex index;
     private BlockHeader followed;
 
     public PieceStore(Genesis genesis, Disk disk) {
+        this.genesis = genesis;
         this.disk = disk;
         index = new PieceIndex(disk);
         byte[] stored = disk.get(StorageTable.FOLLOWED.first());
@@ -177,10 +180,26 @@ public final class PieceStore {
         return lacking;
     }
 
-    /** Returns whether the batch was known. */
+    /**
+     * Goes back to the start of the chain, which alone says what this node should have. No piece is deleted. Following the
+     * chain again lists each one that is here, and finds each one that is not.
+     */
+    public void rewind(Writes writes) {
+        followed = BlockHeader.first(genesis);
+        writes.put(StorageTable.FOLLOWED.first(), followed.encode());
+        index.clear(writes);
+        for (BatchKey key : List.copyOf(current.keySet())) {
+            if (stateOf(key) == State.ORDERED) {
+                current.remove(key);
+                writes.delete(StorageTable.CURRENT.key(key));
+            }
+        }
+    }
+
+    /** Returns whether the batch was known, or its piece is here from before a {@link #rewind}. */
     private boolean markOrdered(SignedHeader signed, Writes writes) {
         BatchKey key = BatchKey.of(signed.header());
-        boolean known = current.containsKey(key);
+        boolean known = current.containsKey(key) || disk.get(StorageTable.PIECES.key(key)) != null;
         if (known && stateOf(key) != State.ORDERED) {
             index.add(key, writes);
         }
