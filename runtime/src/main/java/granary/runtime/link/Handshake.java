@@ -34,7 +34,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     static void begin(Channel channel, Links links, SslHandler ssl, Consumer<Peer> proved, Consumer<String> failed) {
         Transport.tune(channel);
         links.hook().opened(channel);
-        channel.pipeline().addLast(ssl, new Handshake(links.tls(), ssl, proved, failed));
+        channel.pipeline().addLast(new UnprovenInputLimit(), ssl, new Handshake(links.tls(), ssl, proved, failed));
     }
 
     @Override
@@ -68,6 +68,8 @@ final class Handshake extends ChannelInboundHandlerAdapter {
                     .schedule(() -> Link.abort(context.channel()), lingerMillis, TimeUnit.MILLISECONDS);
             return;
         }
+        context.pipeline().remove(UnprovenInputLimit.class);
+        context.channel().config().setAutoRead(true);
         proved.accept(peer);
     }
 

@@ -10,16 +10,21 @@ import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBeh
 import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslCachingX509KeyManagerFactory;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -28,7 +33,7 @@ final class Tls {
     private static final long HANDSHAKE_MILLIS = 20_000;
 
     private final Map<NodeId, SslContext> dialing = new HashMap<>();
-    private final LinkKey key;
+    private final KeyManagerFactory keys;
     private final SslContext listening;
     private final PinnedKeys pinned;
     private final String protocol;
@@ -39,19 +44,28 @@ final class Tls {
         pinned = new PinnedKeys(genesis);
         protocol = "granary/" + Genesis.PROTOCOL_VERSION + "/" + genesis.network();
         try {
-            key = LinkKey.vouchedForBy(signer);
-        } catch (GeneralSecurityException e) {
+            keys = managerOf(LinkKey.vouchedForBy(signer));
+        } catch (GeneralSecurityException | IOException e) {
             throw new IllegalStateException("this Java cannot make a key for TLS", e);
         }
-        listening = finish(SslContextBuilder.forServer(key.secret(), key.certificate()), pinned);
+        listening = finish(SslContextBuilder.forServer(keys), pinned);
+    }
+
+    /** All contexts share this. Given the bare key, Netty would encrypt it into a new key store for each, in 9 ms. */
+    private static KeyManagerFactory managerOf(LinkKey key) throws GeneralSecurityException, IOException {
+        char[] noPassword = {};
+        KeyStore store = KeyStore.getInstance("PKCS12");
+        store.load(null, null);
+        store.setKeyEntry("link", key.secret(), noPassword, new Certificate[] {key.certificate()});
+        var manager = new OpenSslCachingX509KeyManagerFactory(KeyManagerFactory.getInstance("SunX509"));
+        manager.init(store, noPassword);
+        return manager;
     }
 
     /** Returns a handler that completes a handshake with this node and no other. */
     SslHandler dialing(NodeId node, ByteBufAllocator buffers) {
         SslContext context = dialing.computeIfAbsent(
-                node,
-                _ -> finish(
-                        SslContextBuilder.forClient().keyManager(key.secret(), key.certificate()), pinned.only(node)));
+                node, _ -> finish(SslContextBuilder.forClient().keyManager(keys), pinned.only(node)));
         return handler(context, buffers);
     }
 
