@@ -645,3 +645,12 @@ A second reader ran the case again, and found the read **lawful, and the test as
 The first read is still compared with the model at its own height, and the second must now equal the true balance, where it had only to be 7 below the first.
 
 The same change took the case of two liars out of `StarvedReadsTest`, where it was a control, since whether they starve a read depends on chance. That is B35 itself, which the case of three liars still shows. It must come back with the fix.
+A second reader found it **as strict**: the two empty tasks only wait for the hub's one loop, and the other end's message must still overtake the held one.
+
+## Tests of links that no longer depend on a quiet machine, and an absent piece
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `SlowCertificateTest` | It waits until every stranger's connection has ended, where it slept for 18 s. Its limits of 2 s and 10 s count the processor time of the main thread and the handshake thread | The attack and the limits are the same, and the main thread can wait only for that other thread. The 10 s now cover all 300 handshakes |
+| `RelayedHandshakeTest.aFaultyNodeCannotUseUp…` | Eight clients dial the faulty node, where one did | As many handshakes are relayed, and the assertions are the same. One client could need 32 s of a wait of 60 |
+| `AbsentPieceTest` | The node must rebuild the piece and keep the others, where it had to stop | It asserted [the bug](bugs/B146-absent-piece-stops-node.md). It must notice within the same time |

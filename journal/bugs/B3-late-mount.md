@@ -26,3 +26,8 @@ Without `/proc`, a copy that is made of a running node's folder has the link too
 
 `LateMountTest`, whose first two cases failed before. `MovedFolderTest` runs with and without `/proc`.
 On real processes, an orderer's ext4 volume was unmounted lazily under it. It halted, left the mount point empty, and was `ready` on its own data once the volume was mounted again.
+
+## Attempts to break it
+
+By reading only. A database that a node once made on a bare mount point is taken up again if the disk is unmounted later. That is an old disk, and the rules for old disks apply to it.
+The vote mark is written by its plain path, outside the locked folder.

@@ -16,8 +16,7 @@ Those additions travel with the data, so any log or table that drops out leaves 
 `OpeningCheck` compares the two, and looks for every listed file, in an opening that writes nothing. Only then is the store opened to write.
 
 The scrubbers are a second line, and a thorough `inspect` looks for the same. An orderer turns blocks that are absent into a gap, and fetches them again.
-A storage node numbers the pieces that it keeps (`PieceIndex`). It cannot fetch one of which it has no record, and with a whole store the fault may be the release's,
-so an absent piece stops it with its data kept, as an altered one does.
+A storage node numbers the pieces that it keeps (`PieceIndex`). If one is absent, it follows the chain again and rebuilds it ([B146](B146-absent-piece-stops-node.md)).
 
 ## Cost
 
@@ -31,3 +30,8 @@ so it stops the node with its data untouched.
 `ManifestDamageTest`, which failed before. `DamageSweepTest` flips, cuts, zeroes and deletes each file of a store: it must give all its data, or report damage and change nothing.
 `ScrubbingTest` and `AbsentPieceTest` remove blocks and pieces. On real processes, the gateway with the flipped bit now refuses to start.
 The sweep was also run once with 600 offsets in each file, for each of its four kinds of harm, and passed.
+
+## Attempts to break it
+
+Each system call of an opening and of a few writes was made to fail in turn, once and for good. `ENOSPC`, at 139 places that included flushes, did no harm. `EMFILE` and `EIO` were taken for damage:
+[B145](B145-passing-failure-taken-for-damage.md). An absent piece stopped its node: [B146](B146-absent-piece-stops-node.md).

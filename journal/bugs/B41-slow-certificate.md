@@ -19,3 +19,8 @@ None. A client in another program that falls back to the JDK's TLS keeps that JV
 ## Tests
 
 `SlowCertificateTest`, which fails without the fix. The original attack was run again on real processes, with one other orderer down: six of six transfers settled, and the commands took 3.2 to 4.2 s on a busy machine, against 3.5 s without it.
+
+## Attempts to break it
+
+A stranger could still fill memory behind its hello: [B147](B147-stranger-floods-a-handshake.md). By reading, BoringSSL does the key exchange of each new connection on the main thread, and nothing limits their rate.
+What a flood of new connections costs was not measured.

@@ -14,8 +14,12 @@ Each dialer has a TLS context that trusts only the node that it dialled. It refu
 
 ## Cost
 
-One small TLS context for each node that a process dials, made at its first connection.
+One TLS context for each node that a process dials, made at its first connection.
 
 ## Tests
 
 `RelayedHandshakeTest`, whose two cases fail without the fix. The original attacks were run again on real processes: after 220 relayed handshakes no executor had refused the member, and with 238 between orderers all transfers settled.
+
+## Attempts to break it
+
+No other relay was found by reading. The contexts were not small: [B148](B148-key-store-for-each-node.md).

@@ -19,3 +19,8 @@ A member that floods on nearly all its 64 connections at once can now lose some 
 ## Tests
 
 `HalfClosedLinksTest`, which fails without the fix. The original attack was run again on a real orderer that the quorum needed: it dropped the greediest links, logged no lack of memory, and transfers settled straight afterwards.
+
+## Attempts to break it
+
+Bytes that came before the end of a handshake were still charged to nobody: [B147](B147-stranger-floods-a-handshake.md). By reading, an honest node cannot lose its link to the new charge: its send queue holds at most 8 MiB,
+its unfinished frame 4 MiB, and one turn reads 256 KiB. A member whose own clients leave 16 MiB unread can, as it could before.

@@ -22,3 +22,7 @@ Damage that shows at the very start at which RocksDB's version changes may stop 
 
 `ManifestDamageTest` and `DamageSweepTest` accept only damage as the verdict. `StoreFormatTest` shows that another release's store is kept. On real processes, an executor whose
 `MANIFEST` was cut to 11 bytes set its data aside, and was `ready` again within the minute.
+
+## Attempts to break it
+
+A failure to open `CURRENT` could still give exit code 65: [B145](B145-passing-failure-taken-for-damage.md).

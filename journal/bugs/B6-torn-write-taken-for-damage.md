@@ -27,3 +27,9 @@ The mark relies on a disk writing one sector whole or not at all.
 `PowerCutTest`, whose first case failed before. On real processes, two of four orderers with that tail came back `ready`, and a transfer settled.
 
 Eight stores wrote to one ext4 file system, which was shut down under them 60 times. The old code refused 15 of the 480 as damaged. The new code opened all 480, with every confirmed write.
+
+## Attempts to break it
+
+A store was copied with `cp -a` before each of 304 system calls that change it, from its first start through writes, flushes and two more openings to its being set aside. Each copy was opened as it was, as after a kill,
+and again with its logs, tables and `MANIFEST` cut to their last sync, as after a power cut. Each was first opened only to read, as `inspect` does. All had every confirmed write, and none was taken for damage.
+Entries of a folder that a power cut loses or reorders were not tried.
