@@ -147,7 +147,6 @@ These replace the earlier rows of the same names. `expired-batch-is-no-strike`, 
 | copy-at-every-deadline | `WaitUnderFaultsTest.savingResumesSoonAfterAnOutageOfOrderingWhichDispersesAtMostTwiceTheBytes` |
 | copy-repeated-for-each-batch | `FailOverTest.aCopyThatLayInTwoBatchesIsRepeatedOnceAndNotForEachOfThem` |
 | expired-copy-never-repeated | `FailOverTest.anotherCopyIsMadeOnlyWhenTheChainHasPassedTheLastOnesExpiry` |
-| four-reports-suspend | `FloodingTest.fiveReportsOfAVoidBatchSuspendItsLaneForTwentyLifetimesAndFourDoNot` |
 | full-batch-waits | `FloodingTest.aFullBatchIsSignedAlthoughSmallOnesHaveSpentTheBatchRate` |
 | header-over-any-link | `HoldingTest.aMembersTrueHeaderCountsOnlyOverThatMembersLink` |
 | header-signature-unchecked | `HoldingTest.aForgedHeaderInATicksJointCheckSpoilsNoOtherLanesBatch` |
@@ -179,7 +178,8 @@ These replace the earlier rows of the same names. `expired-batch-is-no-strike`, 
 | thin-batches-are-free | `FloodingTest.thinBatchesAreHeldToTwelveASecondEvenWhenTheyAreOrdered` |
 | two-batches-a-tick | `DispersalTest.underLoadItCutsTenBatchesASecondWhateverTheSizeOfTransactions` |
 | unordered-unbounded | `FloodingTest.aLaneThatNeverOrdersItsBatchesFillsItsQuotaAndNotTheDisk` |
-| void-batch-goes-unpunished | `FloodingTest.fiveReportsOfAVoidBatchSuspendItsLaneForTwentyLifetimesAndFourDoNot` |
+| unproven-report-suspends | `SuspensionTest.notEvenEveryExecutorSuspendsALaneForASoundBatch` |
+| void-batch-goes-unpunished | `SuspensionTest.oneProofSuspendsItsLaneForTwentyLifetimesFromTheBatchsOwnTimeAndNeverAgain` |
 | window-always-open | `FailOverTest.backlogWaitsInTheClient` |
 
 ## Against the executors' supply, catching up and the last fixes to ordering (no storms)

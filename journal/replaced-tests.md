@@ -654,3 +654,13 @@ A second reader found it **as strict**: the two empty tasks only wait for the hu
 | `SlowCertificateTest` | It waits until every stranger's connection has ended, where it slept for 18 s. Its limits of 2 s and 10 s count the processor time of the main thread and the handshake thread | The attack and the limits are the same, and the main thread can wait only for that other thread. The 10 s now cover all 300 handshakes |
 | `RelayedHandshakeTest.aFaultyNodeCannotUseUp…` | Eight clients dial the faulty node, where one did | As many handshakes are relayed, and the assertions are the same. One client could need 32 s of a wait of 60 |
 | `AbsentPieceTest` | The node must rebuild the piece and keep the others, where it had to stop | It asserted [the bug](bugs/B146-absent-piece-stops-node.md). It must notice within the same time |
+
+## Suspension on proof
+
+`Voided` now names a batch, and a holder checks that batch itself ([B26](bugs/B26-accusations-add-up.md)).
+
+| Test | Change | Why |
+|---|---|---|
+| `FloodingTest.fiveReportsOfAVoidBatch…`, now `SuspensionTest` | Not even 13 reports suspend a lane, and one proof does, for the same twenty lifetimes. Outsiders' reports still count for nothing, and other lanes stay open | It asserted the bug |
+| `SuspendedLaneTest.realHolders…`, `PartlySuspendedLaneTest` | The set-up shows the executors a void batch, and waits 1.2 s, where it injected reports. The rest is the same | A bare report suspends nothing |
+| `Samples`, the fuzzer's `Recording` | Their `Voided` messages carry a signed header | The format changed |

@@ -51,4 +51,5 @@ The starting design measured the JDK's own check at 530 µs.
 In a later and noisier run the finished class took 45 µs to accept, 104 µs to refuse, 21 µs to sign with a new key and
 40 µs to derive one; eight threads checked 152,000 signatures a second. A refusal runs both libraries, and so does a
 signature crafted to need the cofactor, so a liar can make a check cost two to three times as much and no more.
+That is true of one signature. A batch could cost far more, until [B25](bugs/B25-dear-void-batches.md) was fixed.
 Loading ACCP takes about 350 ms in each process. It refuses messages over 1 MiB, which go to Bouncy Castle.

@@ -13,6 +13,7 @@ import granary.execution.serve.OperatorRequestHandler;
 import granary.execution.supply.ExecutionQueue;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
+import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.ClientId;
@@ -20,7 +21,6 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
-import granary.protocol.genesis.Principal;
 import granary.protocol.genesis.Timing;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ClientMessage;
@@ -75,6 +75,7 @@ public final class ExecutionNode implements NodeMachine {
     private final OperatorRequestHandler operators;
     private final Replica.Context replicaContext;
     private final ExecutionReporter reports;
+    private final VoidBatchReporter voidBatches;
     private final EarlyWatches earlyWatches;
 
     /** The replica is null while a ledger is being loaded, and once the node has halted. */
@@ -108,6 +109,7 @@ public final class ExecutionNode implements NodeMachine {
         stateSyncClient = new StateSyncClient(identity, host, archive, index, repair, tuning.snapshots(), events);
         operators = new OperatorRequestHandler(genesis, host, archive, evidenceStore);
         reports = new ExecutionReporter(genesis, host);
+        voidBatches = new VoidBatchReporter(genesis, host.network());
         replicaContext =
                 new Replica.Context(identity, host, tuning, reports, archive, index, follower, supply, attestor);
         earlyWatches = new EarlyWatches(genesis);
@@ -235,6 +237,7 @@ public final class ExecutionNode implements NodeMachine {
                     supply.receive(peer, forwarded);
                 }
             }
+            case StorageMessage.PieceRequest request -> voidBatches.onRequest(peer, request);
             case StorageMessage.Pieces pieces -> {
                 supply.receive(peer, pieces);
                 repair.receive(peer, pieces);
@@ -253,6 +256,7 @@ public final class ExecutionNode implements NodeMachine {
 
     private void tick(Replica current) {
         reports.tick(current.height());
+        voidBatches.forgetEnded(follower.tip().timeMillis());
         attestor.tick();
         stateSyncClient.tick();
         withReplica(survivor -> survivor.tick(stateSyncClient.wantsReplayPaused()));
@@ -299,10 +303,8 @@ public final class ExecutionNode implements NodeMachine {
         }
 
         @Override
-        public void foundVoidBatch(Principal disperser) {
-            if (replica != null && replica.isAtTip()) {
-                reports.voided(disperser);
-            }
+        public void foundVoidBatch(Evidence.VoidBatch evidence) {
+            voidBatches.report(evidence, follower.tip().timeMillis());
         }
 
         @Override

@@ -2,14 +2,10 @@ package granary.execution;
 
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.genesis.Principal;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.port.Host;
 
-/**
- * Reports an executor's progress to the orderers, and void batches to the storage nodes. They act on a report only when
- * enough executors agree.
- */
+/** Reports an executor's progress to the orderers. They act on a report only when enough executors agree. */
 final class ExecutionReporter {
     /** Backpressure can stop the chain, so a report that was lost must be repeated although the height stands still. */
     private static final long REPEAT_MILLIS = 2000;
@@ -43,10 +39,6 @@ final class ExecutionReporter {
 
     void onConnected(NodeId orderer, long height) {
         host.network().send(orderer, new ExecutionMessage.Progress(height));
-    }
-
-    void voided(Principal disperser) {
-        host.network().sendToAll(genesis.storage().nodes(), new ExecutionMessage.Voided(disperser));
     }
 
     private void report(long height) {

@@ -31,6 +31,7 @@ import granary.storage.accept.LaneQuotas;
 import granary.storage.accept.PieceReceiver;
 import granary.storage.accept.SharedDisperser;
 import granary.storage.accept.StorageReadiness;
+import granary.storage.accept.VoidBatchReports;
 import granary.storage.repair.PieceRepairer;
 import granary.storage.repair.PieceScrubber;
 import granary.storage.repair.RetentionTracker;
@@ -47,6 +48,7 @@ public final class StorageNode implements NodeMachine {
     private final RetentionTracker retention;
     private final PieceStore pieceStore;
     private final LaneQuotas quotas;
+    private final VoidBatchReports voidBatches;
     private final Acknowledger acknowledger;
     private final PieceReceiver receiver;
     private final SharedDisperser disperser;
@@ -66,6 +68,7 @@ public final class StorageNode implements NodeMachine {
         retention = new RetentionTracker(
                 identity, host, disk, pieceStore, missing, readiness, this::onMissing, this::onFollowed);
         quotas = new LaneQuotas(identity.genesis(), host.clock(), pieceStore);
+        voidBatches = new VoidBatchReports(identity, host, quotas);
         acknowledger = new Acknowledger(identity, host, pieceStore, readiness);
         receiver = new PieceReceiver(identity, host, quotas, pieceStore, cache, acknowledger);
         disperser = new SharedDisperser(identity, host, pieceStore, quotas, readiness);
@@ -124,7 +127,8 @@ public final class StorageNode implements NodeMachine {
             case Pieces pieces when isOf(Layer.STORAGE, sender) -> repairer.onPieces(sender, pieces);
             case Repairing _ when isOf(Layer.STORAGE, sender) -> repairer.onRepairing(sender);
             case ChainMessage chain when isOf(Layer.ORDERING, sender) -> retention.receive(sender, chain);
-            case Voided voided when isOf(Layer.EXECUTION, sender) -> quotas.onVoided(sender, voided.disperser());
+            case Voided voided when isOf(Layer.EXECUTION, sender) -> voidBatches.onReport(sender, voided.batch());
+            case Pieces proof when isOf(Layer.EXECUTION, sender) -> voidBatches.onProof(sender, proof);
             default -> host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
         }
     }

@@ -35,7 +35,7 @@
  *   <li><b>Holders:</b> each piece is checked before it is used, and a holder gets one piece again for one offer.
  *   <li><b>Ordering:</b> nothing is deleted or repaired without a finalization and an unbroken chain of hashes, and a
  *       certificate is checked again before the node believes that it has lost something.
- *   <li><b>Execution:</b> a report of a void batch counts only from five.
+ *   <li><b>Execution:</b> a lane is suspended only for a batch that this node has itself found void.
  *   <li><b>Its own clock and disk:</b> only the chain's time decides what is kept and when it is ready. An empty disk
  *       is always a loss, and any other may be an old copy.
  * </ul>

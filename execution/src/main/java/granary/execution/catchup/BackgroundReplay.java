@@ -11,11 +11,11 @@ import granary.execution.supply.ExecutionQueue;
 import granary.execution.supply.ReadyBlock;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
+import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
-import granary.protocol.genesis.Principal;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
@@ -126,7 +126,7 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
 
     /** Nothing is reported, because storage heard of the void batch when its block was new. */
     @Override
-    public void foundVoidBatch(Principal disperser) {}
+    public void foundVoidBatch(Evidence.VoidBatch evidence) {}
 
     private void onFinalized(Verified<ChainSegment> segment) {
         supply.add(segment);

@@ -8,6 +8,8 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Workers;
+import granary.protocol.verify.BatchVerdict.ProvenVoid;
+import granary.protocol.verify.BatchVerdict.SoundBatch;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verdict;
@@ -151,15 +153,10 @@ final class BatchChecker {
     }
 
     private Checked check(Ordered batch) {
-        BatchHeader header = batch.signed.header();
-        return switch (verifier.batches().batch(header, batch.pieces, PackedTransactions.packing(header.length()))) {
-            case Verified<PackedTransactions> sound -> new Sound(batch.delivery, sound.value());
-            case Rejected<PackedTransactions>(Fault fault) -> {
-                var evidence = new Evidence.VoidBatch(
-                        batch.signed, batch.pieces.stream().map(Verified::value).toList());
-                yield new Voided(
-                        batch.delivery, fault, verifier.evidence(evidence).orThrow());
-            }
+        var packing = PackedTransactions.packing(batch.signed.header().length());
+        return switch (verifier.batchOrEvidence(batch.signed, batch.pieces, packing)) {
+            case SoundBatch<PackedTransactions>(var transactions) -> new Sound(batch.delivery, transactions);
+            case ProvenVoid<PackedTransactions>(var fault, var evidence) -> new Voided(batch.delivery, fault, evidence);
         };
     }
 }

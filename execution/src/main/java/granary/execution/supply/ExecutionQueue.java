@@ -8,9 +8,9 @@ import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.VoteCertificate;
+import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.genesis.Principal;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
@@ -44,7 +44,7 @@ public final class ExecutionQueue {
         /** A {@link #poll} is worth trying again. */
         void batchChecked();
 
-        void foundVoidBatch(Principal disperser);
+        void foundVoidBatch(Evidence.VoidBatch evidence);
     }
 
     private record Waiting(Block block, @Nullable VoteCertificate finalization, long arrivedMillis) {}

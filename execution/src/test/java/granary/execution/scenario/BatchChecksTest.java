@@ -247,6 +247,46 @@ class BatchChecksTest {
         expectOnlyTheSoundBatchToRun();
     }
 
+    @Test
+    void executorThatIsFarBehindReportsARecentVoidBatchAndNoOldOne() {
+        layer.executors().forEach(SimNode::crash);
+        layer.order(List.of(chain.disperse(new MemberId(1), wronglyCoded(), world.wallMillis())), List.of());
+        layer.setOrdering(false);
+        world.runFor(20 * world.genesis().timing().batchLifetimeMillis());
+        SignedHeader recent = chain.disperse(new MemberId(2), wronglyCoded(), world.wallMillis());
+        layer.order(List.of(recent), List.of());
+        layer.setOrdering(true);
+        world.runFor(200 * ExecutionLayer.BLOCK_MILLIS);
+
+        layer.executors().forEach(SimNode::start);
+        layer.awaitReady();
+
+        assertThat(layer.executors()).allMatch(node -> node.monitor().metric("void_batches") == 2);
+        assertThat(chain.storage().get(7).received(ExecutionMessage.Voided.class))
+                .hasSize(4)
+                .containsOnly(new ExecutionMessage.Voided(recent));
+    }
+
+    @Test
+    void executorGivesEachHolderTheProofOfAVoidBatchOnce() {
+        SignedHeader signed = chain.disperse(new MemberId(2), wronglyCoded(), world.wallMillis());
+        expectOnlyTheSoundBatchToRun(signed);
+        var holder = chain.storage().get(7);
+        var request = new StorageMessage.PieceRequest(
+                signed.header().id(), signed.header().expiryMillis());
+
+        holder.send(NodeId.execution(0), request);
+        holder.send(NodeId.execution(0), request);
+        world.runFor(1000);
+
+        assertThat(holder.received(StorageMessage.Pieces.class))
+                .singleElement()
+                .matches(proof -> world.keys()
+                        .verifier()
+                        .evidence(new Evidence.VoidBatch(signed, proof.pieces()))
+                        .holds());
+    }
+
     private void expectOnlyTheSoundBatchToRun(SignedHeader... bad) {
         List<SignedHeader> batches =
                 Stream.concat(Stream.of(bad), Stream.of(layer.disperse(sound))).toList();

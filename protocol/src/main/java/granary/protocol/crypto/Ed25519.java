@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * machines where native code does not load.
  *
  * <p>Once a {@link SignatureWarmUpWorkload} has approved it, a list of claims is first checked with the
- * {@link BatchEquation}, which is several times cheaper. A batch that fails is checked again one signature at a time,
- * so batch verification alone never rejects a signature.
+ * {@link BatchEquation}, which is several times cheaper. If it fails, a {@link ClaimBisection} finds one false claim for the
+ * library to confirm, so batch verification alone never rejects a signature.
  */
 public final class Ed25519 implements SignatureScheme {
     public static final Ed25519 SCHEME = new Ed25519(NativeEd25519.load());
@@ -56,7 +56,9 @@ public final class Ed25519 implements SignatureScheme {
 
     @Override
     public boolean verifyAll(List<SignatureClaim> claims) {
-        return (batchEquationIsFast && isWorthABatch(claims) && holdTogether(claims)) || holdOneByOne(claims);
+        return isWorthABatch(claims)
+                ? ClaimBisection.allHold(claims, this::holdAtLeastCost, this::holdOneByOne)
+                : holdOneByOne(claims);
     }
 
     @Override
@@ -85,7 +87,14 @@ public final class Ed25519 implements SignatureScheme {
         return BatchEquation.holds(equations, knownKeys);
     }
 
+    private boolean holdAtLeastCost(List<SignatureClaim> claims) {
+        return isWorthABatch(claims) ? holdTogether(claims) : holdOneByOne(claims);
+    }
+
     private boolean isWorthABatch(List<SignatureClaim> claims) {
+        if (!batchEquationIsFast) {
+            return false;
+        }
         return claims.size() >= MIN_BATCH
                 || (claims.size() >= MIN_BATCH_OF_KNOWN_KEYS
                         && claims.stream()

@@ -1,8 +1,8 @@
 package granary.protocol.message;
 
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
-import granary.protocol.genesis.Principal;
 import granary.protocol.genesis.Signed;
 import granary.protocol.state.Attestation;
 
@@ -39,6 +39,9 @@ public sealed interface ExecutionMessage extends Message {
     /** Tells the orderers the height that the sender has attested, for backpressure. */
     record Progress(long height) implements ExecutionMessage {}
 
-    /** Tells the storage nodes, which cannot see it from one piece, that a recent batch of this disperser is void. */
-    record Voided(Principal disperser) implements ExecutionMessage {}
+    /**
+     * Tells the storage nodes, which cannot see it from one piece, that this batch is void. That proves nothing, so a
+     * storage node asks the sender for the pieces, and checks the batch itself.
+     */
+    record Voided(SignedHeader batch) implements ExecutionMessage {}
 }

@@ -56,13 +56,13 @@ public sealed interface StorageMessage extends Message {
 
     /**
      * Asks a storage node for its piece. Anybody but an orderer may send it. The expiry is the header's, and is needed
-     * because nodes index pieces by time.
+     * because nodes index pieces by time. A storage node also sends it to an executor that has reported the batch void.
      */
     record PieceRequest(Hash batch, long expiryMillis) implements StorageMessage {}
 
     /**
      * Carries the node's own piece; or none, if it lacks it or is too busy; or those that prove the batch wrongly
-     * coded.
+     * coded. From an executor it carries those that prove the batch void.
      */
     record Pieces(Hash batch, List<Piece> pieces) implements StorageMessage {}
 

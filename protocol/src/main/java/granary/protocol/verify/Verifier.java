@@ -2,12 +2,15 @@ package granary.protocol.verify;
 
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
-import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.transaction.Transaction;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collector;
 
 /** The entry point to all verification for one network, with one verifier for each kind of signed data or proof. */
 public final class Verifier {
@@ -83,21 +86,46 @@ public final class Verifier {
                 lie.statement().conflictsWith(truth)
                         && execution.attestation(lie).holds()
                         && execution.agreed(truth, witnesses).holds();
-            case Evidence.VoidBatch(var signedHeader, var pieces) ->
-                storage.header(signedHeader).holds() && showVoid(signedHeader.header(), pieces);
+            case Evidence.VoidBatch batch ->
+                signedPieces(batch)
+                        .filter(pieces -> !batches.batch(batch.signedHeader().header(), pieces)
+                                .holds())
+                        .isPresent();
         };
         return Verified.unless(proven ? null : Fault.NO_MISBEHAVIOUR, evidence);
     }
 
-    private boolean showVoid(BatchHeader header, List<Piece> pieces) {
+    /**
+     * Checks a batch once, whether it is sound or void. The caller has verified the header's signature.
+     *
+     * @param pieces just enough distinct pieces of this batch
+     */
+    public <A, R> BatchVerdict<R> batchOrEvidence(
+            SignedHeader signed, List<Verified<Piece>> pieces, Collector<Transaction, A, R> collector) {
+        return switch (batches.batch(signed.header(), pieces, collector)) {
+            case Verified<R> sound -> new BatchVerdict.SoundBatch<>(sound.value());
+            case Rejected<R>(Fault fault) -> {
+                var evidence = new Evidence.VoidBatch(
+                        signed, pieces.stream().map(Verified::value).toList());
+                Fault flaw = signedPieces(evidence).isPresent() ? null : Fault.NO_MISBEHAVIOUR;
+                yield new BatchVerdict.ProvenVoid<>(
+                        fault, Verified.<Evidence>unless(flaw, evidence).orThrow());
+            }
+        };
+    }
+
+    /** Returns the pieces, if they are just enough distinct ones of a batch that its disperser has signed. */
+    private Optional<List<Verified<Piece>>> signedPieces(Evidence.VoidBatch evidence) {
+        if (evidence.pieces().size() != genesis.piecesNeeded()
+                || !storage.header(evidence.signedHeader()).holds()) {
+            return Optional.empty();
+        }
         var byIndex = new TreeMap<Integer, Verified<Piece>>();
-        for (Piece piece : pieces) {
-            if (batches.piece(header, piece) instanceof Verified<Piece> verified) {
+        for (Piece piece : evidence.pieces()) {
+            if (batches.piece(evidence.signedHeader().header(), piece) instanceof Verified<Piece> verified) {
                 byIndex.put(piece.index(), verified);
             }
         }
-        return pieces.size() == genesis.piecesNeeded()
-                && byIndex.size() == pieces.size()
-                && !batches.batch(header, List.copyOf(byIndex.values())).holds();
+        return byIndex.size() == genesis.piecesNeeded() ? Optional.of(List.copyOf(byIndex.values())) : Optional.empty();
     }
 }

@@ -3,7 +3,7 @@ package granary.protocol.wire;
 import static granary.protocol.wire.ProtobufFields.pack;
 import static granary.protocol.wire.ProtobufFields.unpack;
 
-import granary.protocol.genesis.Principal;
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.ExecutionMessage.AttestationRequest;
@@ -24,7 +24,7 @@ final class ExecutionWire {
         return switch (message) {
             case Attested(var attestation) -> out.setAttested(pack(attestation));
             case Progress(var height) -> out.setProgress(height);
-            case Voided(var disperser) -> out.setVoided(pack(disperser));
+            case Voided(var batch) -> out.setVoided(pack(batch));
             case AttestationRequest(var height) -> out.setAttestationRequest(height);
             case ChunkRequest(var request, var wanted) ->
                 out.setChunkRequest(
@@ -42,7 +42,7 @@ final class ExecutionWire {
         return switch (in.getKindCase()) {
             case ATTESTED -> new Attested(unpack(in.getAttested(), Attestation::readSigned));
             case PROGRESS -> new Progress(in.getProgress());
-            case VOIDED -> new Voided(unpack(in.getVoided(), Principal::read));
+            case VOIDED -> new Voided(unpack(in.getVoided(), SignedHeader::read));
             case ATTESTATION_REQUEST -> new AttestationRequest(in.getAttestationRequest());
             case CHUNK_REQUEST ->
                 new ChunkRequest(

@@ -4,9 +4,9 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.ChainSegment;
+import granary.protocol.evidence.Suspension;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.MemberId;
-import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.limit.TokenBucket;
 import granary.protocol.message.StorageMessage;
@@ -15,12 +15,12 @@ import granary.protocol.port.UnreadableDataException;
 import granary.protocol.transaction.TransactionBody;
 import granary.storage.store.BatchKey;
 import granary.storage.store.PieceStore;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Enforces each lane's quota of unordered batches on this node, and suspends lanes that disperse void batches.
@@ -30,12 +30,6 @@ import java.util.stream.IntStream;
 public final class LaneQuotas {
     /** This is twice what a disperser has in flight, because a holder hears of blocks later than a client does. */
     static final int MAX_UNORDERED = 2 * StorageMessage.MAX_OFFERED;
-
-    /**
-     * A void batch may cost each repairing node twenty times the space of its piece. With a suspension this long, a
-     * lane can fill disks no faster in that way than with valid junk.
-     */
-    private static final int SUSPENSION_LIFETIMES = 20;
 
     /** However much genesis reserves, an executor has little room for forwarded pieces. */
     private static final int MAX_FORWARDED_WEIGHT = 6 * BatchHeader.MAX_WEIGHT;
@@ -50,10 +44,10 @@ public final class LaneQuotas {
         /** What the reservations of the lane's members yield in a receipt deadline. */
         final long reservedWeight;
 
-        /** For each executor, the time until which its report of a void batch counts. */
-        final long[] accusedUntilMillis;
+        /** The latest batch of the lane that this node has itself found void. */
+        @Nullable
+        BatchHeader voidBatch;
 
-        long suspendedUntilMillis = Long.MIN_VALUE;
         int unorderedWeight;
 
         /** The lane's weight in the last chain segment that this node followed. */
@@ -64,8 +58,6 @@ public final class LaneQuotas {
             // A lane may send one thin batch a tick, and a fifth more so that delayed batches can catch up.
             long perSecond = Math.ceilDiv(1200, genesis.timing().tickMillis());
             thinBatches = new TokenBucket(perSecond, StorageMessage.MAX_OFFERED, nowMillis);
-            accusedUntilMillis = new long[genesis.execution().size()];
-            Arrays.fill(accusedUntilMillis, Long.MIN_VALUE);
         }
 
         void release(BatchKey key) {
@@ -96,7 +88,7 @@ public final class LaneQuotas {
         Quota quota = of(header.disperser());
         long nowMillis = clock.steadyMillis();
         return quota.unordered.size() < MAX_UNORDERED
-                && nowMillis >= quota.suspendedUntilMillis
+                && !isSuspended(header.disperser())
                 && (!isThin(header) || quota.thinBatches.waitMillis(nowMillis) == 0);
     }
 
@@ -108,7 +100,9 @@ public final class LaneQuotas {
     }
 
     boolean isSuspended(Principal lane) {
-        return genesis.hasLane(lane) && clock.steadyMillis() < of(lane).suspendedUntilMillis;
+        BatchHeader voidBatch = genesis.hasLane(lane) ? of(lane).voidBatch : null;
+        return voidBatch != null
+                && Suspension.outlasts(voidBatch, pieceStore.followed().timeMillis(), genesis.timing());
     }
 
     boolean counts(BatchKey key, BatchHeader header) {
@@ -150,15 +144,23 @@ public final class LaneQuotas {
         }
     }
 
-    /** A holder cannot tell a void batch from one piece. It believes a quorum of executors, because one is honest. */
-    public void onVoided(NodeId executor, Principal lane) {
-        Quota quota = byLane.get(lane);
-        if (quota != null) {
-            quota.accusedUntilMillis[executor.index()] = clock.steadyMillis()
-                    + SUSPENSION_LIFETIMES * genesis.timing().batchLifetimeMillis();
-            long[] rising = Arrays.stream(quota.accusedUntilMillis).sorted().toArray();
-            quota.suspendedUntilMillis =
-                    rising[rising.length - genesis.execution().quorum()];
+    /**
+     * Whether this batch, if it is void, would suspend its lane for longer. No holder can have taken a batch that is
+     * dated far ahead of the chain, and so such a batch suspends nothing.
+     */
+    boolean wouldSuspend(BatchHeader header) {
+        Quota quota = byLane.get(header.disperser());
+        long chainMillis = pieceStore.followed().timeMillis();
+        return quota != null
+                && header.cutMillis() <= chainMillis + genesis.timing().batchLifetimeMillis()
+                && Suspension.outlasts(header, chainMillis, genesis.timing())
+                && (quota.voidBatch == null || Suspension.supersedes(header, quota.voidBatch, genesis.timing()));
+    }
+
+    /** The caller has verified that the batch is void. */
+    void suspendFor(BatchHeader voidBatch) {
+        if (wouldSuspend(voidBatch)) {
+            of(voidBatch.disperser()).voidBatch = voidBatch;
         }
     }
 

@@ -8,15 +8,11 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.MemberId;
-import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.genesis.Timing;
-import granary.protocol.message.ExecutionMessage.Voided;
 import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.Store;
-import granary.testbed.sim.NetworkSize;
-import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.TestGenesis;
 import java.util.ArrayList;
@@ -193,35 +189,6 @@ class FloodingTest {
                 .flatExtracting(Forwarded::pieces)
                 .as("at most the two plain pieces of one batch")
                 .hasSizeBetween(1, 2);
-    }
-
-    @Test
-    void fiveReportsOfAVoidBatchSuspendItsLaneForTwentyLifetimesAndFourDoNot() {
-        var layer = new StorageLayer(new NetworkSize(4, 4, 13), 0);
-        NodeId holder = layer.ranked(1);
-        Supplier<HandCut> next = () -> HandCut.in(layer, FLOODER);
-        List<ScriptedMachine> executors = layer.chain.executors();
-
-        for (ScriptedMachine liar : executors.subList(0, 4)) {
-            liar.send(holder, new Voided(FLOODER));
-            liar.send(holder, new Voided(FLOODER));
-            liar.send(holder, new Voided(new MemberId(999)));
-        }
-        layer.chain.orderers().getFirst().send(holder, new Voided(FLOODER));
-        layer.client(0).send(holder, new Voided(FLOODER));
-        executors.get(4).send(holder, new Voided(layer.ranked(0)));
-        layer.world.runFor(100);
-        assertThat(signedOf(layer, 50, 100, next)).isEqualTo(50);
-
-        executors.get(4).send(holder, new Voided(FLOODER));
-        layer.world.runFor(100);
-        assertThat(signedOf(layer, 50, 100, next)).isZero();
-        assertThat(signedOf(layer, 50, 100, () -> HandCut.of(layer, 0))).isEqualTo(50);
-
-        layer.world.runFor(20 * layer.lifetimeMillis() - 17_500);
-        assertThat(signedOf(layer, 5, 100, next)).isZero();
-        layer.world.runFor(1500);
-        assertThat(signedOf(layer, 5, 100, next)).isEqualTo(5);
     }
 
     private static StorageLayer withLongLifetime() {

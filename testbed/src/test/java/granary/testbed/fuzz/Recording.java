@@ -4,7 +4,6 @@ import granary.client.answer.Answer;
 import granary.client.file.ReceiptFile;
 import granary.protocol.chain.Vote;
 import granary.protocol.evidence.Evidence;
-import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ExecutionMessage;
@@ -80,8 +79,7 @@ final class Recording implements Observer {
                 new OrderingMessage.BlockBody(block),
                 new OrderingMessage.CertificatesRequest(1, Long.MAX_VALUE),
                 new OrderingMessage.HistoryRequest(1, 3),
-                new ExecutionMessage.Voided(NodeId.storage(1)),
-                new ExecutionMessage.Voided(new MemberId(1)),
+                new ExecutionMessage.Voided(block.certificate().batches().getFirst()),
                 new ExecutionMessage.AttestationRequest(2),
                 new OperatorMessage.StatusRequest(1),
                 new OperatorMessage.Status(1, NodeStatus.ready(2), new TreeMap<>(Map.of("view", 4L))),

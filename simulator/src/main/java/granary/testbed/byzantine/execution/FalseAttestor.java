@@ -4,7 +4,6 @@ import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.crypto.Signature;
-import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ClientMessage.Absent;
 import granary.protocol.message.ClientMessage.BlockResults;
@@ -13,9 +12,10 @@ import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.ClientMessage.Watch;
 import granary.protocol.message.ExecutionMessage.Attested;
 import granary.protocol.message.ExecutionMessage.Progress;
-import granary.protocol.message.ExecutionMessage.Voided;
 import granary.protocol.message.Message;
 import granary.protocol.message.OperatorMessage.Roots;
+import granary.protocol.message.StorageMessage.Forwarded;
+import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.ProvenRecords;
@@ -55,16 +55,25 @@ public final class FalseAttestor extends ByzantineBehaviour {
     private final BoundedCache<Attestation, SortedMap<Integer, Signature>> signatures = new BoundedCache<>(64);
 
     private final BitSet falseHeights = new BitSet();
+    private final FalseAccusations accusations;
     private long ticks;
 
     public FalseAttestor(AdversaryContext context) {
         super(context);
+        accusations = new FalseAccusations(context);
     }
 
     @Override
     public void onIncoming(Peer sender, Message message) {
         if (message instanceof Attested(var word) && context.isAccomplice(sender)) {
             signatures.obtain(word.statement(), TreeMap::new).put(word.signer(), word.signature());
+            return;
+        }
+        if (message instanceof Forwarded forwarded) {
+            accusations.overhear(forwarded);
+        }
+        if (message instanceof PieceRequest request) {
+            accusations.proofOf(request.batch()).ifPresent(proof -> lie(List.of(sender), proof));
             return;
         }
         if (message instanceof Watch(List<TransactionKey> keys)) {
@@ -98,8 +107,9 @@ public final class FalseAttestor extends ByzantineBehaviour {
     @Override
     public void tick() {
         if (ticks++ % TICKS_BETWEEN_ACCUSATIONS == 0) {
-            Genesis genesis = context.genesis();
-            genesis.lanes().forEach(lane -> lie(genesis.storage().nodes(), new Voided(lane)));
+            accusations
+                    .againstEveryLane()
+                    .forEach(voided -> lie(context.genesis().storage().nodes(), voided));
         }
     }
 

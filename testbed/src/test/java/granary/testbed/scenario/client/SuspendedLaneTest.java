@@ -3,16 +3,12 @@ package granary.testbed.scenario.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.answer.Answer;
-import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
-import granary.protocol.message.ExecutionMessage.Voided;
 import granary.protocol.message.StorageMessage.LaneSuspended;
 import granary.protocol.message.StorageMessage.PiecesOffered;
 import granary.protocol.message.StorageMessage.Store;
 import granary.testbed.sim.NetworkSize;
-import granary.testbed.sim.SimMessage;
-import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
@@ -32,11 +28,7 @@ class SuspendedLaneTest {
                 .awaitReady();
         SimWorld world = ledger.world();
         ledger.save(ledger.transfer(0, 1, 1));
-        for (SimNode executor : ledger.execution()) {
-            ledger.storage()
-                    .forEach(holder ->
-                            world.links().inject(new SimMessage(executor, holder, new Voided(new MemberId(0)))));
-        }
+        VoidBatches.suspendLaneOf(0, ledger);
         ledger.disperser(0).crash();
         world.runFor(1000);
         CompletableFuture<Answer> stranded = ledger.submit(ledger.transfer(0, 1, 1), Simulation.TIMEOUT_MILLIS);
