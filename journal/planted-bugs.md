@@ -180,6 +180,7 @@ These replace the earlier rows of the same names. `expired-batch-is-no-strike`, 
 | unordered-unbounded | `FloodingTest.aLaneThatNeverOrdersItsBatchesFillsItsQuotaAndNotTheDisk` |
 | unproven-report-suspends | `SuspensionTest.notEvenEveryExecutorSuspendsALaneForASoundBatch` |
 | void-batch-goes-unpunished | `SuspensionTest.oneProofSuspendsItsLaneForTwentyLifetimesFromTheBatchsOwnTimeAndNeverAgain` |
+| void-batch-reported-only-at-the-tip | `BatchChecksTest.executorThatIsFarBehindReportsARecentVoidBatchAndNoOldOne` |
 | window-always-open | `FailOverTest.backlogWaitsInTheClient` |
 
 ## Against the executors' supply, catching up and the last fixes to ordering (no storms)

@@ -2,8 +2,8 @@ package granary.execution;
 
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.crypto.Hash;
+import granary.protocol.dispersal.Suspension;
 import granary.protocol.evidence.Evidence;
-import granary.protocol.evidence.Suspension;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;

@@ -4,7 +4,7 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.ChainSegment;
-import granary.protocol.evidence.Suspension;
+import granary.protocol.dispersal.Suspension;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.Principal;

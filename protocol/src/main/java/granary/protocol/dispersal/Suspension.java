@@ -1,4 +1,4 @@
-package granary.protocol.evidence;
+package granary.protocol.dispersal;
 
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.genesis.Timing;
