@@ -53,7 +53,7 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li><b>Loading</b> to <b>running</b>, once a ledger has been restored from the disk. Only a running node has a
  *       replica.
- *   <li><b>Running</b> to <b>loading</b>, when it adopts a snapshot, or drops its checkpoint to replay from genesis.
+ *   <li><b>Running</b> to <b>loading</b>, when it adopts a snapshot.
  *   <li><b>Running</b> to <b>halted</b>, when a quorum of executors signs another root. It stays halted until it is
  *       restarted.
  * </ul>

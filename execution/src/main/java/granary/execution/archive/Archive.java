@@ -149,11 +149,14 @@ public final class Archive {
                 written);
     }
 
-    /** Makes a snapshot the checkpoint, in one write. Its pages and its id window must be stored already. */
+    /**
+     * Makes a snapshot the checkpoint, in one write. Its pages and its id window must be stored already. Blocks that ran
+     * during the download, up to the latest checkpoint, stay held.
+     */
     public void adoptSnapshot(SealedHead snapshot, int pages, ArchiveGap left, Runnable durable) {
         var checkpoint = new Checkpoint(
                 snapshot.head(), snapshot.seal().finalization(), CheckpointDeltas.whole(snapshot.height(), pages));
-        gaps = gaps.with(left);
+        gaps = gaps.with(new ArchiveGap(checkpointHeight, left.heldFrom()));
         var writes = deleteGenerations(0, snapshot.height())
                 .put(ArchiveTable.CHECKPOINT.key(), checkpoint.encode())
                 .put(ArchiveTable.GAP.key(), gaps.encode());

@@ -146,7 +146,11 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
     /** Runs the next block only once the index has the last one, so that the replay never fills the index's queue. */
     private void advance() {
         Ledger idle = ledger;
-        if (idle == null || height >= allowedThrough) {
+        if (idle == null) {
+            return;
+        }
+        if (height >= allowedThrough) {
+            restWith(idle);
             return;
         }
         ReadyBlock block = supply.poll();
@@ -160,6 +164,14 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
             archive.query(
                     () -> run(idle, block, inGap),
                     ran -> ran.ifPresentOrElse(found -> onRan(idle, found), this::giveUp));
+        }
+    }
+
+    /** A backfill may have filled the gap's top meanwhile, and then no further block will come to complete the group. */
+    private void restWith(Ledger idle) {
+        if (!unheld.isEmpty()) {
+            ledger = null;
+            holdResults(() -> goOnWith(idle));
         }
     }
 
