@@ -664,3 +664,13 @@ A second reader found it **as strict**: the two empty tasks only wait for the hu
 | `FloodingTest.fiveReportsOfAVoidBatch…`, now `SuspensionTest` | Not even 13 reports suspend a lane, and one proof does, for the same twenty lifetimes. Outsiders' reports still count for nothing, and other lanes stay open | It asserted the bug |
 | `SuspendedLaneTest.realHolders…`, `PartlySuspendedLaneTest` | The set-up shows the executors a void batch, and waits 1.2 s, where it injected reports. The rest is the same | A bare report suspends nothing |
 | `Samples`, the fuzzer's `Recording` | Their `Voided` messages carry a signed header | The format changed |
+
+## Storage's `ready` and executors' catching up, read by somebody who wrote neither
+
+| Change | Verdict |
+|---|---|
+| The tests that wait for a storage node to work, and not for `ready` | A second reader found them as strict. Each waits for what `ready` meant after a restart, with the same deadline |
+| `RecoveryTest.aWipedNodeThatIsShownAnOldTip…`, `TruthfulReadiness` | As strict, and stricter. The checker now judges every start, and batches that may yet be ordered |
+| `ReplayMemoryTest`, `ReplayTurnsTest`, `NodeConfigTest.anExecutorNeedsRoom…` | As strict. Limits, seeds and loads are unchanged, and the heap that was refused to an indexer is refused to all |
+| `CollidingSignaturesTest` | As strict where the bug was, in collecting the claims. It no longer reaches the check of the signatures, which now gets at most 1,024, and by reading hashes none of them |
+| `StarvedReadsTest`, without its case of two liars while B35 is open | The reason is true. With seeds 1 to 6, two liars starved 74 to 93 reads in four runs, and none in two. Seed 1 is among the four, so the case is a real test of the fix |

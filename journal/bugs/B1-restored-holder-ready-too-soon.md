@@ -33,3 +33,10 @@ takes 35 minutes longer, and a layer that restarts whole shows no margin for tha
 `RestoredDiskTest`, `RestoredStorageTest` and `RestoredHoldersTest` are the cases that showed it. Five of their ten cases failed before the fix, and the others are controls.
 `OldPromisesTest` covers a stall of ten minutes and a copy from before the first start. With the old rule put back, `ChaosRunTest` now fails. With the new one, 700 chaos seeds had no violation.
 [Some tests were changed](../replaced-tests.md#waits-for-a-storage-nodes-ready-after-a-restart).
+
+## Attempts to break it
+
+None succeeded. `RollingLossTest` wipes or restores every honest node as soon as the last is `ready`, beside liars that take all the other faults, with bare quorums and late ordering.
+With the wait removed, its wiped nodes never recover. Another 400 chaos seeds, from 5001, had no violation. By reading, the exemption of a first start errs only towards waiting.
+
+A machine that is resumed from a snapshot of its memory makes no start, and so does not wait. That was not run. The manual now says to restart such a node.

@@ -28,3 +28,8 @@ is of a view that has ended, and answers after the quorum are ignored.
 
 `WipedWithASlowClockTest` is the case that showed it, and failed before the fix. `OldPromisesTest` covers wrong clocks and forged or ever newer certificates, and
 `RecoveryTest.aWipedNodeThatIsShownAnOldTipWaitsByTheLatestCertificate` an old tip.
+
+## Attempts to break it
+
+By reading only, and none succeeded. A wiped or restored orderer answers `Tip` once it has its fence. Until it has passed that fence it is one of the f faults, and after that its
+highest certificate is above every vote that it lost. A joint recovery finalizes nothing above its fence beforehand, so a bound from before it is high enough, and the chain soon passes it.

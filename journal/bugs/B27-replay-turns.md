@@ -19,3 +19,8 @@ Every executor now needs the heap of an indexer: 15,642 MiB as standard, where i
 ## Tests
 
 `ReplayTurnsTest`, the original case, fails without the fix. `CatchUpTest.resultsThatNoExecutorHoldsAnyMoreAreReplayedFromStorage` shows that the results come back.
+
+## Attempts to break it
+
+A backfill could leave the replay stuck: [B135](B135-replay-met-by-backfill.md). No wrong answer was found. `GapChaosTest` mixes outages, withheld results, replays, snapshots, restarts and power cuts, and
+checks every root, receipt and claim of absence. It passed on 30 seeds. By reading, a paused replay and a snapshot that is loading are two ledgers, which the heap allows for.

@@ -19,3 +19,7 @@ The record of the gaps has a new layout, in disk format 5.
 ## Tests
 
 `TwoSnapshotsTest`, the original case, fails without the fix.
+
+## Attempts to break it
+
+`GapChaosTest` gives one executor up to 15 snapshots while older results are withheld, and found nothing. A snapshot still disowned the blocks that ran during its download: [B136](B136-snapshot-disowns-blocks.md).

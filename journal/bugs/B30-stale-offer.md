@@ -19,3 +19,7 @@ None. A node that was given an old snapshot downloads a second one.
 ## Tests
 
 `StaleOfferTest`, which is also the original case. It fails without the fix.
+
+## Attempts to break it
+
+By reading only, and none succeeded. Slow liars can lengthen a download, but the grace is still at most twice the blocks of that time.

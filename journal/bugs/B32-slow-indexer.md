@@ -19,3 +19,7 @@ An honest peer that serves more slowly than that can now set off a background re
 ## Tests
 
 `SlowIndexerTest`, which is also the original case. It fails without the fix.
+
+## Attempts to break it
+
+By reading only, and none succeeded. A stretch earns time once, and only when all of it is held.

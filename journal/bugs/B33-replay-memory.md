@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `ReplayMemoryTest`, the original case, failed before. It now looks at both queues, with the same limit.
+
+## Attempts to break it
+
+By reading only, and none succeeded. The replay's queue is new for each replay, and is never given forwarded pieces.

@@ -26,3 +26,9 @@ every batch that skipped it, so repair can take more than the shared 128 MB/s.
 
 `OneMemberOutrunsRepairTest` and `OutrunRepairTest` are the cases that showed it, and both failed before the fix. The second now also requires a small backlog.
 `RepairPacerTest` checks the pace with 59 claims.
+
+## Attempts to break it
+
+None succeeded. `RollingLossTest` loses no batch although nodes are `ready` without recent pieces. With all 20 liars present a wipe is a 21st fault, which was never covered.
+`OutrunRepairTest` was run once with a restart in place of the wipe, so that gaps are filled at their slower pace. The node became `ready`, and under the liars' claims it then lacked 194 recent pieces.
+The load of 20 skipped nodes that all repair at the chain's pace was not measured.

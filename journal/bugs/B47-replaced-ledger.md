@@ -19,3 +19,7 @@ None. An honest peer asks again.
 ## Tests
 
 `ReplacedLedgerTest`, which is also the original case. It fails without the fix.
+
+## Attempts to break it
+
+By reading only, and none succeeded. A closed background replay also leaves no timer that would keep its ledger.
