@@ -192,9 +192,10 @@ class Replay:
     def place(self, terms, step):
         self.payable(terms)
         member = terms.payer % self.members
-        own = (hold for hold in self.holds_by_member[member] if not 0 < hold.expiry < self.trade.time_ms)
-        if len(self.holds_by_member[member]) >= self.hold_limits[member] // 2 and not self.member_has_signed(member):
-            self.demand("owner-signed", sum(hold.remaining > 0 for hold in own) < self.hold_limits[member] // 2)
+        half, share = self.hold_limits[member] // 2, max(32, self.hold_limits[member] // 100)
+        if len(self.holds_by_member[member]) >= min(half, share) and not self.member_has_signed(member):
+            payers = [hold.payer for hold in self.holds_by_member[member] if hold.remaining > 0 and not 0 < hold.expiry < self.trade.time_ms]
+            self.demand("owner-signed", len(payers) < half and payers.count(terms.payer) < share)
         self.holds[self.trade.body.origin, self.trade.body.id, step] = Fields(**vars(terms), remaining=terms.amount, ended_ms=0)
         self.holds_by_member[member].append(self.holds[self.trade.body.origin, self.trade.body.id, step])
         return [(HOLD, terms.payer, -terms.amount, terms.amount)]

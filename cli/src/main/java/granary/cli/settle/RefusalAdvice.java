@@ -50,7 +50,7 @@ final class RefusalAdvice {
                         "the member has as many accounts as genesis allows it, closed ones included. Use one that it has, or open this one with another member");
             case Operation.PlaceHold _ ->
                 Optional.of(
-                        "the payer's member has as many active holds as genesis allows it. Post or release one, or let one expire, and then send this anew. Half of them are kept for holds that the member signs too: name its key with --signer");
+                        "the payer's member has as many active holds as genesis allows it. Post or release one, or let one expire, and then send this anew. One account gets a hundredth of them, and all accounts half, unless the member signs too: name its key with --signer");
             case Operation.DefineAsset _ ->
                 Optional.of(
                         "the member has %,d assets, which is the most that any may define. Use one of them, or have another member define this one"

@@ -58,7 +58,7 @@ public final class HeapCost {
             return List.of(fixture.opening, fixture.open(1));
         });
         print("an account with eight keys", RECORDS, () -> register(HeapCost::largestAccount));
-        print("a hold, with its place in a queue", RECORDS, () -> {
+        print("a hold, with its place in a queue and its own payer's count", RECORDS, () -> {
             var fixture = new Fixture(List.of(1L));
             return new WorkingState(
                     fixture.genesis, register(number -> hold(new HoldId(number, fixture.idAt(number), 0))));
@@ -94,7 +94,7 @@ public final class HeapCost {
     }
 
     private static Hold hold(HoldId id) {
-        return new Hold(id, Hash.ZERO, new PlaceHold(0, 1, 1, 1, 1, 1), Hold.State.ACTIVE, 1, 0);
+        return new Hold(id, Hash.ZERO, new PlaceHold(id.origin(), 1, 1, 1, 1, 1), Hold.State.ACTIVE, 1, 0);
     }
 
     private static void print(String what, int count, Supplier<Object> build) {

@@ -176,7 +176,7 @@ class HoldRulesTest {
         HoldId latest = place(600, due + 1);
         var many = new Operation[TransactionBody.MAX_OPERATIONS];
         Arrays.fill(many, new PlaceHold(FULL_ACCOUNT, 1, 1, 2, 3, due));
-        market.run(Stream.generate(() -> market.by(FULL_ACCOUNT).sign(many))
+        market.run(Stream.generate(() -> market.by(FULL_ACCOUNT, BANK).sign(many))
                 .limit(BlockExecution.MOST_SWEPT / many.length)
                 .toArray(Transaction[]::new));
 

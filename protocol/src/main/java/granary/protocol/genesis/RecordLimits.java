@@ -9,7 +9,8 @@ import granary.protocol.codec.MalformedException;
  * its accounts can still have liens placed on them.
  *
  * @param accounts founded or opened, closed ones included
- * @param holds active on its accounts, of which half are kept for holds that the member signs. As many again stay in the register after they have ended
+ * @param holds active on its accounts, of which one account gets a hundredth, and all get half, unless the member signs.
+ *     As many again stay in the register after they have ended
  */
 public record RecordLimits(int accounts, int holds) implements Encodable {
     public static final RecordLimits STANDARD = new RecordLimits(100_000, 20_000);

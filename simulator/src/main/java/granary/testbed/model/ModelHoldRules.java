@@ -19,9 +19,13 @@ record ModelHoldRules(ModelParameters charter, ModelTransaction attempt, ModelSi
         Account payer = attempt.account(terms.from());
         int limit = charter.limits().get(payer.member()).holds();
         long withThisOne = attempt.book(payer.member()).holds() + 1L;
-        ModelRefusal.unless(
-                2 * withThisOne <= limit || (withThisOne <= limit && consent.ofMember(payer.member())),
-                Outcome.REGISTER_FULL);
+        ModelRefusal.unless(withThisOne <= limit, Outcome.REGISTER_FULL);
+        if (!consent.ofMember(payer.member())) {
+            long onItsAccount = attempt.activeHoldsOn(terms.from()) + 1;
+            ModelRefusal.unless(
+                    2 * withThisOne <= limit && (onItsAccount <= 32 || 100 * onItsAccount <= limit),
+                    Outcome.REGISTER_FULL);
+        }
         attempt.countHolds(payer.member(), 1);
 
         TransactionKey placing = attempt.transaction();

@@ -1,6 +1,7 @@
 package granary.testbed.model;
 
 import granary.protocol.register.Account;
+import granary.protocol.register.Hold;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterRecord;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What one transaction, or the expiry of one hold, would change. None of it counts until {@link #commit}. */
 final class ModelTransaction {
@@ -64,6 +66,16 @@ final class ModelTransaction {
 
     void put(RegisterRecord record) {
         changed.put(record.key(), record);
+    }
+
+    long activeHoldsOn(long payer) {
+        Stream<Hold> untouched = records.holds().stream()
+                .filter(hold -> hold.terms().from() == payer && !changed.containsKey(hold.key()));
+        return Stream.concat(untouched, changed.values().stream())
+                .filter(record -> record instanceof Hold hold
+                        && hold.terms().from() == payer
+                        && hold.state() == Hold.State.ACTIVE)
+                .count();
     }
 
     void countHolds(int member, int more) {

@@ -11,6 +11,7 @@ import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation.PlaceHold;
 import granary.protocol.transaction.Operation.PostHold;
 import granary.protocol.transaction.Operation.ReleaseHold;
+import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
 import java.util.Objects;
 
@@ -35,7 +36,7 @@ public final class HoldRules {
         }
         Account payer = context.account(terms.from());
         MemberBook book = context.book(payer.member());
-        if (book.holds() >= placesOpenTo(payer, context)) {
+        if (!hasPlace(payer, book, context)) {
             return Outcome.REGISTER_FULL;
         }
         TransactionKey placing = context.cause().transaction();
@@ -116,12 +117,16 @@ public final class HoldRules {
     }
 
     /**
-     * A customer's hold for itself looks just like a lien, so nobody else may end it. Half of a member's places are
-     * therefore kept for the holds that the member signs.
+     * A customer's hold for itself looks just like a lien, so nobody else may end it. Without its member's signature an
+     * account therefore gets only a small share of the places, and all accounts together get half.
      */
-    private static int placesOpenTo(Account payer, TransactionContext context) {
+    private static boolean hasPlace(Account payer, MemberBook book, TransactionContext context) {
         int places = context.limitsOf(payer.member()).holds();
-        return context.isSignedByMember(payer.member()) ? places : places / 2;
+        if (context.isSignedByMember(payer.member())) {
+            return book.holds() < places;
+        }
+        int share = Math.max(places / 100, TransactionBody.MAX_OPERATIONS);
+        return book.holds() < places / 2 && context.activeHoldsOn(payer.number()) < share;
     }
 
     private static void end(Hold hold, Hold.State state, TransactionContext context) {

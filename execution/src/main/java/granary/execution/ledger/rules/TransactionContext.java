@@ -3,6 +3,7 @@ package granary.execution.ledger.rules;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.register.Account;
+import granary.protocol.register.Hold;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterRecord;
@@ -122,6 +123,16 @@ public final class TransactionContext {
 
     MemberBook book(int member) {
         return changed.get(new RecordKey.OfBook(member)) instanceof MemberBook book ? book : state.book(member);
+    }
+
+    int activeHoldsOn(long payer) {
+        int count = state.activeHoldsOn(payer);
+        for (RegisterRecord record : changed.values()) {
+            if (record instanceof Hold hold && hold.terms().from() == payer) {
+                count += HoldCounts.change(state.get(hold.key()), hold);
+            }
+        }
+        return count;
     }
 
     boolean isSignedFor(Account account) {

@@ -53,6 +53,7 @@ public final class WorkingState {
     private final Register register;
     private final EntryLog entries;
     private final HoldQueues holds;
+    private final HoldCounts holdCounts = new HoldCounts();
 
     /**
      * Members choose account numbers and could make their hash codes collide, but a crowded bin of a {@code HashMap}
@@ -74,6 +75,7 @@ public final class WorkingState {
         register.forEachButAccounts(record -> {
             if (record instanceof Hold hold) {
                 holds.filed(hold);
+                holdCounts.filed(null, hold);
             } else if (record instanceof MemberBook book) {
                 filedEntries[book.member()] = book.entries();
             }
@@ -113,11 +115,17 @@ public final class WorkingState {
         return due == null ? null : (Hold) Objects.requireNonNull(get(new RecordKey.OfHold(due)));
     }
 
+    int activeHoldsOn(long payer) {
+        return holdCounts.on(payer);
+    }
+
     void put(RegisterRecord record) {
+        Cell cell = cellOf(record.key());
         if (record instanceof Hold hold) {
             holds.filed(hold);
+            holdCounts.filed(cell.record, hold);
         }
-        change(cellOf(record.key()), record);
+        change(cell, record);
     }
 
     /** Makes an entry, and keeps the account as the posting left it. */
