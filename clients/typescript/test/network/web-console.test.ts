@@ -149,7 +149,11 @@ describe('the console', WITH_CHROMIUM, () => {
 
   test('shows on a payee’s receipt what a hold paid out beside what came in', async () => {
     const terms = { from: 431n, to: 430n, amount: 900n, poster: 430n, releaser: 430n, expiresMillis: 0n };
-    const placing = await sign(genesis, { origin: 431n, operations: [{ type: 'place-hold', ...terms }] }, accountKey(431n));
+    const placing = await sign(
+      genesis,
+      { origin: 431n, operations: [{ type: 'place-hold', ...terms }] },
+      accountKey(431n),
+    );
     await settle(client, placing);
     const operations = [
       { type: 'transfer', from: 430n, to: 431n, amount: 900n },
@@ -157,12 +161,14 @@ describe('the console', WITH_CHROMIUM, () => {
     ] as const;
     const { key } = await settle(client, await sign(genesis, { origin: 430n, operations }, accountKey(430n)));
     const file = join(DIR, 'in-and-out.json');
+    await visit('verify');
+    await shows('Drop a receipt or a statement here');
     await granary('receipt', '--dir', DIR, '--account', '431', '--id', key.id, '--out', file);
 
     await drop(await readFile(file, 'utf8'));
 
     await shows('Received from account 430: 900 UNIT@0');
-    await shows('Hold paid out to account 430: −900 UNIT@0');
+    assert.match(await page.locator('ol.operations').innerText(), /Hold paid out to account 430: −900 UNIT@0/);
   });
 
   test('verifies the receipt that a payee fetched for itself', async () => {

@@ -175,13 +175,14 @@ function sender({ key, body }) {
   ]);
 }
 
+/** What a hold pays out leaves the held amount, and not the balance. */
 function payment({ account, scale, entries, reference }) {
   const line = (entry) =>
     h(
       'li',
       entryInWords(entry),
       ': ',
-      h('strong', `${amount(entry.amount, scale)} ${account.asset}`),
+      h('strong', `${amount(entry.amount === 0n ? entry.heldAmount : entry.amount, scale)} ${account.asset}`),
       `, at ${dateTime(entry.timeMillis)} UTC`,
     );
   return [
