@@ -545,6 +545,12 @@ These changed with [the rules for holds](bugs/B12-stuck-hold.md).
 | `HoldRulesTest.onlyThoseNamedMayPostAndRelease` | One refused release became two: by all but the payee and the releaser, and by all but the payer's member and the releaser | The payee and the payer's member together may now release |
 | `HoldRulesTest.onlyActiveHoldsTakeRoom…`, `KeptRegisterTest` | The member signs the placings too. The limits and the assertions are the same | They fill all of a member's places, and half now need its signature |
 | The simulator's traders | Half of the placings and releases have the member's signature, and a quarter of the releases the payee's in place of the releaser's | So that the model judges the new rules |
+| `LienMarket`, a load of the benchmark | The seller's member signs the placings too | It fills a member's places |
+
+A second reader found these **as strict**: every set of keys that was refused and still may not release is still refused, and no limit or seed changed.
+
+With [B155](bugs/B155-one-account-takes-half.md), the member signs the 4,096 placings of `HoldRulesTest.oneBlockEndsOnlySoManyHolds…` too, since they are all on one account.
+Its assertions are the same. Nobody else has checked that yet.
 
 ## Payees' receipts that are complete
 
@@ -555,6 +561,8 @@ These changed with [the format of a payee's receipt](bugs/B15-partial-receipt.md
 | The `payment` rows of `verdicts.csv` | Written anew in the new layout. Each false case is kept, and a true one's verdict now has the amounts too | The layout changed |
 | `SettlementIT.aPayeeGetsAReceipt…` | Demands that there is no caution about other entries, where it demanded one | The file now proves that there are none |
 | `StatementFileTest` | Asks `FileKind.of` in place of `StatementFile.isOne` | That method is gone |
+
+A second reader compared the names of the old and new rows of `verdicts.csv`, and found all four false cases kept, beside thirteen new ones.
 
 ## The faulty HSM lost a restart between two threads
 

@@ -26,11 +26,22 @@ The clients add the member as a party when its key is named, or when the release
 
 ## Cost
 
-The rules changed, so it needs a new network. Beyond half of a member's places, 10,000 as standard, each hold needs the member's signature too. Customers
-can still take that half for good. In an escrow, the seller and the buyer's member together can now cancel it without the exchange. The money then goes back to the buyer.
+The rules changed, so it needs a new network. Beyond half of a member's places, 10,000 as standard, each hold needs the member's signature too. One customer
+could still take that half for good, which is [B155](B155-one-account-takes-half.md). In an escrow, the seller and the buyer's member together can now cancel it without the exchange. The money then goes back to the buyer.
 
 ## Tests
 
 `StuckHoldTest`: five of its six cases failed before the fix, and the sixth shows that a debtor still cannot escape. The property
 `everyOpenHoldCanStillBeEndedByItsReleaserOrItsPayeeWithThePayersMember` in `TradePropertiesTest` failed before it too. `DraftTest`, `draft.test.ts` and
 `GatewayTokensIT` cover the parties and the token. On real processes, the original script now ends with the lien released. The simulator's traders now sign in both new ways, and `testbed.model` judges them.
+
+## Attempts to break it
+
+A test showed [B155](B155-one-account-takes-half.md). The rest was judged by reading the rules, the clients and the gateway's limits. No way was found for one party
+to strand another's money, nor to release without the keys of the releaser or the payee. These remain, as costs of the rule:
+
+- A lender that is the releaser but not the payee can be passed by the payee and the payer's member. The rules and a draft's summary say so.
+- A freeze no longer stops a lender's stolen keys if the payer's member signs with them, and a debtor may itself be that member. The ledger cannot tell this from
+  the release that the fix exists for. A rekey stops it, and the rules now say so.
+- A gateway's token without limits gets the member's signature on a release. It can have the member sign anything else too.
+- A seller that cancels an escrow with the buyer's member gives up only its own claim, and the money goes back to the buyer.

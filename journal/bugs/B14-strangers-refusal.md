@@ -23,3 +23,8 @@ A new format. The copy's receipt is still genuine, because it is true, and its `
 
 `SettlementIT`, with the case `aStrangersCopyOfASettledPaymentDoesNotPassForItsRefusal`. `FileVectorsTest` and `files.test.ts` check the same four refusals in both languages.
 The case that first showed the bug failed before the fix, and passed after it.
+
+## Attempts to break it
+
+Java, TypeScript and the console were compared by reading, for `wrong-key`, `unknown-origin`, a conflict that was never ordered, and a copy under another origin.
+Each has the caution in all three, and the caution is a checked field. Nothing was found.

@@ -27,3 +27,8 @@ and takes up to six reads where it took three. So the gateway counts it as a sta
 
 `PartialReceiptTest`, whose first form failed before the fix. The `payment` rows of `verdicts.csv` have the first and last entries of an account, two transactions in a row, an expiry
 and each way of leaving an entry out. Java and TypeScript are held to them. `GatewayIT` and `SettlementIT` each fetch a receipt with a credit and a debit.
+
+## Attempts to break it
+
+The console still hid one kind of debit, which is [B156](B156-console-hides-a-post.md). Both verifiers were read against a neighbour from another account, an account's first and last entries,
+an old seal, two bodies under one id, and an expiry on either side. The hash links or the whole key exclude each, and the two agree. No new file was forged.

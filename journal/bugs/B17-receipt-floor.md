@@ -20,3 +20,8 @@ None.
 ## Tests
 
 `receipt-floor.test.ts`. Its first case is the one that showed the bug, and failed before the fix.
+
+## Attempts to break it
+
+On a real network, a new client called each method once. All ten that ask a gateway in TypeScript raised the floor, and `floor.test.ts` keeps that check.
+So did thirteen calls in Java, in a run by hand, among them `wholeState`, a statement of no account and `PaymentFile.fetch`. An `expired` answer has no height, and raises nothing.

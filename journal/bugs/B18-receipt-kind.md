@@ -20,3 +20,7 @@ The console parses a file once more.
 
 `SettlementIT`, with the case `aReceiptVerifiesWhateverItsReference`, whose first form failed before the fix. `FileVectorsTest` and `files.test.ts` check the same payers' receipts,
 payees' receipts and statements, with references that name formats or hold quotes, a byte order mark and Unicode's line separators.
+
+## Attempts to break it
+
+By reading, a `format` that is nested, repeated or not a string makes no file genuine in either language, since each kind's check reads that field again, strictly. Nothing was found.

@@ -3,8 +3,10 @@ package granary.execution.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.genesis.RecordLimits;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.Result;
+import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
@@ -39,6 +41,43 @@ class LedgerModelTest {
     @Test
     void theTrafficMeetsEveryOutcomeOfATransfer() {
         assertThat(compare(1, 1)).isEqualTo(EnumSet.range(Outcome.SETTLED, Outcome.UNKNOWN_ORIGIN));
+    }
+
+    /** Each account's count of holds is derived, so the ledger restarts before every other block. */
+    @Test
+    void agreesWithTheModelOnAnAccountsShareOfHoldsAcrossRestarts() {
+        var small = new Fixture(List.of(10_000L, 0L), 2, new RecordLimits(10, 100));
+        var random = new SplittableRandom(1);
+        Ledger ledger = small.open(1);
+        var model = new ReferenceExecution(small.genesis, small.opening);
+        var placed = new ArrayList<HoldId>();
+        var outcomes = new HashSet<Outcome>();
+        for (int blocks = 0; blocks < 300; blocks++) {
+            if (blocks % 2 == 0) {
+                ledger = new Ledger(small.genesis, ledger.head(), ledger.register(), ledger.window());
+            }
+            long now = ledger.head().timeMillis() + 1;
+            var operations = new ArrayList<Operation>();
+            if (!placed.isEmpty() && random.nextBoolean()) {
+                HoldId hold = pick(random, placed);
+                operations.add(
+                        random.nextBoolean() ? new Operation.ReleaseHold(hold) : new Operation.PostHold(hold, 1));
+            }
+            operations.add(new Operation.PlaceHold(0, 1, 2, 0, 0, random.nextBoolean() ? now + 90 : 0));
+            Transaction transaction = small.transaction(small.idAt(now), 0, List.of(0L), operations);
+            BlockHeader header = Fixture.after(ledger.head().header(), now);
+
+            ExecutedBlock block = ledger.apply(header, List.of(transaction));
+            model.run(header, List.of(transaction));
+
+            assertThat(block.attestation()).isEqualTo(model.attestationOf(header));
+            Outcome outcome = Fixture.resultsOf(block).getFirst().outcome();
+            outcomes.add(outcome);
+            if (outcome == Outcome.SETTLED) {
+                placed.add(HoldId.of(transaction.key(), operations.size() - 1));
+            }
+        }
+        assertThat(outcomes).contains(Outcome.REGISTER_FULL);
     }
 
     private Set<Outcome> compare(long trafficSeed, long layoutSeed) {
