@@ -7,10 +7,13 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import javax.xml.XMLConstants;
 import javax.xml.parsers.ParserConfigurationException;
@@ -34,6 +37,11 @@ final class MessageParser extends XMLFilterImpl {
     private static final int MAX_ELEMENTS = 1_000_000;
     private static final int MAX_DEPTH = 32;
 
+    /** The parser and the validator keep every name that they meet, at many times its size. A schema has a few hundred. */
+    private static final int MAX_NAMES = 10_000;
+
+    private static final Pattern NAME_TYPE = Pattern.compile("QName|NOTATION");
+
     /**
      * This is the longest text that the standard allows. Without a bound, a number of a million digits would take
      * minutes.
@@ -51,13 +59,14 @@ final class MessageParser extends XMLFilterImpl {
     /** A parsed message, with its name, such as {@code pain.001.001.09}. */
     record Parsed(String name, ParsedElement document) {}
 
-    private record Open(int maxTextChars, String currency, List<ParsedElement> children) {}
+    private record Open(int maxTextChars, boolean holdsAName, String currency, List<ParsedElement> children) {}
 
     private final List<String> accepted;
     private final Deque<Open> open = new ArrayDeque<>();
     private final List<ParsedElement> roots = new ArrayList<>();
     private final StringBuilder text = new StringBuilder();
     private final Map<String, String> rootPrefixes = new LinkedHashMap<>();
+    private final Set<String> names = new HashSet<>();
     private @Nullable Locator locator;
     private String messageName = "";
     private int elements;
@@ -90,10 +99,17 @@ final class MessageParser extends XMLFilterImpl {
     /** The root's prefixes are declared before its namespace is known, and so before there is a validator. */
     @Override
     public void startPrefixMapping(String prefix, String namespace) throws SAXException {
+        countName(prefix);
+        countName(namespace);
         if (elements == 0) {
             rootPrefixes.put(prefix, namespace);
         }
         super.startPrefixMapping(prefix, namespace);
+    }
+
+    @Override
+    public void processingInstruction(String target, String data) throws SAXException {
+        countName(target);
     }
 
     @Override
@@ -110,11 +126,19 @@ final class MessageParser extends XMLFilterImpl {
                 .map(index -> attributes.getValue(index).length())
                 .sum();
         require(attributeChars <= MAX_TEXT_CHARS, "an element's attributes are too long");
+        countName(qualifiedName);
+        for (int index = 0; index < attributes.getLength(); index++) {
+            countName(attributes.getQName(index));
+        }
         super.startElement(namespace, name, qualifiedName, attributes);
         // A type of the sender's choosing could make a number of the signature.
         boolean isSignature = name.equals("ElctrncSgntr") && attributes.getLength() == 0;
         open.push(new Open(
                 isSignature ? MAX_SIGNATURE_CHARS : MAX_TEXT_CHARS,
+                NAME_TYPE
+                        .matcher(String.valueOf(
+                                attributes.getValue(XMLConstants.W3C_XML_SCHEMA_INSTANCE_NS_URI, "type")))
+                        .find(),
                 Objects.requireNonNullElse(attributes.getValue("", "Ccy"), ""),
                 new ArrayList<>()));
         text.setLength(0);
@@ -131,6 +155,9 @@ final class MessageParser extends XMLFilterImpl {
     public void endElement(String namespace, String name, String qualifiedName) throws SAXException {
         super.endElement(namespace, name, qualifiedName);
         Open ended = open.pop();
+        if (ended.holdsAName) {
+            countName(text.toString());
+        }
         (open.isEmpty() ? roots : open.element().children)
                 .add(new ParsedElement(name, text.toString().strip(), ended.currency, List.copyOf(ended.children)));
         text.setLength(0);
@@ -152,12 +179,19 @@ final class MessageParser extends XMLFilterImpl {
                         locator));
         ValidatorHandler validator = MessageSchemas.of(messageName).newValidatorHandler();
         validator.setProperty(XMLConstants.ACCESS_EXTERNAL_SCHEMA, "");
+        // No message uses ids. The validator would keep every word of a list that the sender declares to be references.
+        validator.setFeature("http://apache.org/xml/features/validation/id-idref-checking", false);
         validator.setDocumentLocator(locator);
         validator.startDocument();
         for (Map.Entry<String, String> declared : rootPrefixes.entrySet()) {
             validator.startPrefixMapping(declared.getKey(), declared.getValue());
         }
         setContentHandler(validator);
+    }
+
+    private void countName(String name) throws SAXParseException {
+        names.add(name);
+        require(names.size() <= MAX_NAMES, "it has too many different names");
     }
 
     private void require(boolean condition, String problem) throws SAXParseException {
