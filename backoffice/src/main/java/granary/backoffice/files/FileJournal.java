@@ -1,5 +1,7 @@
 package granary.backoffice.files;
 
+import granary.backoffice.iso20022.AccountName;
+import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.PaymentInitiation;
 import granary.client.answer.Answer;
 import granary.client.journal.PaymentJournal;
@@ -23,6 +25,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -130,6 +133,11 @@ final class FileJournal {
         return journal.note(paymentKey(debtor, endToEndId), EarlierSigning::read);
     }
 
+    /** Finds a payment by its debtor's IBAN, which may since have been given to another account, or to none. */
+    Optional<EarlierSigning> paymentByIban(CreditTransfer asked) {
+        return ibanKey(asked).flatMap(key -> journal.note(key, EarlierSigning::read));
+    }
+
     Optional<Answer> answer(Transaction transaction) {
         return journal.answer(transaction.key());
     }
@@ -141,11 +149,10 @@ final class FileJournal {
         notes.put(fileKey(file.messageId()), decided);
         for (int place = 0; place < decisions.size(); place++) {
             if (decisions.get(place) instanceof PaymentDecision.Signed(Transaction transaction)) {
-                notes.put(
-                        paymentKey(
-                                transaction.key().origin(),
-                                file.transfers().get(place).endToEndId()),
-                        new EarlierSigning(file.messageId(), transaction));
+                CreditTransfer asked = file.transfers().get(place);
+                var signing = new EarlierSigning(file.messageId(), transaction);
+                notes.put(paymentKey(transaction.key().origin(), asked.endToEndId()), signing);
+                ibanKey(asked).ifPresent(key -> notes.put(key, signing));
             }
         }
         journal.writeNotes(notes);
@@ -168,6 +175,12 @@ final class FileJournal {
 
     private static String fileKey(String messageId) {
         return "file/" + messageId;
+    }
+
+    private static Optional<String> ibanKey(CreditTransfer asked) {
+        return Optional.of(asked.debtor())
+                .filter(debtor -> debtor.scheme() == AccountName.Scheme.IBAN)
+                .map(debtor -> "iban/" + debtor.id().toUpperCase(Locale.ROOT) + "/" + asked.endToEndId());
     }
 
     private static String paymentKey(long debtor, String endToEndId) {

@@ -41,6 +41,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Pays ISO 20022 {@code pain.001} files for one sender, each payment at most once. Its methods block, and throw a
@@ -217,9 +218,6 @@ public record FilePayer(
         }
         EarlierSigning earlier = found.get();
         Answer answer = record.answer(earlier.transaction()).orElse(null);
-        if (answer instanceof Answer.Refused || answer instanceof Answer.Expired) {
-            return result;
-        }
         String fate = "%s by the file %s, as transaction %s"
                 .formatted(
                         answer == null ? "was signed, and may have been paid," : "was paid",
@@ -300,8 +298,19 @@ public record FilePayer(
         return FileJournal.exclusively(journal.path(), genesis, step);
     }
 
+    /** Returns an earlier signing of this payment that has paid it, or still may. */
     private Optional<EarlierSigning> earlier(FileJournal record, CreditTransfer asked) {
-        return ibans.numberOf(asked.debtor()).flatMap(debtor -> record.payment(debtor, asked.endToEndId()));
+        Optional<EarlierSigning> found = Stream.of(
+                        ibans.numberOf(asked.debtor()).flatMap(debtor -> record.payment(debtor, asked.endToEndId())),
+                        record.paymentByIban(asked))
+                .flatMap(Optional::stream)
+                .filter(signing -> record.answer(signing.transaction())
+                        .filter(answer -> answer instanceof Answer.Refused || answer instanceof Answer.Expired)
+                        .isEmpty())
+                .findFirst();
+        found.ifPresent(
+                signing -> mandate.requireDebtor(signing.transaction().key().origin()));
+        return found;
     }
 
     private static boolean isSameTransfer(Transaction earlier, TransferCheck.Result result) {
