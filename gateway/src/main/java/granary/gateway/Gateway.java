@@ -49,6 +49,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.slf4j.Logger;
@@ -63,6 +64,8 @@ public final class Gateway implements AutoCloseable {
     private static final String RECOVERING = "the journal of {} was restored or copied. It signs nothing new until what"
             + " it may have forgotten has run or expired, and the feeds have been read";
     private static final int MAX_CONNECTIONS = 4096;
+
+    private static final int MAX_BEING_SET_UP = 512;
     private static final String CONSOLE = "/granary/gateway/console";
 
     private final PaymentJournal journal;
@@ -234,6 +237,8 @@ public final class Gateway implements AutoCloseable {
         // With the usual queue of 50, a burst of connections costs some callers a second or more.
         connector.setAcceptQueueSize(MAX_CONNECTIONS);
         connector.addEventListener(connections);
+        // The table sees a socket only once it has been set up, and a flood can be accepted faster than that.
+        jetty.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS + MAX_BEING_SET_UP, connector));
         return connector;
     }
 

@@ -4,6 +4,7 @@ import granary.client.GranaryClient;
 import granary.protocol.register.LeafRange;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The readiness probe, which checks that the gateway can prove a fresh answer. It needs no token, so concurrent probes
@@ -12,19 +13,39 @@ import java.util.concurrent.CompletableFuture;
 public final class GatewayReadiness {
     static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    private final GranaryClient client;
+    /** A probe that waits holds memory and a thread, even once its connection has been closed. */
+    static final int MAX_WAITING = 512;
+
+    private final Supplier<CompletableFuture<?>> prove;
     private CompletableFuture<Boolean> latest = CompletableFuture.completedFuture(false);
     private boolean before;
+    private int waiting;
+    private volatile long provenNanos = System.nanoTime() - TIMEOUT.toNanos();
 
     public GatewayReadiness(GranaryClient client) {
-        this.client = client;
+        this(() -> client.read(LeafRange.of(0), TIMEOUT));
     }
 
+    GatewayReadiness(Supplier<CompletableFuture<?>> prove) {
+        this.prove = prove;
+    }
+
+    /** A probe for which there is no room to wait is told at once whether an answer was proven in the last 5 s. */
     synchronized CompletableFuture<Boolean> check() {
         if (latest.isDone()) {
             before = latest.join();
-            latest = client.read(LeafRange.of(0), TIMEOUT).handle((_, failure) -> failure == null);
+            waiting = 0;
+            latest = prove.get().handle((_, failure) -> {
+                if (failure == null) {
+                    provenNanos = System.nanoTime();
+                }
+                return failure == null;
+            });
         }
+        if (waiting == MAX_WAITING) {
+            return CompletableFuture.completedFuture(System.nanoTime() - provenNanos < TIMEOUT.toNanos());
+        }
+        waiting++;
         return latest;
     }
 

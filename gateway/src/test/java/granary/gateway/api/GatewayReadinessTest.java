@@ -1,0 +1,26 @@
+package granary.gateway.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class GatewayReadinessTest {
+    @Test
+    void onlySoManyProbesWaitAndTheRestAreNotToldOfAProofThatNeverCame() {
+        var proof = new CompletableFuture<String>();
+        var readiness = new GatewayReadiness(() -> proof);
+
+        List<CompletableFuture<Boolean>> waiting = Stream.generate(readiness::check)
+                .limit(GatewayReadiness.MAX_WAITING)
+                .toList();
+
+        assertThat(waiting).noneMatch(CompletableFuture::isDone);
+        assertThat(readiness.check()).isCompletedWithValue(false);
+        proof.complete("proven");
+        assertThat(waiting).allMatch(CompletableFuture::join);
+        assertThat(readiness.check()).isCompletedWithValue(true);
+    }
+}
