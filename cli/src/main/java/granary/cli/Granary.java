@@ -114,10 +114,33 @@ public final class Granary extends BaseCommand {
         CommandSpec command = parsed.asCommandLineList().getLast().getCommandSpec();
         CommonOptions.of(command)
                 .ifPresent(common -> common.sending()
-                        .earlierTryMayHaveSent(Stream.concat(Stream.of(command), command.mixins().values().stream())
-                                .anyMatch(part ->
-                                        part.userObject() instanceof Resumable it && it.mayResume(common.dir()))));
+                        .earlierTryMayHaveSent(resumables(command)
+                                .anyMatch(it -> it.mayResume(common.dir()) || it.mayResumeUnrecorded(common.dir()))));
         return truthful(new CommandLine.RunLast().execute(parsed), command);
+    }
+
+    private static Stream<Resumable> resumables(CommandSpec command) {
+        return Stream.concat(Stream.of(command), command.mixins().values().stream())
+                .map(CommandSpec::userObject)
+                .filter(Resumable.class::isInstance)
+                .map(Resumable.class::cast);
+    }
+
+    /** Reads what it can of a line that has a mistake, since that may be a retry of one that had none. */
+    private static boolean isMistypedRetry(String[] args) {
+        CommandLine lenient = commandLine();
+        overlookMistakes(lenient);
+        CommandSpec command =
+                lenient.parseArgs(args).asCommandLineList().getLast().getCommandSpec();
+        return command.positionalParameters().stream().allMatch(given -> given.getValue() != null)
+                && CommonOptions.of(command)
+                        .filter(common -> resumables(command).anyMatch(it -> it.mayResume(common.dir())))
+                        .isPresent();
+    }
+
+    private static void overlookMistakes(CommandLine command) {
+        command.getCommandSpec().parser().collectErrors(true);
+        command.getSubcommands().values().forEach(Granary::overlookMistakes);
     }
 
     /** Every command ends here, however it ends, so none can say that nothing was sent once something may have been. */
@@ -163,6 +186,10 @@ public final class Granary extends BaseCommand {
             command.getErr().println("granary: " + inPlainWords(String.valueOf(problem.getMessage())));
             UnmatchedArgumentException.printSuggestions(problem, command.getErr());
             command.getErr().println("See: ./" + command.getCommandSpec().qualifiedName() + " --help");
+        }
+        if (isMistypedRetry(args)) {
+            CommonOptions.of(command.getCommandSpec())
+                    .ifPresent(common -> common.sending().earlierTryMayHaveSent(true));
         }
         return truthful(ExitCode.BAD_INPUT, command.getCommandSpec());
     }

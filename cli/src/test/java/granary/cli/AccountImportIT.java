@@ -107,6 +107,8 @@ class AccountImportIT extends GatewayFixture {
 
         assertThat(bank.runWithoutAFloor(IMPORT).done().get("imported").asInt()).isEqualTo(1);
         bank.run(IMPORT + " --key ~/no.key").wasStoppedInDoubt("no.key");
+        Files.delete(bank.dir().resolve("accounts.csv"));
+        bank.run(IMPORT).wasStoppedInDoubt("accounts.csv");
     }
 
     @Test

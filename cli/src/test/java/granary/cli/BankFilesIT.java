@@ -295,6 +295,37 @@ class BankFilesIT extends GatewayFixture {
     }
 
     @Test
+    void aPaymentIsARepeatThoughItsDebtorsIbanNowNamesAnotherAccountOrNone() throws IOException {
+        long successor = open(USD, 3);
+        gateway.operate("{'type': 'issue', 'asset': '%s', 'to': %d, 'amount': '10.00'}".formatted(USD, successor))
+                .ok();
+        String iban = "DE89370400440532013000";
+        String file = paying("moved-%d", payer, List.of(new Payment("moved", payee, "1")))
+                .replace("<Othr><Id>" + payer + "</Id></Othr>", "<IBAN>" + iban + "</IBAN>");
+        Path table = network.dir().resolve("ibans.csv");
+        Files.writeString(table, iban + "," + payer);
+        assertThat(pay(file.formatted(1)).statuses()).isEqualTo("ACSC ACSC");
+
+        Files.writeString(table, iban + "," + successor);
+        assertThat(pay(file.formatted(2)).statuses()).isEqualTo("RJCT RJCT DU04");
+        Files.delete(table);
+        assertThat(pay(file.formatted(3)).statuses()).isEqualTo("RJCT RJCT DU04");
+
+        assertThat(gateway.balance(payee)).isEqualTo("1.00");
+    }
+
+    @Test
+    void aFileThatWasPaidAndIsNowCutShortOrGoneIsInDoubt() throws IOException {
+        String file = paying("cut-short", payer, List.of(new Payment("A", payee, "1")));
+        payByCommand(file, ExitCode.DONE);
+
+        write(file.substring(0, file.length() / 2));
+        terminal.run("pay ~/file.xml").wasStoppedInDoubt("file.xml");
+        Files.delete(network.dir().resolve("file.xml"));
+        terminal.run("pay ~/file.xml").wasStoppedInDoubt("file.xml");
+    }
+
+    @Test
     void nothingIsPaidWhileTheJournalIsMissing() throws IOException {
         String file = paying("kept", payer, List.of(new Payment("A", payee, "1")));
         pay(file);

@@ -179,6 +179,32 @@ class SettlementIT {
     }
 
     @Test
+    void aRetryIsInDoubtThoughItIsMistypedOrItsRecordOrItsDraftIsGone() throws IOException {
+        String retried = "transfer --from 146 --to 147 --amount 2 --id " + idAt(0);
+        String id = granary.run(retried).done().get("id").asString();
+        granary.run("transfer --from 146 --to 147 --amount 3 --draft ~/gone.json")
+                .done();
+        granary.offline("trade sign ~/gone.json --yes").done();
+        granary.run("trade submit ~/gone.json").done();
+
+        granary.offline(retried + " --timeout soon").wasStoppedInDoubt("--timeout");
+        granary.offline("--mistyped " + retried).wasStoppedInDoubt("--mistyped");
+        try (Stream<Path> files = Files.walk(dir.resolve("sent"))) {
+            Files.delete(files.filter(file -> file.toString().contains(id))
+                    .findFirst()
+                    .orElseThrow());
+        }
+        granary.run(retried + " --key ~/no.key").wasStoppedInDoubt("no.key");
+        Files.writeString(dir.resolve("gone.json"), "{");
+        granary.run("trade submit ~/gone.json").wasStoppedInDoubt("JSON");
+        Files.delete(dir.resolve("gone.json"));
+        granary.run("trade submit ~/gone.json").wasStoppedInDoubt("gone.json");
+
+        granary.run("transfer --from 146 --to 147 --amount x --id " + idAt(0)).wasBadInput("--amount");
+        granary.run("transfer --from 146 --amount 1 --id " + idAt(0)).wasBadInput("--to");
+    }
+
+    @Test
     void aConflictThatWasNeverOrderedHasNoPlaceOfItsOwn() {
         String transfer = "transfer --from 148 --to 149 --amount %d --id %s";
         long leftMillis = 1000;

@@ -88,7 +88,7 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
     @Override
     public boolean mayResume(Path dir) {
         return isBankFile()
-                ? !Files.notExists(file) && PaymentInitiationRun.mayHaveRecordIn(dir)
+                ? PaymentInitiationRun.mayHaveRecordIn(dir)
                 : payments().isLost() || PaymentRunMatcher.mayHaveRunOf(folder(), file, runName);
     }
 

@@ -94,8 +94,6 @@ final class PaymentInitiationRun {
         try (var in = Files.newInputStream(options.file)) {
             return Pain001.read(in.readNBytes(Pain001.MAX_BYTES + 1));
         } catch (MalformedException e) {
-            // No try can have paid a file that is not a pain.001.
-            common.sending().earlierTryMayHaveSent(false);
             throw new SetupException(options.file + ": " + e.getMessage(), e);
         } catch (IOException e) {
             throw SetupException.unreadable(options.file, e);

@@ -72,7 +72,7 @@ final class ImportCommand extends BaseCommand implements Callable<Integer>, Resu
 
     @Override
     public boolean mayResume(Path dir) {
-        return !Files.notExists(path) && !Files.notExists(dir.resolve(JOURNAL));
+        return !Files.notExists(dir.resolve(JOURNAL));
     }
 
     @Override

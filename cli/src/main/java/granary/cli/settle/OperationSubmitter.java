@@ -81,11 +81,19 @@ final class OperationSubmitter implements Resumable {
 
     @Override
     public boolean mayResume(Path dir) {
-        try {
-            return givenId != null && new SentOrders(dir).mayHave(TransactionId.parse(givenId));
-        } catch (MalformedException _) {
-            return false;
-        }
+        return wellFormedId().filter(new SentOrders(dir)::mayHave).isPresent();
+    }
+
+    /** Any folder may have sent something under a given id, and this one's record of it may have been removed. */
+    @Override
+    public boolean mayResumeUnrecorded(Path dir) {
+        return draftFile == null && wellFormedId().isPresent();
+    }
+
+    /** Returns the error for an order that no try can have sent as it stands. Only this folder's record then counts. */
+    SetupException neverSendable(CommonOptions common, String why) {
+        common.sending().earlierTryMayHaveSent(mayResume(common.dir()));
+        return new SetupException(why);
     }
 
     /** Submits or drafts an operation, which is given in the form that {@link OperationJson} reads. */
@@ -110,7 +118,7 @@ final class OperationSubmitter implements Resumable {
     int send(CommonOptions common, LedgerAccess ledger, ClientSession session, Function<Context, SignedOrder> make) {
         CommandDeadline deadline = timeout.deadline();
         TransactionId id = id(ledger);
-        requireSendable(id, ledger);
+        requireSendable(common, id, ledger);
         var delivery = new OrderSubmitter(common, ledger, receiptFile, "repeat this command with --id " + id);
         var context = new Context(ledger, session.proofBundle(deadline), id, new KeyNames(common));
         try {
@@ -165,6 +173,14 @@ final class OperationSubmitter implements Resumable {
                 .collect(Collectors.joining(" ", command.name() + " ", ""));
     }
 
+    private Optional<TransactionId> wellFormedId() {
+        try {
+            return Optional.ofNullable(givenId).map(TransactionId::parse);
+        } catch (MalformedException _) {
+            return Optional.empty();
+        }
+    }
+
     private TransactionId id(LedgerAccess ledger) {
         if (givenId != null && drafting.liesAhead()) {
             throw new SetupException("an id holds its own time, so give either --id or --at");
@@ -175,15 +191,17 @@ final class OperationSubmitter implements Resumable {
                 : MalformedException.naming("--id", () -> TransactionId.parse(text));
     }
 
-    private void requireSendable(TransactionId id, LedgerAccess ledger) {
+    private void requireSendable(CommonOptions common, TransactionId id, LedgerAccess ledger) {
         if (drafting.liesAhead()) {
             throw new SetupException(
                     "--at is for drafts. Add --draft FILE, and later: granary trade submit FILE --wait");
         }
         if (id.opensMillis(ledger.genesis().timing())
                 > System.currentTimeMillis() + timeout.duration().toMillis()) {
-            throw new SetupException("the id's time, %s, is in the future, so it cannot be sent yet"
-                    .formatted(Instant.ofEpochMilli(id.timeMillis())));
+            throw neverSendable(
+                    common,
+                    "the id's time, %s, is in the future, so it cannot be sent yet"
+                            .formatted(Instant.ofEpochMilli(id.timeMillis())));
         }
         if (receiptFile != null) {
             AtomicFile.requireWritable(receiptFile);

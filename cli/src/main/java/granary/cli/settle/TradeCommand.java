@@ -23,7 +23,6 @@ import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.SetupException;
 import java.io.Console;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -198,14 +197,14 @@ public final class TradeCommand extends BaseCommand {
         /** Anybody may have submitted a draft, and no folder has a record of that. */
         @Override
         public boolean mayResume(Path dir) {
-            return !Files.notExists(file);
+            return true;
         }
 
         @Override
         public Integer call() throws InterruptedException {
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
-                Draft draft = read(ledger);
+                Draft draft = DraftFiles.read(file, ledger.genesis());
                 common.sending()
                         .earlierTryMayHaveSent(
                                 draft.missing().isEmpty() && draft.opensMillis() <= System.currentTimeMillis());
@@ -217,15 +216,6 @@ public final class TradeCommand extends BaseCommand {
                 common.sending().earlierTryMayHaveSent(true);
                 return new OrderSubmitter(common, ledger, receiptFile, "submit this same file again.")
                         .send(order, session, timeout.deadline());
-            }
-        }
-
-        private Draft read(LedgerAccess ledger) {
-            try {
-                return DraftFiles.read(file, ledger.genesis());
-            } catch (TradeException notADraft) {
-                common.sending().earlierTryMayHaveSent(false);
-                throw notADraft;
             }
         }
 

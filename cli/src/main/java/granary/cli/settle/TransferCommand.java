@@ -103,14 +103,15 @@ public final class TransferCommand extends BaseCommand implements Callable<Integ
     private long minorUnits() {
         try {
             return Long.parseLong(amount);
-        } catch (NumberFormatException e) {
+        } catch (NumberFormatException _) {
             if (amount.matches("[+-]?[0-9]+")) {
-                throw new SetupException("--amount is too large: the most is " + Long.MAX_VALUE + " minor units", e);
+                throw sending.neverSendable(
+                        common, "--amount is too large: the most is " + Long.MAX_VALUE + " minor units");
             }
-            throw new SetupException(
+            throw sending.neverSendable(
+                    common,
                     "--amount %s is not a whole number of minor units. For a decimal amount, give --asset too"
-                            .formatted(SafeText.quoted(amount)),
-                    e);
+                            .formatted(SafeText.quoted(amount)));
         }
     }
 
