@@ -611,6 +611,11 @@ The batch and the limit on its time are the same, and all its claims are still c
 |---|---|---|
 | `Paying.anEditedFilePays…`, three assertions; `AccountImportIT.aFileMayGrow…` and `anAccountThatAnotherOpens…`, one each | They expect exit code 3 in place of 2, with the same words and the same balances | Rows of those files have been paid ([B13](bugs/B13-nothing-was-sent.md)) |
 | `SettlementIT.aCommandSaysThatItIsSending…` | The retry with a damaged record expects 3 and "is damaged", in place of 2 and "nothing was sent" | The first try has paid |
+| `GatewayIT.rememberedKeysCostOneRefusal…`, now `aLargeBulkIsSignedOnlyWith…` | The first bulk after the rekey must get `missing-signer`, as the second had to | It asserted [the bug](bugs/B23-bulk-signed-with-old-keys.md) |
+| `InterbankIT.aBankSignsNoNettingThatTheExchangeHasBent…` | Its drafts are given a netting's id, and list the two claims in the order of their accounts. The assertions are the same | Its fair draft would be refused for its id ([B19](bugs/B19-netting-takes-an-id.md)), and was fair only if earlier tests had opened more accounts for one bank |
+
+A second reader found all of these **as strict**. Each expects one exact code and the same balances, and the bulk's test only lost the assertion of the bug.
+
 `RestoreFromBackupsTest`, as first written, expected ordering to go on unaided after three of seven disks were restored. It now checks that it does not, and that it does after a joint recovery.
 
 ## Older results are replayed in the background
@@ -634,14 +639,11 @@ A storage node now waits out its old promises after every start ([B1](bugs/B1-re
 `EveryLieTest` failed for `stale-read` once the order of leaders had changed. `AttackFixture.everyMemberPays` read a balance, paid 7, and expected 7 less. But its workload
 pays from any account through any member's client, so the first read could lack a payment that its reader had never seen. The checkers found that read true at its height, and not below its floor.
 The balance before is now the model's. The same reads are made, and the one after the payment must still show it exactly.
-| `GatewayIT.rememberedKeysCostOneRefusal…`, now `aLargeBulkIsSignedOnlyWith…` | The first bulk after the rekey must get `missing-signer`, as the second had to | It asserted [the bug](bugs/B23-bulk-signed-with-old-keys.md) |
-| `InterbankIT.aBankSignsNoNettingThatTheExchangeHasBent…` | Its drafts are given a netting's id, and list the two claims in the order of their accounts. The assertions are the same | Its fair draft would be refused for its id ([B19](bugs/B19-netting-takes-an-id.md)), and was fair only if earlier tests had opened more accounts for one bank |
 
 ## A delay that ended before the message was sent
 
 `EmulatedLinkTest.onlyWhatTheNodeSendsIsHeld…` failed once on a busy machine. By reading, the hub's loop can deliver the other end's message before it has flushed its own, and the test then
 lifts the delay too soon. It now waits for that flush. Its delay and its assertions are the same.
-| `InterbankIT.aBankSignsNoNettingThatTheExchangeHasBent…` | Its drafts are given a netting's id, and the assertions are the same | Its fair draft would be refused for its id ([B19](bugs/B19-netting-takes-an-id.md)) |
 ## A batch's work is compared before its signatures
 
 `CollidingSignaturesTest` fills a batch with more forgeries than any header can declare, and now expects `false-work` where it expected `bad-signature`.

@@ -21,10 +21,19 @@ The gateway has the same rule in `ErrorMapper`: once a request has begun to send
 ## Cost
 
 Some mistakes that gave 2 now give 3: an edited file of a run that has paid, a malformed file in a folder that has paid or imported before, and a bad
-option for a `pain.001` in a folder that has paid one. A try from another folder is still unknown to this one.
+option for a `pain.001` in a folder that has paid one. A file that another folder has paid is still unknown to this one.
 
 ## Tests
 
 `Paying.whatWasPaidIsReportedThoughTheFloorCannotBeWritten` and `AccountImportIT.whatWasImportedIsReportedThoughTheFloorCannotBeWritten` are the first case.
 `Paying.nothingThatStopsASecondRunSaysThatNothingWasSent` and `SettlementIT.aRetryThatCannotStartDoesNotSayThatNothingWasSent` are the second tries.
-No test covers the `Error`, the import's mixed outcomes or the gateway's rule.
+`ExitCodeTest` has the `Error`, and `ErrorMapperTest` the gateway's rule. No test covers the import's mixed outcomes.
+
+## Attempts to break it
+
+Retries without evidence broke it: see [B127](B127-retry-without-evidence.md).
+
+On real processes, a preloaded library failed every write, sync and rename in the folder from the Nth on. Each try was repeated, and the payee's balance was read after both.
+That was done for all 9 steps of a `transfer`, all 18 of a transfer through the gateway, 24 of the 55 of a CSV file and 19 of the 121 of a `pain.001`: the first few, and the last.
+Nothing was paid twice, no command that had paid ended with 1 or 2, and the gateway never said `corrected` or `new-key`. That build was from before the recovery of restored journals.
+Imports and the gateway's other routes were not tried in this way.

@@ -21,3 +21,8 @@ The command gives such a conflict a null place and a field `rival`, and the gate
 ## Tests
 
 `GatewayIT.aConflictDoesNotSayThatNothingWasPaid` and `SettlementIT.aConflictThatWasNeverOrderedHasNoPlaceOfItsOwn`.
+
+## Attempts to break it
+
+By reading only. The TypeScript client and the console never read `retry` or `displaced`: they judge by the proof. `transfer --json` keeps its four fields.
+`key-reused`, 401 and 403 still say `corrected` to a retry of what has paid. That is safe for a caller that keeps its key, as the manual demands. The OpenAPI description did not say so, and it and the detail of `key-reused` now do.

@@ -20,3 +20,8 @@ A netting must come from `netting draft`, or `trade renew` of one. One that was 
 ## Tests
 
 `InterbankIT.aNettingCannotTakeTheIdOfACustomersTradeOrOfABanksOwn` and `aDraftIsNotSignedUnderTheOriginOfAnAccountThatHasNoPartInIt`.
+
+## Attempts to break it
+
+A netting that missed its window can be renewed and signed: `InterbankIT.aNettingThatMissedItsWindowIsRenewedUnderAnIdThatTheBanksSign`.
+By reading, a drafter can still put a party's pending id on a draft that is signed with `trade sign --yes`. But that option signs any payment that the drafter writes, too.

@@ -20,3 +20,7 @@ None. A payer always named its own keys.
 ## Tests
 
 `InterbankIT.aRoutesOwnerDoesNotPayBothLegsFromAnAccountThatItThenPutsUnderTheRoutesKey` makes the attack on a running ledger. Without the fix, both of the owner's accounts lost 1.00.
+
+## Attempts to break it
+
+By reading only, and nothing was found. The body needs the payer's signature whatever is rekeyed afterwards.

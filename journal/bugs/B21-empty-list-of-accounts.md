@@ -20,3 +20,7 @@ The files of tokens, and `token list --json`, have changed. Tokens that an older
 ## Tests
 
 `GatewayTokensIT.aListOfNoAccountsDoesNotMeanAllAccounts` and `IssuedTokenTest`.
+
+## Attempts to break it
+
+Nothing was found by reading. `ExitCodeTest.aListOfNoScenariosDoesNotMeanAllOfThem` now covers `--only ,`.

@@ -15,8 +15,12 @@ Every `GET` route's handler also serves `HEAD`, with the same admission. The str
 
 ## Cost
 
-A probe's time is no longer in the histogram of requests. Waiting probes are bounded by their 5 s, and not by a count.
+A probe's time is no longer in the histogram of requests.
 
 ## Tests
 
 `ReadinessTest`.
+
+## Attempts to break it
+
+A flood of probes broke it: see [B128](B128-flood-of-probes.md).

@@ -21,3 +21,9 @@ Bulks of many scattered payers are slower. This undoes the gain in [a million di
 ## Tests
 
 `GatewayIT.aLargeBulkIsSignedOnlyWithItsPayersPresentKeys`, whose earlier form asserted the refusal.
+
+## Attempts to break it
+
+Nothing was found by reading. The cost was measured once, with `scripts/gateway-load`: 60,000 transfers from as many payers among 200,000 accounts, in bulks of 2,000 from three callers.
+It gave 4,988 a second before the fix and 2,461 after, and a request took 0.66 s and 1.87 s at the median. The machine was overloaded, and more so in the second run.
+The slowest request took under 6 s in both, where `wait` is 30 s by default and up to 120 s.

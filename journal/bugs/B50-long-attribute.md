@@ -19,3 +19,7 @@ A file with longer attributes gets 400.
 ## Tests
 
 `Pain001Test.aLongAttributeIsRefusedBeforeTheValidatorSplitsIt`. The two files were also sent again to a real gateway, which lived.
+
+## Attempts to break it
+
+Other files still filled the heap: see [B126](B126-names-and-references-fill-the-heap.md). Many short `xsi:schemaLocation`s did not, and nor did one comment of 16 MiB.

@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `FollowIT.aRunningFollowerFillsTablesThatWereEmptied` and `HsmGatewayIT.wrongPinEndsAFollowerWithTheSameCode`.
+
+## Attempts to break it
+
+The change was read, and nothing was found. Nothing more was run.

@@ -20,3 +20,7 @@ None.
 ## Tests
 
 In `Pain001Test`: `aMandatesSignatureMayBeLongerThanAnyText`, `everyTimeThatTheSchemaAllowsIsRead`, `theRootsNamespacesAreKnownToTheValidator` and `noTypeOfTheSendersChoosingEscapesTheSchema`.
+
+## Attempts to break it
+
+The change was read, and nothing was found. Nothing more was run.

@@ -15,8 +15,12 @@ It now looks for every payment whose debtor it can name, finds out the earlier o
 
 ## Cost
 
-A payment that lacks a key and also has a wrong currency or amount is now rejected for the latter. If its debtor's IBAN has left the table, a repeat still cannot be recognised.
+A payment that lacks a key and also has a wrong currency or amount is now rejected for the latter.
 
 ## Tests
 
 `BankFilesIT.aPaymentThatWasMadeIsARepeatEvenIfItCouldNotBeMadeNow`.
+
+## Attempts to break it
+
+Changing the table of IBANs broke it, and even paid twice: see [B125](B125-moved-iban-paid-twice.md).
