@@ -111,6 +111,10 @@ public final class Granary extends BaseCommand {
     }
 
     private static int run(ParseResult parsed) {
+        // A request for help need not have the arguments by which a command knows an earlier try.
+        if (CommandLine.printHelpIfRequested(parsed)) {
+            return ExitCode.DONE;
+        }
         CommandSpec command = parsed.asCommandLineList().getLast().getCommandSpec();
         CommonOptions.of(command)
                 .ifPresent(common -> common.sending()

@@ -2,6 +2,7 @@ package granary.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.cli.terminal.CommonOptions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -23,6 +24,19 @@ class HelpTest {
                     .as(name)
                     .allMatch(arg -> arg.hidden() || arg.description().length > 0);
         });
+    }
+
+    @Test
+    void everyCommandShowsItsHelpWithoutItsArguments(@TempDir Path dir) {
+        assertThat(all(Granary.commandLine())
+                        .filter(command ->
+                                CommonOptions.of(command.getCommandSpec()).isPresent()))
+                .allSatisfy(command -> {
+                    String name = command.getCommandSpec().qualifiedName().replaceFirst("^granary", "");
+                    Terminal.Ended ended = new Terminal(dir).offline((name + " --help").strip());
+                    assertThat(ended.exitCode()).as(name + ended.err()).isZero();
+                    assertThat(ended.out()).as(name).contains("Usage");
+                });
     }
 
     @Test

@@ -1,0 +1,21 @@
+# B129: `pay --help` ended with a stack trace
+
+## How it showed
+
+`./granary pay --help` printed a `NullPointerException` and no help.
+
+## Cause
+
+Since [B13](B13-nothing-was-sent.md), a command is asked about earlier tries before anything else, and `pay` then looked at a file that it had not been given.
+
+## Fix
+
+Help is printed first.
+
+## Cost
+
+None.
+
+## Tests
+
+`HelpTest.everyCommandShowsItsHelpWithoutItsArguments`. The failure was seen on the command line, before the test was written.
