@@ -2,6 +2,7 @@ package granary.cli;
 
 import static granary.cli.BankMessage.paying;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import granary.cli.BankMessage.Payment;
 import granary.cli.GatewayCaller.Reply;
@@ -120,6 +121,57 @@ class RestoredJournalsIT extends GatewayFixture {
         assertThat(gains(31, 35, 37, 38)).containsExactly(11L, 10L, 1L, 200L);
     }
 
+    @Test
+    void aRetryByARouteIsPaidOnceAndNeitherACopiedIdNorAnotherMemoPassesForAPayment(@TempDir Path copy)
+            throws IOException {
+        List<String> all = List.of("gateway", "payments");
+        long payer = issue("USD@40", 2, 40, "100.00");
+        long out = issue("USD@41", 2, 41, "100.00");
+        long payee = open("USD@41", 6);
+        long in = gateway.get("/v1/members/2").ok().get("next_account").longValue();
+        gateway.operate("{'type': 'open-account', 'account': %d, 'asset': 'USD@40', 'keys': ['%s']}"
+                        .formatted(in, keyOf(out)))
+                .ok();
+        terminal.run("route add --in %d --out %d", in, out).done();
+        String file = paying("routed", payer, List.of(new Payment("R", payee, "2.00")));
+        String row = "from,to,amount,asset,memo\n%d,%d,4.00,USD@40,".formatted(payer, payee);
+        Files.writeString(network.dir().resolve("may.csv"), row + "May\n");
+        Files.writeString(network.dir().resolve("june.csv"), row + "June\n");
+        Files.writeString(network.dir().resolve("plain.csv"), row + "\n");
+        takeCopy(all, copy);
+        String routed =
+                gist(sign(TRANSFERS, "routed", transfer(payer, payee, "1.00")).ok());
+        assertThat(statuses(payFile(file))).isEqualTo("ACSC ACSC");
+        terminal.run("pay ~/may.csv").done();
+        String tooMuch = bulk(1, _ -> transfer(60, 61, "9000000"));
+        String id = sign(BULK, "refused", tooMuch).ok().at("/results/0/id").asString();
+        sign(TRANSFERS, "stranger", "{'from': 62, 'to': 61, 'amount': '1', 'id': '%s'}".formatted(id))
+                .ok();
+
+        long restoredMillis = restore(all, copy);
+
+        assertThat(Instant.parse(gateway.get("/v1/accounts/" + payee + WAIT)
+                        .ok()
+                        .get("time")
+                        .asString()))
+                .as("the seal of the first read, which must be above the floor that was lost")
+                .isAfter(Instant.ofEpochMilli(restoredMillis + TIMING.idSkewMillis()));
+        assertThat(gist(recovered(() -> sign(TRANSFERS, "routed", transfer(payer, payee, "1.00")))
+                        .ok()))
+                .isEqualTo(routed);
+        assertThat(statuses(recovered(() -> payFile(file)))).isEqualTo("ACSC ACSC");
+        assertSoftly(softly -> {
+            softly.assertThat(sign(BULK, "refused", tooMuch).text()).doesNotContain("key-forgotten");
+            for (String unpaid : List.of("june.csv", "plain.csv")) {
+                Terminal.Ended ended = payOnceRecovered(unpaid);
+                softly.assertThat(ended.out() + ended.err()).as(unpaid).contains("but not the same");
+            }
+        });
+        assertThat(payOnceRecovered("may.csv").done().get("settled_before").asInt())
+                .isEqualTo(1);
+        assertThat(gateway.balance(payee)).isEqualTo("7.00");
+    }
+
     private void takeCopy(List<String> parts, Path copy) throws IOException {
         process.kill();
         for (String part : parts) {
@@ -129,7 +181,7 @@ class RestoredJournalsIT extends GatewayFixture {
     }
 
     /** A command's wait begins when it first finds its journal restored, and its first try must say what is wrong. */
-    private void restore(List<String> parts, Path copy) throws IOException {
+    private long restore(List<String> parts, Path copy) throws IOException {
         process.kill();
         for (String part : parts) {
             Folders.delete(network.dir().resolve(part));
@@ -139,7 +191,9 @@ class RestoredJournalsIT extends GatewayFixture {
         Terminal.Ended probe = terminal.run("pay ~/probe.csv");
         assertThat(probe.exitCode()).as(probe.out()).isEqualTo(ExitCode.UNKNOWN);
         assertThat(probe.err()).contains(RESTORED, "Try the same again after");
+        long restoredMillis = System.currentTimeMillis();
         killAndStartAgain();
+        return restoredMillis;
     }
 
     private Terminal.Ended payOnceRecovered(String file) {

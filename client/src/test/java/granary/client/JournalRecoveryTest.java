@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import granary.client.journal.ForgottenTransaction;
 import granary.client.journal.JournalAccess;
 import granary.client.journal.JournalRecovery;
+import granary.client.journal.MachineMemory;
 import granary.client.journal.MemberFeeds;
 import granary.client.journal.PaymentJournal;
 import granary.client.journal.TaggedIds;
@@ -48,10 +49,12 @@ class JournalRecoveryTest {
     private static final Signer PAYER = SampleGenesis.signer("payer");
     private static final long WINDOW_MILLIS = GENESIS.timing().idWindowMillis();
     private static final long SKEW_MILLIS = GENESIS.timing().idSkewMillis();
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     private final FakeLedger ledger = new FakeLedger();
     private Path folder;
     private Path copy;
+    private MachineMemory machine;
 
     /** All entries are in the feed of member 1. */
     private static final class FakeLedger implements MemberFeeds {
@@ -98,7 +101,8 @@ class JournalRecoveryTest {
     }
 
     @BeforeEach
-    void createTheJournal(@TempDir Path dir) {
+    void createTheJournal(@TempDir Path dir) throws IOException {
+        machine = new MachineMemory(1, Files.createDirectory(dir.resolve("memory")));
         folder = dir.resolve("journal");
         copy = dir.resolve("copy");
         open().close();
@@ -193,7 +197,7 @@ class JournalRecoveryTest {
         assertThat(sign("key")).isEqualTo(paid);
     }
 
-    /** A power cut can leave anything in the one mark that was being written. */
+    /** A crash can leave anything in the one mark that was being written. */
     @Test
     void aMarkThatWasTornWhileItWasWrittenCostsNoWait() throws IOException {
         // The journal's creation named mark 0, and each opening and each signing names the other.
@@ -204,9 +208,71 @@ class JournalRecoveryTest {
         assertThat(sign("second").id().timeMillis()).isEqualTo(ledger.nowMillis);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSnapshotOfTheDiskDoesNotSignAgainWhatIsStillUnderWay(boolean rebooted) throws IOException {
+        TransactionKey underWay = signAfterASnapshot("key");
+        if (rebooted) {
+            machine = new MachineMemory(2, Files.createDirectory(folder.resolveSibling("emptied")));
+        }
+
+        assertRefuses("key");
+        ledger.run(underWay);
+        ledger.nowMillis += 2 * WINDOW_MILLIS;
+
+        assertThat(sign("key")).isEqualTo(underWay);
+        assertThat(sign("new").id().timeMillis()).isEqualTo(ledger.nowMillis);
+    }
+
     @Test
-    void aSnapshotOfTheDiskIsRemindedOfWhatHasRun() throws IOException {
-        TransactionKey paid = signAfterASnapshot("key");
+    void aMachineThatCanRememberNothingGoesOnPaying() throws IOException {
+        sign("first");
+        Folders.delete(machine.folder());
+        sign("second");
+
+        assertThat(sign("third").id().timeMillis()).isEqualTo(ledger.nowMillis);
+    }
+
+    @Test
+    void aStrangerWhoCopiesAnIdHasNotPaidUnderItsKey() throws IOException {
+        copy(folder, copy);
+        TransactionKey refused = sign("key");
+        ledger.run(new TransactionKey(7, refused.id(), Hash.ZERO));
+        restore();
+        assertRefuses("key");
+        ledger.nowMillis += 2 * WINDOW_MILLIS;
+        sign("new");
+
+        try (PaymentJournal journal = open()) {
+            assertThat(journal.memory().forgotten(journal.secretIds().fingerprint("key")))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aCopyTrustsNoFloorUntilItHasSeenASealFromAfterTheRestore() throws IOException {
+        copy(folder, copy);
+        runOthers(5);
+        try (PaymentJournal journal = open()) {
+            assertThat(recoveryOf(journal).secureFloor(TIMEOUT)).isTrue();
+            journal.raiseFloor(5);
+        }
+        restore();
+
+        try (PaymentJournal journal = open()) {
+            JournalRecovery recovery = recoveryOf(journal);
+            assertThat(recovery.secureFloor(TIMEOUT)).isFalse();
+            ledger.nowMillis += SKEW_MILLIS;
+            assertThat(recovery.secureFloor(TIMEOUT)).isFalse();
+            ledger.nowMillis++;
+            assertThat(recovery.secureFloor(TIMEOUT)).isTrue();
+            assertThat(journal.floor()).isEqualTo(5);
+        }
+    }
+
+    @Test
+    void aSnapshotOfTheMemoryTooIsRemindedOfWhatHasRun() throws IOException {
+        TransactionKey paid = signAfterASnapshotWithMemory("key");
         ledger.run(paid);
 
         assertThat(sign("key")).isEqualTo(paid);
@@ -214,8 +280,8 @@ class JournalRecoveryTest {
 
     @Test
     @KnownBug(value = "B85", failsWith = "payments under one key")
-    void aSnapshotOfTheDiskDoesNotSignAgainWhatIsStillUnderWay() throws IOException {
-        TransactionKey underWay = signAfterASnapshot("key");
+    void aSnapshotOfTheMemoryTooDoesNotSignAgainWhatIsStillUnderWay() throws IOException {
+        TransactionKey underWay = signAfterASnapshotWithMemory("key");
         ledger.nowMillis++;
 
         assertThat(sign("key")).as("payments under one key").isEqualTo(underWay);
@@ -231,6 +297,14 @@ class JournalRecoveryTest {
         ledger.nowMillis += 2 * WINDOW_MILLIS;
 
         assertThat(sign("key")).as("a key that had expired").isEqualTo(expired);
+    }
+
+    private TransactionKey signAfterASnapshotWithMemory(String key) throws IOException {
+        Path memory = folder.resolveSibling("memory-then");
+        copy(machine.folder(), memory);
+        TransactionKey signed = signAfterASnapshot(key);
+        machine = new MachineMemory(machine.boot(), memory);
+        return signed;
     }
 
     /** The journal's own files are set aside meanwhile, and so come back with their change times, as on a snapshot. */
@@ -262,15 +336,13 @@ class JournalRecoveryTest {
     /** Signs as the gateway does: a forgotten key gets the id that it had. */
     private TransactionKey sign(PaymentJournal journal, String key) {
         TaggedIds ids = journal.secretIds();
-        new JournalRecovery(
-                        GENESIS, ledger, JournalAccess.of(journal), ids, () -> Instant.ofEpochMilli(ledger.nowMillis))
-                .catchUp(Duration.ofMinutes(1));
+        recoveryOf(journal).catchUp(TIMEOUT);
         journal.memory().requireRecovered();
         TransactionId id = journal.memory().forgotten(ids.fingerprint(key)).stream()
                 .map(ForgottenTransaction::key)
                 .map(TransactionKey::id)
                 .findFirst()
-                .orElse(ids.id(ledger.nowMillis, ids.fingerprint(key), 0));
+                .orElse(ids.id(0, ledger.nowMillis, ids.fingerprint(key), 0));
         var body = new TransactionBody(
                 TransactionBody.networkTag(GENESIS),
                 id,
@@ -283,6 +355,15 @@ class JournalRecoveryTest {
                 .key();
     }
 
+    private JournalRecovery recoveryOf(PaymentJournal journal) {
+        return new JournalRecovery(
+                GENESIS,
+                ledger,
+                JournalAccess.of(journal),
+                journal.secretIds(),
+                () -> Instant.ofEpochMilli(ledger.nowMillis));
+    }
+
     private void runOthers(int count) {
         var random = new SplittableRandom(1);
         for (int index = 0; index < count; index++) {
@@ -291,7 +372,7 @@ class JournalRecoveryTest {
     }
 
     private PaymentJournal open() {
-        return PaymentJournal.open(folder, GENESIS);
+        return PaymentJournal.open(folder, GENESIS, false, machine);
     }
 
     private void restore() throws IOException {

@@ -61,8 +61,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Gateway implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
-    private static final String RECOVERING = "the journal of {} was restored or copied. It signs nothing new until what"
-            + " it may have forgotten has run or expired, and the feeds have been read";
+    private static final String RECOVERING =
+            "the journal of {} was restored or copied, or the machine has started anew."
+                    + " It signs nothing new until what it may have forgotten has run or expired, and the feeds have been read";
     private static final int MAX_CONNECTIONS = 4096;
 
     private static final int MAX_BEING_SET_UP = 512;
@@ -100,7 +101,7 @@ public final class Gateway implements AutoCloseable {
                 client,
                 journal,
                 recovery,
-                new FreshReads(client, journal));
+                new FreshReads(client, journal, recovery));
         var connections = new ConnectionTable(maxConnections);
         accessLog = new AccessLog(config.accessLog(), AccessLog.MAX_FILE_BYTES);
         var admission = new RequestAdmission(

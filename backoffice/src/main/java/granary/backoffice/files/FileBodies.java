@@ -51,7 +51,7 @@ final class FileBodies {
         long debtor = payable.transfer().from();
         var direct = new TransactionBody(
                 TransactionBody.networkTag(payer.genesis()),
-                ids.id(timeMillis, fingerprint(debtor, payable.asked()), serial),
+                ids.id(debtor, timeMillis, fingerprint(debtor, payable.asked()), serial),
                 debtor,
                 payable.signers().stream().map(Signer::publicKey).toList(),
                 List.of(payable.transfer()),

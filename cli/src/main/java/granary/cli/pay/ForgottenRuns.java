@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -24,14 +25,24 @@ final class ForgottenRuns {
     private static final String PREFIX = "recovered-";
     private static final Pattern RECOVERED = Pattern.compile(PREFIX + "[0-9a-f]{12}");
 
+    /** No row has this memo, since it is not UTF-8. */
+    private static final Bytes OTHER_MEMO = Bytes.wrap(new byte[] {-1});
+
     private final TaggedIds ids;
+    private final MemoCheck memos;
     private final Map<Long, List<ForgottenTransaction>> byRun;
     private final List<PaymentRow> rows;
 
-    ForgottenRuns(TaggedIds ids, List<ForgottenTransaction> forgotten, List<PaymentRow> rows) {
+    ForgottenRuns(TaggedIds ids, List<ForgottenTransaction> forgotten, List<PaymentRow> rows, MemoCheck memos) {
         this.ids = ids;
-        byRun = forgotten.stream().collect(Collectors.groupingBy(ForgottenTransaction::fingerprint));
+        this.memos = memos;
+        byRun = forgotten.stream().collect(Collectors.groupingBy(paid -> ids.fingerprintIn(paid.key())));
         this.rows = rows;
+    }
+
+    /** The lowest bit of an id's serial number says whether its payment has a memo. */
+    static long serial(long count, Payment payment) {
+        return 2 * count + (payment.memo().length() == 0 ? 0 : 1);
     }
 
     TaggedIds ids() {
@@ -67,7 +78,7 @@ final class ForgottenRuns {
         return of(name, List.of()).stream().map(PaymentAttempt::payment).toList();
     }
 
-    /** An entry shows no memo, so each payment takes that of a row which is otherwise the same, and not known as paid. */
+    /** An entry shows no memo, so a payment that had one is looked for among the rows that are not known as paid. */
     private List<PaymentAttempt> of(String name, Collection<PaymentAttempt> known) {
         List<ForgottenTransaction> forgotten = byRun.getOrDefault(fingerprintOf(name), List.of());
         if (forgotten.isEmpty()) {
@@ -90,9 +101,18 @@ final class ForgottenRuns {
             var shown = new Payment(transaction.payment(), transaction.entry().reference(), Bytes.EMPTY);
             Deque<Payment> alike = unmatched.getOrDefault(shown, new ArrayDeque<>(0));
             if (!keys.contains(transaction.key())) {
-                attempts.add(PaymentAttempt.settled(transaction, alike.isEmpty() ? shown : alike.remove()));
+                boolean hadMemo = TaggedIds.serialIn(transaction.key().id()) % 2 == 1;
+                attempts.add(PaymentAttempt.settled(transaction, hadMemo ? withMemo(transaction, alike) : shown));
             }
         }
         return attempts;
+    }
+
+    private Payment withMemo(ForgottenTransaction transaction, Deque<Payment> alike) {
+        Optional<Payment> found =
+                alike.stream().filter(row -> memos.isOf(transaction, row)).findFirst();
+        found.ifPresent(alike::remove);
+        return found.orElseGet(
+                () -> new Payment(transaction.payment(), transaction.entry().reference(), OTHER_MEMO));
     }
 }

@@ -112,7 +112,8 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
             var problems = new FileProblems();
             ProofBundle assets = ProofBundle.from(ledger.genesis(), session.client(), timeout.duration());
             List<PaymentRow> rows = PaymentCsv.read(file, assets::scale, problems);
-            var forgotten = new ForgottenRuns(ids, journal.memory().allForgotten(), rows);
+            var memos = new MemoCheck(assets, () -> wallet(ledger), new RouteFile(common.dir())::read);
+            var forgotten = new ForgottenRuns(ids, journal.memory().allForgotten(), rows, memos);
             var runs = new PaymentRunMatcher(folder(), file, rows, Optional.of(forgotten));
             common.sending()
                     .earlierTryMayHaveSent(journal.memory().isRecovering()
@@ -120,8 +121,7 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
                                     ? runs.resemblesARun()
                                     : hasSignedForNamedRun(journal) || runs.has(runName)));
             requireWritableReport();
-            Wallet wallet = ledger.wallet().with(new KeyNames(common).signers(keys));
-            var vetting = new RowValidator(session.client(), timeout.duration(), wallet);
+            var vetting = new RowValidator(session.client(), timeout.duration(), wallet(ledger));
             if (!problems.isEmpty()) {
                 vetting.validateAccounts(rows, problems);
                 return refuse(problems);
@@ -147,6 +147,10 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
 
     private boolean hasSignedForNamedRun(PaymentJournal journal) {
         return runName != null && PaymentRun.hasSigned(runName, journal);
+    }
+
+    private Wallet wallet(LedgerAccess ledger) {
+        return ledger.wallet().with(new KeyNames(common).signers(keys));
     }
 
     private boolean isBankFile() {

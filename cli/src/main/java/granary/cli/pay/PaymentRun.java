@@ -166,7 +166,11 @@ final class PaymentRun {
         Payment payment = validated.payment();
         return new TransactionBody(
                 TransactionBody.networkTag(genesis),
-                ids.id(System.currentTimeMillis(), fingerprint, signed++),
+                ids.id(
+                        payment.from(),
+                        System.currentTimeMillis(),
+                        fingerprint,
+                        ForgottenRuns.serial(signed++, payment)),
                 payment.from(),
                 validated.signers().stream().map(Signer::publicKey).toList(),
                 List.of(payment.transfer()),

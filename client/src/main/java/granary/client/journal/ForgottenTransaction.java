@@ -15,10 +15,6 @@ public record ForgottenTransaction(Entry entry) {
         return entry.transaction();
     }
 
-    public long fingerprint() {
-        return TaggedIds.fingerprintIn(key().id());
-    }
-
     /** Returns who paid whom, for a transaction that was one payment, whether direct or by a route. */
     public Operation.Transfer payment() {
         long payee = entry.amount() > 0 ? entry.account() : entry.counterparty();

@@ -8,7 +8,8 @@ import granary.protocol.codec.LayoutWriter;
  * The part of the ledger's history in which there may be transactions that a journal has signed and forgotten.
  *
  * @param afterHeight whatever the journal has forgotten ran above this height
- * @param restored whether the journal is known to be a copy. If not, it could still be on a snapshot of its disk
+ * @param restored whether the journal is a copy, or may be on a snapshot of its disk. If not, only a snapshot of the
+ *     machine's memory can have taken it back
  * @param untilMillis the ledger time after which nothing forgotten can run, or {@link #UNKNOWN}
  */
 record JournalGap(long afterHeight, boolean restored, long untilMillis) implements Encodable {

@@ -25,6 +25,9 @@ import java.util.concurrent.TimeUnit;
  * makes the database name the other file, and then rewrites the first. So an older database names a file that has
  * changed, and a copied folder has files that are too new. The file that the database names is never written, so a kill
  * or a power cut at any moment leaves the two in agreement.
+ *
+ * <p>A snapshot of the disk keeps change times, so the database also names the machine's boot, and counts its signings
+ * against the {@link MachineMemory}. A journal that was last written in another boot may be on a snapshot.
  */
 final class JournalMarks {
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -40,21 +43,41 @@ final class JournalMarks {
         }
     }
 
+    private record Stamp(Mark mark, long boot, long generation) implements Encodable {
+        static Stamp read(LayoutReader in) {
+            return new Stamp(Mark.read(in), in.i64(), in.i64());
+        }
+
+        @Override
+        public void write(LayoutWriter out) {
+            out.put(mark).i64(boot).i64(generation);
+        }
+    }
+
     private final Path folder;
     private final JournalDisk disk;
+    private final MachineMemory machine;
+    private final String name;
     private final boolean vouched;
     private final Queue<Writes> waiting = new ConcurrentLinkedQueue<>();
     private Mark spare;
+    private long generation;
 
-    JournalMarks(Path folder, JournalDisk disk) {
+    /** A journal has the same {@code name} as all its copies. */
+    JournalMarks(Path folder, JournalDisk disk, MachineMemory machine, String name) {
         this.folder = folder;
         this.disk = disk;
-        Optional<Mark> named = Optional.ofNullable(
+        this.machine = machine;
+        this.name = name;
+        Optional<Stamp> named = Optional.ofNullable(
                         disk.get(JournalTable.MARK.key().toArray()))
-                .map(bytes -> UnreadableDataException.decodeStored(bytes, Mark::read));
+                .map(bytes -> UnreadableDataException.decodeStored(bytes, Stamp::read));
         try {
-            vouched = named.isEmpty() || isOnFile(named.get());
-            spare = rewrite(named.map(mark -> 1 - mark.slot()).orElse(0));
+            spare = rewrite(named.map(stamp -> 1 - stamp.mark().slot()).orElse(0));
+            long reached = machine.generationOf(name, file(spare.slot()));
+            long stored = named.map(Stamp::generation).orElse(0L);
+            generation = Math.max(stored, reached);
+            vouched = stored >= reached && (named.isEmpty() || isCurrent(named.get()));
         } catch (IOException e) {
             throw failure(e);
         }
@@ -89,8 +112,13 @@ final class JournalMarks {
         for (Writes next = waiting.poll(); next != null; next = waiting.poll()) {
             all.append(next);
         }
-        disk.sync(all.put(JournalTable.MARK.key().toArray(), spare.encode()));
+        disk.sync(all.put(JournalTable.MARK.key().toArray(), new Stamp(spare, machine.boot(), ++generation).encode()));
         spare = rewrite(1 - spare.slot());
+        machine.note(name, file(spare.slot()), generation);
+    }
+
+    private boolean isCurrent(Stamp stamp) throws IOException {
+        return stamp.boot() == machine.boot() && isOnFile(stamp.mark());
     }
 
     private boolean isOnFile(Mark mark) throws IOException {

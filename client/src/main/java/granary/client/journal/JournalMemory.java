@@ -26,10 +26,10 @@ public final class JournalMemory {
     private final JournalMarks marks;
     private volatile Optional<JournalGap> gap;
 
-    JournalMemory(Path folder, JournalDisk disk, long floor) {
+    JournalMemory(Path folder, JournalDisk disk, JournalMarks marks, long floor) {
         this.folder = folder;
         this.disk = disk;
-        marks = new JournalMarks(folder, disk);
+        this.marks = marks;
         JournalGap earlier = Optional.ofNullable(disk.get(JournalTable.GAP.key().toArray()))
                 .map(bytes -> UnreadableDataException.decodeStored(bytes, JournalGap::read))
                 .orElse(new JournalGap(floor, false, JournalGap.UNKNOWN));
@@ -51,8 +51,9 @@ public final class JournalMemory {
                     : "after " + Instant.ofEpochMilli(open.untilMillis() + 1000).truncatedTo(ChronoUnit.SECONDS);
             throw new TradeException(
                     TradeException.Reason.UNANSWERED,
-                    ("the journal %s was restored or copied, so it may lack payments that are still under way. Nothing new"
-                                    + " is signed until the ledger has shown what became of them. Try the same again %s")
+                    ("the journal %s was restored or copied, or its machine has started anew, so it may lack payments that"
+                                    + " are still under way. Nothing new is signed until the ledger has shown what became of"
+                                    + " them. Try the same again %s")
                             .formatted(folder, when));
         });
     }
@@ -81,7 +82,7 @@ public final class JournalMemory {
     }
 
     /** Stores those of these verified entries whose transactions have no answer in the journal. */
-    void recall(List<Entry> entries) {
+    void recall(List<Entry> entries, TaggedIds ids) {
         var answers = new StoredAnswers(disk);
         var writes = new Writes();
         entries.stream()
@@ -89,7 +90,7 @@ public final class JournalMemory {
                 .forEach(entry -> writes.put(
                         JournalTable.FORGOTTEN
                                 .key()
-                                .i64(TaggedIds.fingerprintIn(entry.transaction().id()))
+                                .i64(ids.fingerprintIn(entry.transaction()))
                                 .put(entry.transaction())
                                 .u8(entry.step())
                                 .toArray(),

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * every member's feed over the journal's gap, since a transaction's entries may be in any of them.
  *
  * <p>A journal that is known to be a copy first waits until all that it may have forgotten has run or expired, and has
- * recovered only once the feeds have been read to the end. Any other journal could still be on a snapshot of its disk.
+ * recovered only once the feeds have been read to the end. Any other journal could still be on a snapshot of memory.
  * It gets one brief check in each process, which gives up rather than stop payments. This class is thread-safe.
  */
 public final class JournalRecovery implements AutoCloseable {
@@ -48,6 +48,7 @@ public final class JournalRecovery implements AutoCloseable {
     private volatile boolean checked;
     private volatile boolean shared;
     private volatile boolean closed;
+    private volatile boolean floorIsSafe;
     private CompletableFuture<Void> sharedAttempt = CompletableFuture.completedFuture(null);
 
     public JournalRecovery(
@@ -84,6 +85,29 @@ public final class JournalRecovery implements AutoCloseable {
                         : unanswered("the ledger is still being read for payments that the journal may lack");
             }
         }
+    }
+
+    /**
+     * Returns whether the journal's floor is at or above all that has ever been shown from it, and raises it if it can.
+     * A copy has lost the later floors, but they all lie below a seal that was made after the copy was put in place.
+     */
+    public boolean secureFloor(Duration timeout) {
+        if (!floorIsSafe) {
+            Optional<JournalGap> gap = journal.use(open -> open.memory().gap()).filter(JournalGap::restored);
+            if (gap.isPresent()) {
+                MemberFeeds.Extent now = now(timeout);
+                if (gap.get().untilMillis() == JournalGap.UNKNOWN) {
+                    beginWait(gap.get(), now);
+                    return false;
+                } else if (now.timeMillis()
+                        <= gap.get().untilMillis() - genesis.timing().idWindowMillis()) {
+                    return false;
+                }
+                update(open -> open.raiseFloor(now.height()));
+            }
+            floorIsSafe = true;
+        }
+        return true;
     }
 
     /** From now on the work is done on a thread of its own, and goes on when a caller stops waiting for it. */
@@ -135,19 +159,25 @@ public final class JournalRecovery implements AutoCloseable {
     private void recover(JournalGap gap, Duration timeout) {
         MemberFeeds.Extent now = now(timeout);
         if (gap.untilMillis() == JournalGap.UNKNOWN) {
-            // The journal's last user has stopped. What it sent was dated at most the skew ahead of the ledger, and a
-            // seal may be old, so the later of the two clocks counts.
-            Timing timing = genesis.timing();
-            long untilMillis =
-                    Math.max(now.timeMillis(), clock.millis()) + timing.idSkewMillis() + timing.idWindowMillis();
-            update(open -> open.memory().replace(gap, Optional.of(gap.until(untilMillis))));
+            beginWait(gap, now);
         } else if (now.timeMillis() > gap.untilMillis()) {
             if (!readFeeds(gap, now, () -> timeout)) {
-                throw unanswered("the journal was restored or copied, and must read the members' feeds before it signs"
-                        + " anything new, but no indexer served them in time. See 'Indexers' in docs/statements.md");
+                throw unanswered(
+                        "the journal was restored or copied, or its machine has started anew. It must read the"
+                                + " members' feeds before it signs anything new, but no indexer served them in time. See 'Indexers' in docs/statements.md");
             }
             update(open -> open.memory().replace(gap, Optional.empty()));
         }
+    }
+
+    /**
+     * The journal's last user has stopped. What it sent was dated at most the skew ahead of the ledger, and a seal may be
+     * old, so the later of the two clocks counts.
+     */
+    private void beginWait(JournalGap gap, MemberFeeds.Extent now) {
+        Timing timing = genesis.timing();
+        long untilMillis = Math.max(now.timeMillis(), clock.millis()) + timing.idSkewMillis() + timing.idWindowMillis();
+        update(open -> open.memory().replace(gap, Optional.of(gap.until(untilMillis))));
     }
 
     private void check(JournalGap gap, Duration timeout) {
@@ -207,7 +237,7 @@ public final class JournalRecovery implements AutoCloseable {
                 Stream.generate(found::poll).takeWhile(Objects::nonNull).toList();
         if (!entries.isEmpty()) {
             update(open -> {
-                open.memory().recall(entries);
+                open.memory().recall(entries, ids);
                 open.raiseFloor(entries.stream().mapToLong(Entry::height).max().orElseThrow());
             });
         }

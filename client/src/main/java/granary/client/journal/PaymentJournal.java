@@ -62,7 +62,7 @@ public final class PaymentJournal implements AutoCloseable {
         }
     }
 
-    private PaymentJournal(Path folder, JournalDisk disk, Genesis genesis, boolean lost) {
+    private PaymentJournal(Path folder, JournalDisk disk, Genesis genesis, boolean lost, MachineMemory machine) {
         this.disk = disk;
         byte[] storedFormat = disk.get(JournalTable.FORMAT.key().toArray());
         // The first journals had format 1, and no record of it.
@@ -92,7 +92,8 @@ public final class PaymentJournal implements AutoCloseable {
             throw new UnreadableDataException("the secret of its ids is missing");
         }
         secretIds = new TaggedIds(UnreadableDataException.decodeStored(salt, Hash::read));
-        memory = new JournalMemory(folder, disk, writtenFloor);
+        String name = "%016x".formatted(HashDomain.LEAF.hash(salt).word0());
+        memory = new JournalMemory(folder, disk, new JournalMarks(folder, disk, machine, name), writtenFloor);
     }
 
     /** Whether a journal was ever opened there. */
@@ -107,10 +108,14 @@ public final class PaymentJournal implements AutoCloseable {
 
     /** With {@code lost}, there has been a journal before, so one that has to be created recovers as a copy does. */
     public static PaymentJournal open(Path folder, Genesis genesis, boolean lost) {
+        return open(folder, genesis, lost, MachineMemory.LOCAL);
+    }
+
+    public static PaymentJournal open(Path folder, Genesis genesis, boolean lost, MachineMemory machine) {
         JournalDisk disk = null;
         try {
             disk = JournalDisk.open(folder);
-            return new PaymentJournal(folder, disk, genesis, lost);
+            return new PaymentJournal(folder, disk, genesis, lost, machine);
         } catch (DiskFailedException | DiskDamagedException | UnreadableDataException e) {
             if (disk != null) {
                 disk.close();

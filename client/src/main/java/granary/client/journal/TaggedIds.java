@@ -4,11 +4,13 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.TransactionId;
+import granary.protocol.transaction.TransactionKey;
 
 /**
  * Makes transaction ids by which the ledger can remind a journal of what it has forgotten. In place of random bits an id
  * has a 48-bit fingerprint of what was paid (an idempotency key, a run or an end-to-end id), a 14-bit serial number, and
- * 12 bits that tell most of a journal's own ids from all others.
+ * 12 bits that tell most of a journal's own ids from all others. Anybody can copy an id to an origin of their own, so
+ * the fingerprint is masked by a hash of the origin.
  *
  * @param salt is hashed with everything, so that one journal's fingerprints mean nothing to another
  */
@@ -27,10 +29,6 @@ public record TaggedIds(Hash salt) {
                 out -> out.put(genesis.network()).i32(member).text(kind)));
     }
 
-    public static long fingerprintIn(TransactionId id) {
-        return (id.low() >>> SERIAL_BITS) & ((1L << FINGERPRINT_BITS) - 1);
-    }
-
     public static int serialIn(TransactionId id) {
         return (int) (id.low() & (SERIALS - 1));
     }
@@ -40,17 +38,30 @@ public record TaggedIds(Hash salt) {
                 >>> (Long.SIZE - FINGERPRINT_BITS);
     }
 
+    public long fingerprintIn(TransactionKey key) {
+        return ((key.id().low() >>> SERIAL_BITS) & ((1L << FINGERPRINT_BITS) - 1)) ^ mask(key.origin());
+    }
+
     /** The same arguments give the same id. The serial number is taken modulo {@link #SERIALS}. */
-    public TransactionId id(long timeMillis, long fingerprint, long serial) {
-        long low = (1L << 63) | (fingerprint << SERIAL_BITS) | Math.floorMod(serial, SERIALS);
-        long check = HashDomain.LEAF
-                .hash(out -> out.put(salt).u8(1).i64(timeMillis).i64(low))
-                .word0();
-        return new TransactionId((timeMillis << 16) | 0x7000 | (check & 0xfff), low);
+    public TransactionId id(long origin, long timeMillis, long fingerprint, long serial) {
+        return withCheck(
+                timeMillis,
+                (1L << 63) | ((fingerprint ^ mask(origin)) << SERIAL_BITS) | Math.floorMod(serial, SERIALS));
     }
 
     /** This is also true of one in 4,096 other ids, whose fingerprints then match nothing. */
     boolean mayHaveMade(TransactionId id) {
-        return id.equals(id(id.timeMillis(), fingerprintIn(id), serialIn(id)));
+        return id.equals(withCheck(id.timeMillis(), id.low()));
+    }
+
+    private long mask(long origin) {
+        return HashDomain.LEAF.hash(out -> out.put(salt).u8(2).i64(origin)).word0() >>> (Long.SIZE - FINGERPRINT_BITS);
+    }
+
+    private TransactionId withCheck(long timeMillis, long low) {
+        long check = HashDomain.LEAF
+                .hash(out -> out.put(salt).u8(1).i64(timeMillis).i64(low))
+                .word0();
+        return new TransactionId((timeMillis << 16) | 0x7000 | (check & 0xfff), low);
     }
 }

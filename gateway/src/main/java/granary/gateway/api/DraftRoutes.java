@@ -41,7 +41,7 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
         routes.post("/v1/drafts/sign", admission.admit(RequestClass.SIGNING_DRAFTS, this::sign));
     }
 
-    private void draft(ApiCall call) {
+    private void draft(ApiCall call) throws InterruptedException {
         RequestFields fields = call.body(List.of("operations", "reference", "memo", "opens", "signers"));
         TransactionId id = fields.optionalText("opens")
                 .map(time -> Draft.idOpeningAt(services.genesis(), ApiCall.millis("opens", time)))
@@ -49,6 +49,7 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
         if (id.closesMillis(services.genesis().timing()) < System.currentTimeMillis()) {
             throw Problem.BAD_REQUEST.because("a window that opens then has closed already");
         }
+        services.reads().awaitOwnFloor(call::timeLeft);
         ProofBundle proofBundle = visibleTo(call.grant(), services.proofBundle(call));
         List<Operation> operations = OperationJson.read(fields.list("operations"), proofBundle);
         Draft draft = Draft.of(

@@ -1,12 +1,14 @@
 package granary.gateway.api;
 
 import granary.client.GranaryClient;
+import granary.client.journal.JournalRecovery;
 import granary.client.journal.PaymentJournal;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.Problem;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /**
@@ -18,8 +20,10 @@ public final class FreshReads {
 
     private final GranaryClient client;
     private final PaymentJournal journal;
+    private final JournalRecovery recovery;
 
-    public FreshReads(GranaryClient client, PaymentJournal journal) {
+    public FreshReads(GranaryClient client, PaymentJournal journal, JournalRecovery recovery) {
+        this.recovery = recovery;
         this.client = client;
         this.journal = journal;
         client.raiseFloor(journal.floor());
@@ -31,6 +35,7 @@ public final class FreshReads {
      */
     public <T> T fresh(ApiCall call, Function<Duration, CompletableFuture<T>> question, ToLongFunction<T> heightOf)
             throws InterruptedException {
+        awaitOwnFloor(call::timeLeft);
         while (true) {
             T answer = question.apply(call.timeLeft()).join();
             long height = heightOf.applyAsLong(answer);
@@ -42,6 +47,17 @@ public final class FreshReads {
                 throw Problem.BELOW_FLOOR.because("the highest height proven is " + height);
             }
             Thread.sleep(PAUSE);
+        }
+    }
+
+    /** A restored journal has lost its floor, and waits some seconds for a seal that is above all that it has shown. */
+    void awaitOwnFloor(Supplier<Duration> timeLeft) throws InterruptedException {
+        while (!recovery.secureFloor(timeLeft.get())) {
+            if (timeLeft.get().compareTo(PAUSE.multipliedBy(10)) < 0) {
+                throw Problem.BELOW_FLOOR.because("the journal was restored or copied, and the ledger has not been seen"
+                        + " to pass all that the gateway may have shown before");
+            }
+            Thread.sleep(PAUSE.multipliedBy(4));
         }
     }
 

@@ -74,6 +74,7 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
                 .map(id -> ApiCall.number("Last-Event-ID", id))
                 .or(() -> call.queryNumber("cursor"))
                 .orElse(0L);
+        services.reads().awaitOwnFloor(call::timeLeft);
         call.context().contentType("text/event-stream").header("X-Accel-Buffering", "no");
         try {
             OutputStream out = call.context().res().getOutputStream();

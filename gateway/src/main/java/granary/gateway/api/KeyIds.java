@@ -38,13 +38,13 @@ final class KeyIds {
     }
 
     /** The first call may wait for the journal's recovery, so a request's mistakes should be found before it. */
-    TransactionId at(int place) {
+    TransactionId at(int place, long origin) {
         if (timeMillis == 0) {
             services.recovery().catchUp(call.timeLeft());
             services.journal().memory().requireRecovered();
             timeMillis = first(forgotten()).map(TransactionId::timeMillis).orElseGet(System::currentTimeMillis);
         }
-        return ids.id(timeMillis, fingerprint, place);
+        return ids.id(origin, timeMillis, fingerprint, place);
     }
 
     /** Returns what {@code sign} makes, unless that is not what a forgotten key has paid. */
@@ -59,15 +59,9 @@ final class KeyIds {
         }
         List<ForgottenTransaction> forgotten = forgotten();
         if (!forgotten.isEmpty()) {
-            // Anybody can copy an id to another origin, so an id is accounted for by any one of its transactions.
             Set<TransactionKey> made = signed.stream().map(Transaction::key).collect(Collectors.toSet());
-            Set<TransactionId> madeAgain = forgotten.stream()
-                    .map(ForgottenTransaction::key)
-                    .filter(made::contains)
-                    .map(TransactionKey::id)
-                    .collect(Collectors.toSet());
             for (ForgottenTransaction paid : forgotten) {
-                if (!madeAgain.contains(paid.key().id())) {
+                if (!made.contains(paid.key())) {
                     throw paidAs(paid.key().id());
                 }
             }

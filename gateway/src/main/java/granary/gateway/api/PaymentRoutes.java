@@ -74,7 +74,8 @@ public final class PaymentRoutes implements RouteGroup {
             TransferOrder order = TransferOrder.read(fields, services.genesis(), call.grant());
             PayerReader.Payer payer = Objects.requireNonNull(
                     payers.of(List.of(order.from()), call).get(order.from()));
-            TransactionBody body = order.body(payer, services.genesis(), new SpendingTotal(call.grant()), ids.at(0));
+            TransactionBody body =
+                    order.body(payer, services.genesis(), new SpendingTotal(call.grant()), ids.at(0, order.from()));
             RequestRouting routing = routing(call, List.of(order), _ -> payer);
             return routing.sign(List.of(routing.route(body)));
         }));
@@ -85,14 +86,11 @@ public final class PaymentRoutes implements RouteGroup {
             TransactionLabels labels = TransactionLabels.of(fields, services.genesis());
             ProofBundle proofBundle = services.proofBundle(call);
             List<Operation> operations = OperationJson.read(fields.list("operations"), proofBundle);
-            Draft draft = Draft.of(
-                    labels.id().orElse(ids.at(0)),
-                    operations,
-                    labels.reference(),
-                    labels.memo(),
-                    proofBundle,
-                    wallet,
-                    List.of());
+            Function<TransactionId, Draft> drafting =
+                    id -> Draft.of(id, operations, labels.reference(), labels.memo(), proofBundle, wallet, List.of());
+            // The id depends on the origin, which only a draft can tell.
+            long origin = drafting.apply(ids.at(0, 0)).body().origin();
+            Draft draft = drafting.apply(labels.id().orElse(ids.at(0, origin)));
             new SpendingTotal(call.grant()).add(draft.body(), draft.proofBundle());
             return List.of(draft.signedBy(wallet).transaction());
         }));
@@ -137,8 +135,10 @@ public final class PaymentRoutes implements RouteGroup {
         Function<Long, PayerReader.Payer> payerOf = account -> Objects.requireNonNull(known.get(account));
         var spending = new SpendingTotal(call.grant());
         RequestRouting routing = routing(call, orders, payerOf);
-        Iterator<TransactionId> next =
-                IntStream.range(0, orders.size()).mapToObj(ids::at).toList().iterator();
+        Iterator<TransactionId> next = IntStream.range(0, orders.size())
+                .mapToObj(place -> ids.at(place, orders.get(place).from()))
+                .toList()
+                .iterator();
         return routing.sign(each(
                 orders,
                 order -> routing.route(order.body(payerOf.apply(order.from()), genesis, spending, next.next()))));
