@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
  * The settings in a gateway's TOML file. Every setting is optional, and so is the file.
  *
  * @param data the folder of the journal, the tokens and the access log
+ * @param revocations keeps the revoked tokens outside {@code data}, so that a restore of that leaves them revoked
  * @param ibans the table of IBANs, which need not exist
  * @param withoutToken the permission of a caller who shows no token
  * @param behindProxy whether a reverse proxy terminates TLS for the gateway
@@ -26,6 +27,7 @@ import java.util.stream.Collectors;
 public record GatewayConfig(
         HostAndPort listen,
         Path data,
+        Path revocations,
         Path ibans,
         Set<String> names,
         Set<String> origins,
@@ -49,10 +51,19 @@ public record GatewayConfig(
     public static GatewayConfig of(Path dir) {
         Path file = dir.resolve("gateway.toml");
         Path ibans = dir.resolve(IbanTable.FILE);
+        Path revocations = dir.resolve("revoked-tokens");
         Path usualData = dir.resolve("gateway");
         if (Files.notExists(file)) {
             return new GatewayConfig(
-                    LOOPBACK, usualData, ibans, Set.of(), Set.of(), Permission.NONE, Optional.empty(), false);
+                    LOOPBACK,
+                    usualData,
+                    revocations,
+                    ibans,
+                    Set.of(),
+                    Set.of(),
+                    Permission.NONE,
+                    Optional.empty(),
+                    false);
         }
         var settings = TomlSettings.read(
                 file, List.of(LISTEN, DATA, NAMES, ORIGINS, READING, CERTIFICATE, PRIVATE_KEY, PLAIN_HTTP));
@@ -65,6 +76,7 @@ public record GatewayConfig(
                 settings.text(DATA)
                         .flatMap(settings.checking(DATA, path -> existing(dir.resolve(path))))
                         .orElse(usualData),
+                revocations,
                 ibans,
                 words(settings.text(NAMES)),
                 words(settings.text(ORIGINS)),
@@ -79,7 +91,7 @@ public record GatewayConfig(
     }
 
     public GatewayConfig listeningAt(HostAndPort address) {
-        return new GatewayConfig(address, data, ibans, names, origins, withoutToken, tls, behindProxy);
+        return new GatewayConfig(address, data, revocations, ibans, names, origins, withoutToken, tls, behindProxy);
     }
 
     public String scheme() {
@@ -92,7 +104,7 @@ public record GatewayConfig(
     }
 
     public TokenStore tokens() {
-        return new TokenStore(data.resolve("tokens"));
+        return new TokenStore(data.resolve("tokens"), revocations);
     }
 
     /** Returns the folder of the journal of ISO 20022 files, which the command line shares. */

@@ -7,6 +7,7 @@ import granary.gateway.access.Permission;
 import granary.gateway.access.TokenGrant;
 import granary.gateway.http.Json;
 import granary.runtime.disk.Folders;
+import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -120,6 +121,23 @@ class GatewayAccessTest extends SilentLedgerFixture {
     }
 
     @Test
+    void aRestoreOfTheGatewaysDataLeavesATokenRevoked() throws IOException {
+        String token = revokedAndRestored();
+
+        assertThat(isLetIn(token)).isFalse();
+        assertThat(config.tokens().all()).noneMatch(issued -> issued.revoked().isEmpty());
+    }
+
+    @Test
+    @KnownBug(value = "B169", failsWith = "a revoked token is let in")
+    void aRestoreOfTheWholeFolderLeavesATokenRevoked() throws IOException {
+        String token = revokedAndRestored();
+        Folders.delete(config.revocations());
+
+        assertThat(isLetIn(token)).as("a revoked token is let in").isFalse();
+    }
+
+    @Test
     void revokingATokenEndsItsStream() {
         String token = create("follower", TokenGrant.unlimited(Permission.READ));
         var stream = http.sendAsync(with(token, "/v1/members/0/feed").build(), HttpResponse.BodyHandlers.ofLines())
@@ -229,6 +247,15 @@ class GatewayAccessTest extends SilentLedgerFixture {
 
     private String create(String name, TokenGrant grant) {
         return config.tokens().create(name, grant, Optional.empty());
+    }
+
+    private String revokedAndRestored() throws IOException {
+        String token = create("stolen", TokenGrant.unlimited(Permission.READ));
+        Path file = config.tokens().folder().resolve("stolen.json");
+        byte[] copy = Files.readAllBytes(file);
+        config.tokens().revoke("stolen");
+        Files.write(file, copy);
+        return token;
     }
 
     private boolean isLetIn(String token) {

@@ -29,8 +29,10 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * Stores the API tokens that an operator has made, one file for each. A token contains its own name, and its file is
  * read for every request. So a token that another process creates or revokes takes effect at once.
+ *
+ * @param revocations has a second record of each revoked token, which outlasts a restore of {@code folder}
  */
-public record TokenStore(Path folder) {
+public record TokenStore(Path folder, Path revocations) {
     private static final String NAME = "[a-z0-9][a-z0-9-]{0,39}";
     private static final Pattern TOKEN = Pattern.compile("granary_(" + NAME + ")_[0-9a-f]{64}");
     private static final String SUFFIX = ".json";
@@ -44,7 +46,7 @@ public record TokenStore(Path folder) {
             throw new SetupException("the gateway itself uses the name '" + name + "'. Choose another");
         }
         String token = "granary_" + name + "_" + HexFormat.of().formatHex(KeyFile.newSecret());
-        write(new IssuedToken(name, sha256(token), grant, now(), expires, Optional.empty()), false);
+        write(folder, new IssuedToken(name, sha256(token), grant, now(), expires, Optional.empty()), false);
         return token;
     }
 
@@ -53,7 +55,8 @@ public record TokenStore(Path folder) {
         IssuedToken revoked = find(name)
                 .orElseThrow(() -> new SetupException("there is no token '" + name + "' in " + folder))
                 .revokedAt(now());
-        write(revoked, true);
+        write(folder, revoked, true);
+        write(revocations, revoked, true);
         return revoked;
     }
 
@@ -90,7 +93,14 @@ public record TokenStore(Path folder) {
     }
 
     private Optional<IssuedToken> find(String name) {
-        Path file = fileOf(name);
+        return read(folder, name)
+                .map(issued -> read(revocations, name)
+                        .filter(revoked -> revoked.sha256().equals(issued.sha256()))
+                        .orElse(issued));
+    }
+
+    private static Optional<IssuedToken> read(Path folder, String name) {
+        Path file = fileOf(folder, name);
         try {
             return Optional.of(IssuedToken.read(name, JsonMapper.shared().readTree(Files.readAllBytes(file))));
         } catch (NoSuchFileException _) {
@@ -102,8 +112,8 @@ public record TokenStore(Path folder) {
         }
     }
 
-    private void write(IssuedToken token, boolean replacing) {
-        Path file = fileOf(token.name());
+    private static void write(Path folder, IssuedToken token, boolean replacing) {
+        Path file = fileOf(folder, token.name());
         try {
             Files.createDirectories(folder);
             Path partial = Files.createTempFile(folder, ".writing", null);
@@ -131,7 +141,7 @@ public record TokenStore(Path folder) {
         }
     }
 
-    private Path fileOf(String name) {
+    private static Path fileOf(Path folder, String name) {
         if (!name.matches(NAME)) {
             throw new SetupException("a token's name has 1 to 40 small letters, digits and dashes");
         }
