@@ -685,3 +685,5 @@ A second reader found it **as strict**: the two empty tasks only wait for the hu
 | `CollidingSignaturesTest` | As strict where the bug was, in collecting the claims. It no longer reaches the check of the signatures, which now gets at most 1,024, and by reading hashes none of them |
 | `StarvedReadsTest`, without its case of two liars while B35 is open | The reason is true. With seeds 1 to 6, two liars starved 74 to 93 reads in four runs, and none in two. Seed 1 is among the four, so the case is a real test of the fix |
 The first two still fail with their fixes taken out. `HalfClosedLinksTest` is unchanged: a busy machine only weakens its attack, and its limit is on memory.
+`BankFilesIT` gives its `FilePayer` a `FileJournalFolder` in place of a path. Their assertions are the same. A second reader found both as strict.
+For B85, the two tests of a snapshot in `JournalRecoveryTest` now take the machine's memory back too, with the same assertions. The case of the disk alone is a new test, which passes.

@@ -14,7 +14,7 @@ A journal that opened was believed to be whole and current. Ids were random, so 
 One mechanism in `granary.client.journal` serves idempotency keys, bank files and [`pay`](B11-restored-payment-journal.md).
 
 - **`JournalMarks` notices a copy.** The database names one of two small files by its content and its change time, which no copy of a file can reproduce.
-  Each signing moves the database to the other file and rewrites the first, before anything is sent. The named file is never written, so no kill or power cut looks like a restore.
+  Each signing moves the database to the other file and rewrites the first, before anything is sent. The named file is never written, so no kill looks like a restore. A reboot does, since [B85](B85-snapshot-of-a-payers-disk.md).
 - **`TaggedIds` makes the ledger a witness.** An id holds a fingerprint of its key, run or `EndToEndId`. A key's is made with the journal's secret. The others
   depend only on the member, so that a journal which had not been created yet can recognise them, and they count only for the account that signed.
 - **`JournalRecovery` asks it.** A copy signs nothing new until the ledger's time has passed the id window. It then reads every member's feed back to its own floor, and stores what it had forgotten.
@@ -41,3 +41,12 @@ Two cases stay open: [B85](B85-snapshot-of-a-payers-disk.md) and [B86](B86-forgo
 `JournalRecoveryTest` has copies of the folder and of the database alone, a payment that runs at the last moment, a second restore, a torn mark and no indexer.
 `RestoredJournalsIT` restores all the folders, and the journals alone, on real processes with an id window of 20 s.
 The first case was run again with the standard window: the retry got 503 with the time to try again, and after that the first try's id, height and receipt. The payee gained 500 once.
+
+## Attempts to break it
+
+- A stranger's copy of an id passed for a payment ([B165](B165-copied-id-passes-for-a-payment.md)). A restore took back the floor ([B167](B167-restored-read-floor.md)) and
+  revocations ([B168](B168-restore-unrevokes-tokens.md), [B169](B169-whole-folder-unrevokes-tokens.md)). A key with the caller's own id is not recognised ([B170](B170-forgotten-key-with-its-own-id.md)).
+- A key, a bank file and a run that pay by a route are each paid once after a restore. That is now in `RestoredJournalsIT`, with the route's keys at hand. A route through another bank's gateway was only read.
+- With the marks and the brief check switched off, both of the earlier cases of `RestoredJournalsIT` fail by a second payment.
+- By reading only: a kill between the database and the marks leaves them in agreement, and no executor can serve a short page of a feed. If two files share their 14 bits, a repeated payment
+  is reported as settled and not as `AM05`, and the new ones expire, so nothing is paid twice. A copy passes the marks only if it is taken and put back within one tick of the change time.

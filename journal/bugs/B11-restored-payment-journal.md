@@ -24,3 +24,9 @@ That of B10. The brief check can also show a run that another folder of the same
 ## Tests
 
 `RestoredJournalsIT` has the reported case, a copy of all the folders from before the first payment, and a forgotten run that is then edited.
+
+## Attempts to break it
+
+- A file that differed only in its memos was reported as paid ([B166](B166-another-memo-passes-for-paid.md)).
+- The original test now stops earlier, since a missing journal ends with 3 and no longer with 2. With that one assertion on the message alone, it fails without the fix (1,200 for 1,100), and passes with it.
+- By reading only: anybody can make ids that `pay` recognises. They count for no payer but their own, but each one that settles is stored, and read at every later `pay`.

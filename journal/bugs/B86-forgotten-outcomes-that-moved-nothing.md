@@ -24,3 +24,7 @@ None.
 ## Tests
 
 `JournalRecoveryTest.aForgottenKeyThatMovedNothingKeepsItsOutcome` is expected to fail.
+
+## Attempts to break it
+
+A second reader found no way round the argument for an expiry, and did not build the replay for refusals.

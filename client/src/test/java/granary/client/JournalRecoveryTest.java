@@ -299,6 +299,22 @@ class JournalRecoveryTest {
         assertThat(sign("key")).as("a key that had expired").isEqualTo(expired);
     }
 
+    @Test
+    @KnownBug(value = "B170", failsWith = "payments under one key")
+    void aForgottenKeyWhoseCallerChoseTheIdPaysOnce() throws IOException {
+        copy(folder, copy);
+        TransactionKey paid;
+        try (PaymentJournal journal = open()) {
+            paid = signAs(journal, "key", TransactionId.at(ledger.nowMillis, new SplittableRandom(1)));
+        }
+        ledger.run(paid);
+        restore();
+        assertRefuses("key");
+        ledger.nowMillis += 2 * WINDOW_MILLIS;
+
+        assertThat(sign("key")).as("payments under one key").isEqualTo(paid);
+    }
+
     private TransactionKey signAfterASnapshotWithMemory(String key) throws IOException {
         Path memory = folder.resolveSibling("memory-then");
         copy(machine.folder(), memory);
@@ -343,6 +359,10 @@ class JournalRecoveryTest {
                 .map(TransactionKey::id)
                 .findFirst()
                 .orElse(ids.id(0, ledger.nowMillis, ids.fingerprint(key), 0));
+        return signAs(journal, key, id);
+    }
+
+    private static TransactionKey signAs(PaymentJournal journal, String key, TransactionId id) {
         var body = new TransactionBody(
                 TransactionBody.networkTag(GENESIS),
                 id,

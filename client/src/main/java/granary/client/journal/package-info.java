@@ -11,7 +11,7 @@
  *   <li>A copy signs nothing new until the ledger has shown all that it has forgotten, and none of that can still run.
  * </ul>
  *
- * <p>{@code JournalMarks} notices a copy, {@link granary.client.journal.TaggedIds} makes the ledger a witness of what was
+ * <p>{@code JournalMarks} notices a copy or a snapshot, {@link granary.client.journal.TaggedIds} makes the ledger a witness of what was
  * paid, and {@link granary.client.journal.JournalRecovery} asks that witness.
  */
 @NullMarked
