@@ -19,7 +19,7 @@ class ErrorMapperTest {
     @Test
     void noErrorSaysThatARequestDidNothingOnceItHasBegunToSend(@TempDir Path dir)
             throws IOException, InterruptedException {
-        var authenticator = new Authenticator(new byte[32], new TokenStore(dir), Permission.NONE);
+        var authenticator = new Authenticator(new byte[32], new TokenStore(dir, dir), Permission.NONE);
         Javalin server = Javalin.create(javalin -> {
             new ErrorMapper().addTo(javalin);
             javalin.routes.get("/{stage}/{problem}", context -> {
