@@ -21,3 +21,9 @@ A `camt.053` has no `Content-Length`.
 ## Tests
 
 `StatementMemoryIT` has the two original cases, which failed before. `RequestLimitsTest` adds up the limits, and is expected to fail.
+
+## Attempts to break it
+
+The old and the new writer gave the same bytes for statements of 0, 14 and 2,144 entries, the last with a different character in each reference.
+A failed write could be swallowed, which is [B175](B175-failed-write-swallowed.md). By reading, nothing else can fail once the first byte is out, since the amounts are checked before.
+If a later bug did throw there, the caller would have status 200, and XML without its closing tags, which no parser accepts.

@@ -8,6 +8,7 @@ import jakarta.xml.bind.JAXBElement;
 import jakarta.xml.bind.JAXBException;
 import jakarta.xml.bind.Marshaller;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -37,7 +38,13 @@ final class MessageWriter<T> {
     }
 
     XmlDocument document(String messageName, T message) {
-        return out -> write(messageName, message, new OnlyXmlCharacters(out));
+        return out -> {
+            try {
+                write(messageName, message, new OnlyXmlCharacters(out));
+            } catch (UncheckedIOException e) {
+                throw e.getCause();
+            }
+        };
     }
 
     /** The namespace is the default one, since many importers cannot cope with a prefix. */
@@ -50,11 +57,6 @@ final class MessageWriter<T> {
             marshaller.setProperty(Marshaller.JAXB_FORMATTED_OUTPUT, true);
             marshaller.marshal(new JAXBElement<>(element, model, message), xml);
         } catch (JAXBException e) {
-            for (Throwable cause = e; cause != null; cause = cause.getCause()) {
-                if (cause instanceof IOException failedWrite) {
-                    throw failedWrite;
-                }
-            }
             throw new IllegalStateException(e);
         }
         xml.write("\n</Document>\n");
@@ -75,7 +77,10 @@ final class MessageWriter<T> {
         return transaction.id().toString().replace("-", "");
     }
 
-    /** XML cannot hold some characters in any form, and one in a reference would make a whole statement unreadable. */
+    /**
+     * XML cannot hold some characters in any form, and one in a reference would make a whole statement unreadable. Its
+     * failures are unchecked, because JAXB only logs an {@link IOException} from its last write, and carries on.
+     */
     private static final class OnlyXmlCharacters extends Writer {
         private final Writer out;
 
@@ -84,7 +89,7 @@ final class MessageWriter<T> {
         }
 
         @Override
-        public void write(char[] text, int offset, int length) throws IOException {
+        public void write(char[] text, int offset, int length) {
             char[] lawful = Arrays.copyOfRange(text, offset, offset + length);
             for (int i = 0; i < length; i++) {
                 char next = lawful[i];
@@ -92,12 +97,20 @@ final class MessageWriter<T> {
                     lawful[i] = '?';
                 }
             }
-            out.write(lawful);
+            try {
+                out.write(lawful);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
 
         @Override
-        public void flush() throws IOException {
-            out.flush();
+        public void flush() {
+            try {
+                out.flush();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
 
         @Override
