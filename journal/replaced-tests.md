@@ -597,7 +597,10 @@ and a round of three syncs, and the round now has six. So that one test was wron
 | Marks take no time | 125 ms | The original test, with the timing for which its limit was set |
 | Marks take a whole sync | 137 ms | The same limit, and three writes of up to 4 ms. A batch that missed its block would wait about 200 |
 
-The other limits of 125 ms are unchanged, and hold at the whole cost, though with little to spare. This replacement has not had a second reader of its own.
+The other limits of 125 ms are unchanged, and hold at the whole cost, though with little to spare.
+
+A second reader found the replacement **as strict, and for a true reason.** The first case has the original's seed, load, liar, limit and cost of a vote. Both catch the planted bug that lets a holder name any number of batches.
+The longest wait is 113 ms in the first case and 127 in the second. With the liar silent they are 114 and 125, so the old limit fails with no fault at all. The 12 ms are a cost of the mark, and the second case does allow them.
 
 ## A batch's work is compared before its signatures
 

@@ -32,3 +32,8 @@ There a batch of them, void or not, costs [two to three times](../signature-rule
 
 The first attack was run again on 12 processes, and then once with the work truly declared. In both the honest member waited 0.6 s at most, and the lane was suspended within 6 s,
 of which the batches were dated 4 s ahead. The attack with a second lane was not run again.
+
+## Attempts to break it
+
+By reading only, the verdict cannot have changed. A list is still accepted only by the joint check of all its claims or by the library's check of each, and is refused only when the library refuses one.
+Comparing the work first changes which fault is named, and no fault is part of a block's results.

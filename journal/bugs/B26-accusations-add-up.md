@@ -29,3 +29,11 @@ An executor keeps up to 512 KiB for each lane that has cut a void batch in the l
 `SuccessiveAccusersTest` failed before the fix. `SuspensionTest` covers false proofs, old and future batches, and the bound on the work.
 `BatchChecksTest.executorGivesEachHolderTheProofOfAVoidBatchOnce` covers the executor. `SuccessiveAttacksTest` runs three attacks on one simulated network.
 The searched attacks were not run again one after another on real processes.
+
+## Attempts to break it
+
+These were only read, and none worked.
+
+- **Framing a lane.** A proof needs the lane's signature, and distinct pieces of the right length at their own places under its root. An honest disperser signs only what it has checked.
+- **Shielding a lane.** Only a storage node can use up its own turn at a proof. The proof of an old batch does not keep out that of one which is more than a lifetime newer.
+- **Making work.** A faulty lane and a faulty executor together can have about 22 true proofs checked, and then one in each lifetime. A false one costs its sender 5 s.

@@ -28,3 +28,11 @@ request for one is charged eightfold. After a run of more than 2 MiB, an orderer
 
 `MemoryWithoutFinalityTest` starts an orderer on 300 notarized and 300 rejected blocks of that kind, and then makes the run final. The start took 134 MiB before, and takes 14.
 The two cases that first showed the bug were run again: 12 MiB in place of 697, and 0, 1 and 1 MiB in place of 27, 54 and 82. No real process was run out of memory.
+
+## Attempts to break it
+
+`InterruptedCommitTest` kills every orderer, or cuts its power, near the start, the middle and the end of a commit of eleven writes, while the holders keep acknowledging a batch from the bottom of the run.
+Every orderer finished the run, and ordered that batch once. It is ordered twice with the planted bug `gap-hides-no-live-batch`.
+
+The rest was only read, and nothing was found. A block is still written before any vote for it, and is pruned only by a write that follows the one that makes it final.
+Liars that ask for old blocks or certificates can empty both caches, but their shared rate allows about 2,000 reads a second. The time that those take on a real disk was not measured.

@@ -15,16 +15,22 @@ import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** The orderers, stopped, on the disks that a run of notarized blocks without a finalization leaves. */
 record UnfinalizedRun(List<SimNode> orderers, BlockHeader last) {
     /** Every block has these contents. A view takes a tick. */
     static UnfinalizedRun of(SimWorld world, int blocks, AvailabilityCertificate contents) {
+        return of(world, blocks, _ -> contents);
+    }
+
+    static UnfinalizedRun of(SimWorld world, int blocks, IntFunction<AvailabilityCertificate> contentsInView) {
         var writes = new Writes();
         var votes = new ArrayList<Vote>();
         BlockHeader last = BlockHeader.first(world.genesis());
         for (int view = 1; view <= blocks; view++) {
-            Block block = Block.after(last, view, last.timeMillis() + 100, contents, Reservations.FULL);
+            Block block =
+                    Block.after(last, view, last.timeMillis() + 100, contentsInView.apply(view), Reservations.FULL);
             var notarization = new VoteCertificate(
                     Stage.notarize(block), world.keys().quorum(Layer.ORDERING, Stage.notarize(block)));
             writes.put(OrderingTable.PENDING_BLOCKS.key(view, block.digest()), block.encode());
