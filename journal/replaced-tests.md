@@ -550,7 +550,8 @@ These changed with [the rules for holds](bugs/B12-stuck-hold.md).
 A second reader found these **as strict**: every set of keys that was refused and still may not release is still refused, and no limit or seed changed.
 
 With [B155](bugs/B155-one-account-takes-half.md), the member signs the 4,096 placings of `HoldRulesTest.oneBlockEndsOnlySoManyHolds…` too, since they are all on one account.
-Its assertions are the same. Nobody else has checked that yet.
+Its assertions are the same. A second reader found it **as strict**: the test is about expiry, and it still demands that 4,096 holds end in one block, so every placing must settle.
+`HeapCost`, which only measures, now gives each hold a payer of its own. That is the dearest case for the counts, and so stricter.
 
 ## Payees' receipts that are complete
 

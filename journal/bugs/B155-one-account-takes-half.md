@@ -23,3 +23,12 @@ A customer can still keep its own accounts' shares for good, since those holds l
 
 The last two cases of `StuckHoldTest` failed before the fix. `LedgerModelTest` compares the ledger with `testbed.model` at the limit, across restarts.
 The campaign's replay has the rule, and was tried at the limit by hand. The examiner has it too, but was not run. `HeapCost` gave 445 bytes for a hold with its count, of 640 reserved.
+
+## Attempts to break it
+
+None succeeded. The aim was to make two executors' counts differ, which would fork the state root.
+
+- By reading, a restart, a snapshot and a replay all make their ledger with the one constructor, which counts the active holds in the register. Nothing else changes that register: a snapshot that is served is wound back on a copy.
+- A count changes only in `WorkingState.put`, which a transaction reaches only once all its operations have passed. An expiry goes through it too, and only ended holds are ever dropped.
+- `LedgerModelTest.countsOfHoldsThatAreKeptAgreeWithThoseThatAreDerivedAnew` runs a ledger that never restarts beside one that restarts before every block, at the limit, with expiries, dropped holds,
+  and transactions that are refused after they have placed or ended a hold. Their roots agree. No snapshot or replay between nodes was run at the limit.

@@ -80,6 +80,52 @@ class LedgerModelTest {
         assertThat(outcomes).contains(Outcome.REGISTER_FULL);
     }
 
+    /** A count that drifts would show only in a ledger that runs for long, and would fork it from one that restarted. */
+    @Test
+    void countsOfHoldsThatAreKeptAgreeWithThoseThatAreDerivedAnew() {
+        var small = new Fixture(List.of(10_000L, 0L), 2, new RecordLimits(10, 100));
+        var random = new SplittableRandom(1);
+        Ledger steady = small.open(1);
+        Ledger restarted = small.open(2);
+        var placed = new ArrayList<HoldId>();
+        var outcomes = new HashSet<Outcome>();
+        for (int blocks = 0; blocks < 400; blocks++) {
+            restarted = new Ledger(small.genesis, restarted.head(), restarted.register(), restarted.window());
+            long now = steady.head().timeMillis() + 1;
+            var transactions = new ArrayList<Transaction>();
+            for (int i = 0; i < 4; i++) {
+                var operations = new ArrayList<Operation>();
+                if (!placed.isEmpty() && random.nextBoolean()) {
+                    HoldId hold = pick(random, placed.subList(Math.max(0, placed.size() - 40), placed.size()));
+                    operations.add(
+                            random.nextBoolean() ? new Operation.ReleaseHold(hold) : new Operation.PostHold(hold, 1));
+                }
+                operations.add(new Operation.PlaceHold(0, 1, 2, 0, 0, now + random.nextInt(1, 90)));
+                if (random.nextInt(3) == 0) {
+                    operations.add(new Operation.Transfer(0, 1, 20_000));
+                }
+                transactions.add(small.transaction(small.idAt(now), 0, List.of(0L), operations));
+            }
+            BlockHeader header = Fixture.after(steady.head().header(), now);
+
+            ExecutedBlock block = steady.apply(header, transactions);
+
+            assertThat(restarted.apply(header, transactions).attestation()).isEqualTo(block.attestation());
+            for (int i = 0; i < transactions.size(); i++) {
+                Outcome outcome = Fixture.resultsOf(block).get(i).outcome();
+                outcomes.add(outcome);
+                if (outcome == Outcome.SETTLED) {
+                    Transaction settled = transactions.get(i);
+                    placed.add(
+                            HoldId.of(settled.key(), settled.body().operations().size() - 1));
+                }
+            }
+        }
+        assertThat(outcomes)
+                .contains(Outcome.REGISTER_FULL, Outcome.INSUFFICIENT_FUNDS, Outcome.HOLD_EXPIRED, Outcome.HOLD_SPENT);
+        assertThat(placed).as("enough for ended holds to be dropped").hasSizeGreaterThan(200);
+    }
+
     private Set<Outcome> compare(long trafficSeed, long layoutSeed) {
         var random = new SplittableRandom(trafficSeed);
         Ledger ledger = fixture.open(layoutSeed);
