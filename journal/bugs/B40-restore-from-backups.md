@@ -39,6 +39,8 @@ Two commands, and nothing while the ledger runs. The recovery needs every ordere
   at random moments on a rough network, twice in each run, with the fewest survivors in the quorum.
 - `CeremonyIT` restores two of four real orderers, recovers with the commands, and then settles a transfer and passes the audit.
 - `RestoreFromBackupsTest.orderingGoesOnOnceTwoThirdsOfTheDisksAreRestored` is expected to fail.
+- So is `orderingGoesOnOnceTwoThirdsOfTheVoteMarksAreLost`, where the data is whole. Without its mark such a disk looks just like a backup, so a recovery that accepted it would accept the case above too.
+  The operators would have to vouch that no disk was restored, and no command lets them.
 
 ## Attempts to break it
 
