@@ -39,4 +39,4 @@ takes 35 minutes longer, and a layer that restarts whole shows no margin for tha
 None succeeded. `RollingLossTest` wipes or restores every honest node as soon as the last is `ready`, beside liars that take all the other faults, with bare quorums and late ordering.
 With the wait removed, its wiped nodes never recover. Another 400 chaos seeds, from 5001, had no violation. By reading, the exemption of a first start errs only towards waiting.
 
-A machine that is resumed from a snapshot of its memory makes no start, and so does not wait. That was not run. The manual now says to restart such a node.
+A machine that is resumed from a snapshot of its memory makes no start, and so did not wait. That is [B180](B180-resumed-from-memory.md).

@@ -26,6 +26,7 @@ import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
 import granary.protocol.verify.Fault;
+import granary.storage.accept.AbsenceDetector;
 import granary.storage.accept.Acknowledger;
 import granary.storage.accept.LaneQuotas;
 import granary.storage.accept.PieceReceiver;
@@ -46,6 +47,7 @@ public final class StorageNode implements NodeMachine {
     private final Host host;
     private final StorageReadiness readiness;
     private final RetentionTracker retention;
+    private final AbsenceDetector absence;
     private final PieceStore pieceStore;
     private final LaneQuotas quotas;
     private final VoidBatchReports voidBatches;
@@ -67,6 +69,7 @@ public final class StorageNode implements NodeMachine {
         readiness = new StorageReadiness(identity, host, disk, pieceStore, missing);
         retention = new RetentionTracker(
                 identity, host, disk, pieceStore, missing, readiness, this::onMissing, this::onFollowed);
+        absence = new AbsenceDetector(identity.genesis(), host.clock(), retention::onAbsence);
         quotas = new LaneQuotas(identity.genesis(), host.clock(), pieceStore);
         voidBatches = new VoidBatchReports(identity, host, quotas);
         acknowledger = new Acknowledger(identity, host, pieceStore, readiness);
@@ -113,6 +116,13 @@ public final class StorageNode implements NodeMachine {
             acknowledger.onConnected(node);
         } else if (peer instanceof NodeId node && node.layer() == Layer.STORAGE) {
             disperser.onConnected(node);
+        }
+    }
+
+    @Override
+    public void disconnected(Peer peer) {
+        if (peer instanceof NodeId node) {
+            absence.onDisconnected(node);
         }
     }
 

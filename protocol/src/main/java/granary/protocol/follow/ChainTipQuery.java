@@ -12,7 +12,6 @@ import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the orderers for the tip of the finalized chain. A Byzantine orderer can only understate it, since a tip counts
@@ -31,10 +30,10 @@ final class ChainTipQuery {
     private final Host host;
     private final Committee orderers;
     private final Runnable rose;
-    private final long nonce;
     private final BitSet answered = new BitSet();
     private final BitSet awaited = new BitSet();
     private final BitSet checking = new BitSet();
+    private long nonce;
     private BlockHeader tip;
     private long heightAtStart = Long.MAX_VALUE;
     private long highestView;
@@ -70,6 +69,17 @@ final class ChainTipQuery {
         }
     }
 
+    /** Forgets the view at the start, and takes a new one from answers that are given from now on. */
+    void renewStart() {
+        boolean wasAsking = !hasQuorum();
+        nonce = host.random().nextLong();
+        answered.clear();
+        viewAtStart = Long.MAX_VALUE;
+        if (!wasAsking) {
+            askUntilQuorumAnswers();
+        }
+    }
+
     void ask(NodeId orderer) {
         awaited.set(orderer.index());
         host.network().send(orderer, new TipRequest(nonce));
@@ -89,7 +99,7 @@ final class ChainTipQuery {
         awaited.clear(orderer.index());
         VoteCertificate finalization = answer.finalization();
         if (finalization == null || answer.header().height() <= tip.height()) {
-            checkLatest(orderer, answer.latest());
+            checkLatest(orderer, answer);
             return;
         }
         checking.set(orderer.index());
@@ -99,16 +109,17 @@ final class ChainTipQuery {
                 case Rejected<BlockHeader>(Fault fault) -> host.monitor().blame(orderer, fault);
                 case Verified<BlockHeader> header -> {
                     raiseTo(header.value());
-                    checkLatest(orderer, answer.latest());
+                    checkLatest(orderer, answer);
                     rose.run();
                 }
             }
         });
     }
 
-    private void checkLatest(NodeId orderer, @Nullable VoteCertificate latest) {
+    private void checkLatest(NodeId orderer, Tip answer) {
+        VoteCertificate latest = answer.latest();
         if (hasQuorum() || latest == null || latest.view() <= Math.max(highestView, tip.view())) {
-            count(orderer);
+            count(orderer, answer);
             return;
         }
         checking.set(orderer.index());
@@ -118,13 +129,16 @@ final class ChainTipQuery {
                 case Rejected<VoteCertificate>(Fault fault) -> host.monitor().blame(orderer, fault);
                 case Verified<VoteCertificate> certificate -> {
                     highestView = Math.max(highestView, certificate.value().view());
-                    count(orderer);
+                    count(orderer, answer);
                 }
             }
         });
     }
 
-    private void count(NodeId orderer) {
+    private void count(NodeId orderer, Tip answer) {
+        if (answer.nonce() != nonce) {
+            return;
+        }
         answered.set(orderer.index());
         if (hasQuorum()) {
             heightAtStart = Math.min(heightAtStart, tip.height());

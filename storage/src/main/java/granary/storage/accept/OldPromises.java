@@ -27,6 +27,11 @@ final class OldPromises {
         }
     }
 
+    /** The follower must have renewed its start. */
+    void waitAgain() {
+        endMillis = Long.MAX_VALUE;
+    }
+
     boolean mayBeOrderedAfter(long ledgerMillis) {
         return ledgerMillis <= endMillis;
     }

@@ -27,7 +27,7 @@ public final class StorageReadiness {
      *   <li>{@code INCOMPLETE} to {@code SYNCING}, once it may sign, nothing that it signed before this start can still
      *       be ordered, and it lacks no piece of its history.
      *   <li>{@code SYNCING} to {@code COMPLETE}, when the disk confirms the sync.
-     *   <li>{@code SYNCING} or {@code COMPLETE} to {@code INCOMPLETE}, when it finds a loss or falls behind the chain.
+     *   <li>{@code SYNCING} or {@code COMPLETE} to {@code INCOMPLETE}, when it finds a loss, falls behind the chain, or was away.
      * </ul>
      */
     private enum Completeness {
@@ -101,6 +101,12 @@ public final class StorageReadiness {
     /** The piece store is about to go back to the start of the chain. */
     public void onRewind() {
         rewoundHeight = Math.max(rewoundHeight, pieceStore.followed().height());
+    }
+
+    /** This node may have forgotten what it signed, just as at a start. The follower has renewed its start. */
+    public void onAbsence() {
+        oldPromises.waitAgain();
+        completeness = Completeness.INCOMPLETE;
     }
 
     public void review(ChainFollower follower) {

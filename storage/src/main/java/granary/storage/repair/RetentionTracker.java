@@ -86,6 +86,12 @@ public final class RetentionTracker {
         review();
     }
 
+    /** This node may have been resumed from a snapshot of its memory, so it waits as it does after a start. */
+    public void onAbsence() {
+        follower.renewStart();
+        readiness.onAbsence();
+    }
+
     /** The follower may find that it is at the tip without having anything to deliver. */
     private void reviewUntilAtTip() {
         review();
