@@ -536,6 +536,15 @@ for which an accusation lasts were documented only afterwards, and no test now p
   what is promised. Each attack now has a fresh network, as it had in the simulator. Its moves, its load and the limit of 2 s are the same. A second run of the same sequence, with `--dispersers 0`,
   had already been queued, and ended in the same way.
 
+## The faulty HSM lost a restart between two threads
+
+`HsmKeysIT.wrongPinIsOfferedOnceAndACorrectedOneIsTakenUp` once counted three logins where it allows one. The library that plays a faulty device deleted the file
+`restarted` and only then marked the device as lost. A thread that came in between saw a device that had not restarted and was still logged in, where a login
+is answered "already logged in" and spends no try. The library now sets the mark first. The test's callers and assertions are the same.
+A second reader agreed that the library was wrong, and found the test **as strict**.
+
+`CatchUpTest.checkpointThatDoesNotMatchItsRoot…` looks for a checkpoint's patches under their new first byte, and is otherwise the same.
+
 ## Holds that the payer's member signs
 
 These changed with [the rules for holds](bugs/B12-stuck-hold.md).
@@ -564,15 +573,6 @@ These changed with [the format of a payee's receipt](bugs/B15-partial-receipt.md
 | `StatementFileTest` | Asks `FileKind.of` in place of `StatementFile.isOne` | That method is gone |
 
 A second reader compared the names of the old and new rows of `verdicts.csv`, and found all four false cases kept, beside thirteen new ones.
-
-## The faulty HSM lost a restart between two threads
-
-`HsmKeysIT.wrongPinIsOfferedOnceAndACorrectedOneIsTakenUp` once counted three logins where it allows one. The library that plays a faulty device deleted the file
-`restarted` and only then marked the device as lost. A thread that came in between saw a device that had not restarted and was still logged in, where a login
-is answered "already logged in" and spends no try. The library now sets the mark first. The test's callers and assertions are the same.
-A second reader agreed that the library was wrong, and found the test **as strict**.
-
-`CatchUpTest.checkpointThatDoesNotMatchItsRoot…` looks for a checkpoint's patches under their new first byte, and is otherwise the same.
 
 ## Rollbacks that only a peer can show
 
@@ -626,6 +626,7 @@ A second reader found all of these **as strict**. Each expects one exact code an
 
 `ReplayMemoryTest` waited for the live ledger to go back to genesis, which it no longer does. It now waits for the background replay to reach the same height, and
 applies the same limit to both queues. `NodeConfigTest.anIndexerNeedsRoom…` now asks that room of every executor. `ReplayTurnsTest` has only other words.
+
 ## Waits for a storage node's `ready` after a restart
 
 A storage node now waits out its old promises after every start ([B1](bugs/B1-restored-holder-ready-too-soon.md)), and by the chain alone
@@ -644,21 +645,15 @@ A storage node now waits out its old promises after every start ([B1](bugs/B1-re
 pays from any account through any member's client, so the first read could lack a payment that its reader had never seen. The checkers found that read true at its height, and not below its floor.
 The balance before is now the model's. The same reads are made, and the one after the payment must still show it exactly.
 
-## A delay that ended before the message was sent
-
-`EmulatedLinkTest.onlyWhatTheNodeSendsIsHeld…` failed once on a busy machine. By reading, the hub's loop can deliver the other end's message before it has flushed its own, and the test then
-lifts the delay too soon. It now waits for that flush. Its delay and its assertions are the same.
-## A batch's work is compared before its signatures
-
-`CollidingSignaturesTest` fills a batch with more forgeries than any header can declare, and now expects `false-work` where it expected `bad-signature`.
-The batch and the limit on its time are the same, and all its claims are still collected, which is where colliding hash codes would cost.
-`searched-member-hoards.csv` names the orderers that lead views 76 to 85, as before. They are other ones under protocol version 2, and `HoardingMembersTest` now checks that.
-For B10, `JournalTest.aJournalOfAnUnknownFormatIsRefusedAndKept` uses formats 3 and 2 in place of 2 and 1, since the journal's format is now 2.
-`BankFilesIT` gives its `FilePayer` a `FileJournalFolder` in place of a path. Their assertions are the same.
 A second reader ran the case again, and found the read **lawful, and the test as strict**. It showed 68,578 at height 34, which was true there and not below what that client had seen saved. The balance fell by 43 at height 35.
 The first read is still compared with the model at its own height, and the second must now equal the true balance, where it had only to be 7 below the first.
 
 The same change took the case of two liars out of `StarvedReadsTest`, where it was a control, since whether they starve a read depends on chance. That is B35 itself, which the case of three liars still shows. It must come back with the fix.
+
+## A delay that ended before the message was sent
+
+`EmulatedLinkTest.onlyWhatTheNodeSendsIsHeld…` failed once on a busy machine. By reading, the hub's loop can deliver the other end's message before it has flushed its own, and the test then
+lifts the delay too soon. It now waits for that flush. Its delay and its assertions are the same.
 A second reader found it **as strict**: the two empty tasks only wait for the hub's one loop, and the other end's message must still overtake the held one.
 
 ## Tests of links that no longer depend on a quiet machine, and an absent piece
@@ -668,6 +663,8 @@ A second reader found it **as strict**: the two empty tasks only wait for the hu
 | `SlowCertificateTest` | It waits until every stranger's connection has ended, where it slept for 18 s. Its limits of 2 s and 10 s count the processor time of the main thread and the handshake thread | The attack and the limits are the same, and the main thread can wait only for that other thread. The 10 s now cover all 300 handshakes |
 | `RelayedHandshakeTest.aFaultyNodeCannotUseUp…` | Eight clients dial the faulty node, where one did | As many handshakes are relayed, and the assertions are the same. One client could need 32 s of a wait of 60 |
 | `AbsentPieceTest` | The node must rebuild the piece and keep the others, where it had to stop | It asserted [the bug](bugs/B146-absent-piece-stops-node.md). It must notice within the same time |
+
+The first two still fail with their fixes taken out. `HalfClosedLinksTest` is unchanged: a busy machine only weakens its attack, and its limit is on memory.
 
 ## Suspension on proof
 
@@ -688,6 +685,9 @@ A second reader found it **as strict**: the two empty tasks only wait for the hu
 | `ReplayMemoryTest`, `ReplayTurnsTest`, `NodeConfigTest.anExecutorNeedsRoom…` | As strict. Limits, seeds and loads are unchanged, and the heap that was refused to an indexer is refused to all |
 | `CollidingSignaturesTest` | As strict where the bug was, in collecting the claims. It no longer reaches the check of the signatures, which now gets at most 1,024, and by reading hashes none of them |
 | `StarvedReadsTest`, without its case of two liars while B35 is open | The reason is true. With seeds 1 to 6, two liars starved 74 to 93 reads in four runs, and none in two. Seed 1 is among the four, so the case is a real test of the fix |
-The first two still fail with their fixes taken out. `HalfClosedLinksTest` is unchanged: a busy machine only weakens its attack, and its limit is on memory.
+
+## Restored journals
+
+For B10, `JournalTest.aJournalOfAnUnknownFormatIsRefusedAndKept` uses formats 3 and 2 in place of 2 and 1, since the journal's format is now 2.
 `BankFilesIT` gives its `FilePayer` a `FileJournalFolder` in place of a path. Their assertions are the same. A second reader found both as strict.
 For B85, the two tests of a snapshot in `JournalRecoveryTest` now take the machine's memory back too, with the same assertions. The case of the disk alone is a new test, which passes.

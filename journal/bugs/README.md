@@ -1,0 +1,84 @@
+# Numbered bugs
+
+Each file says how its bug showed, what caused it, how it was fixed, what that cost, and which test shows it. The numbers have gaps.
+[The known issues](../../README.md#known-issues) list every bug that is open, also those that have no file yet.
+
+| | Bug | State |
+|---|---|---|
+| [B1](B1-restored-holder-ready-too-soon.md) | A storage node on an old copy of its disk said `ready` at once | fixed |
+| [B2](B2-wiped-holder-trusts-its-clock.md) | A wiped storage node's `ready` depended on its clock | fixed |
+| [B3](B3-late-mount.md) | A node wiped the disk that was mounted while it ran | fixed |
+| [B4](B4-hole-in-the-store.md) | One flipped bit in a MANIFEST dropped synced writes unnoticed | fixed |
+| [B5](B5-truncated-manifest.md) | A truncated MANIFEST or CURRENT stopped a node, which blamed the release | fixed |
+| [B6](B6-torn-write-taken-for-damage.md) | An ordinary power cut on ext4 was taken for damage | fixed |
+| [B7](B7-old-disk-fork.md) | An orderer on an old disk voted again, and forked the chain beside a third of liars | fixed |
+| [B8](B8-refill-from-a-liar.md) | A liar's true history left a refilled orderer unable to serve the chain | fixed |
+| [B9](B9-long-run-unserved.md) | A long run of blocks without a finalization could never be served | fixed |
+| [B10](B10-restored-gateway-journal.md) | A gateway on an older copy of its folder paid a retried key twice | fixed |
+| [B11](B11-restored-payment-journal.md) | `pay` paid a finished file again from a journal that was restored as it advised | fixed |
+| [B12](B12-stuck-hold.md) | A hold could be left with no way out | fixed |
+| [B13](B13-nothing-was-sent.md) | A command said that nothing was sent after it had paid | fixed |
+| [B14](B14-strangers-refusal.md) | A stranger's receipt could show a settled payment as refused | fixed |
+| [B15](B15-partial-receipt.md) | A payee's receipt could show a credit and hide the debit | fixed |
+| [B16](B16-conflict-advised-a-new-key.md) | A conflict advised a new key, and showed its rival's place as its own | fixed |
+| [B17](B17-receipt-floor.md) | In TypeScript, a read after `receipt()` could lack that payment | fixed |
+| [B18](B18-receipt-kind.md) | A reference could make a true receipt fail | fixed |
+| [B19](B19-netting-takes-an-id.md) | A netting could take the id of somebody's trade | fixed |
+| [B20](B20-route-pays-both-legs.md) | A route's owner could be made to pay both legs | fixed |
+| [B21](B21-empty-list-of-accounts.md) | An empty list of accounts made a token for all accounts | fixed |
+| [B22](B22-false-readiness.md) | `/ready` could be made to fail, and `HEAD /ready` was always 200 | fixed |
+| [B23](B23-bulk-signed-with-old-keys.md) | A bulk was signed with keys that the gateway only remembered | fixed |
+| [B24](B24-private-finalization.md) | A finalization shown to one orderer halted ordering | fixed |
+| [B25](B25-dear-void-batches.md) | A void batch cost 270 times its weight | fixed |
+| [B26](B26-accusations-add-up.md) | Accusations of void batches added up | fixed |
+| [B27](B27-replay-turns.md) | Four liars made eight honest executors delete their checkpoints at once | fixed |
+| [B28](B28-two-snapshots.md) | After three partitions every honest executor was refilling for ever | fixed |
+| [B29](B29-slow-snapshot.md) | Liars drip-fed a snapshot, and nothing was saved meanwhile | fixed |
+| [B30](B30-stale-offer.md) | One old offer made a wiped executor replay all history | fixed |
+| [B32](B32-slow-indexer.md) | A lying indexer put off an honest one's repair | fixed |
+| [B33](B33-replay-memory.md) | A replay from genesis kept every batch in memory | fixed |
+| [B34](B34-repair-outrun.md) | One member, or peers' claims, kept storage nodes from ever being `ready` | fixed |
+| [B40](B40-restore-from-backups.md) | Restoring more than a third of the orderers halted ordering for ever | open, wholly or in part |
+| [B41](B41-slow-certificate.md) | A stranger froze a node with a certificate that is slow to parse | fixed |
+| [B42](B42-relayed-handshake.md) | One faulty node relayed handshakes, locked a member out and cut honest links | fixed |
+| [B43](B43-half-closed-links.md) | Members that hung up full connections froze a node | fixed |
+| [B44](B44-pending-blocks-memory.md) | Blocks that were not final filled every orderer's heap | fixed |
+| [B47](B47-replaced-ledger.md) | A peer that did not read kept each replaced ledger in memory | fixed |
+| [B49](B49-statement-memory.md) | A token that only reads killed the gateway with four statements | open, wholly or in part |
+| [B50](B50-long-attribute.md) | Two payment files with a long attribute killed the gateway | fixed |
+| [B54](B54-foreign-page-signs-a-route.md) | Another site's page could have a route's leg signed | fixed |
+| [B55](B55-follower-ends.md) | `follow` ended on the documented repair, and would have locked an HSM | fixed |
+| [B56](B56-valid-files-refused.md) | Three kinds of valid `pain.001` were refused | fixed |
+| [B63](B63-documented-limits.md) | The page of formats gave other limits for a certificate than the code | fixed |
+| [B70](B70-new-journal-of-files-on-a-bare-mount-point.md) | A running gateway made a new journal of bank files while its disk was away | fixed |
+| [B75](B75-machine-snapshot.md) | An orderer whose whole machine goes back to a snapshot may vote twice | open, wholly or in part |
+| [B76](B76-unsent-vote-resent.md) | A fenced orderer sent a stored vote that contradicted one that it had sent | fixed |
+| [B80](B80-memory-for-each-view.md) | An orderer's memory grows with the views since the last finalization | open, wholly or in part |
+| [B85](B85-snapshot-of-a-payers-disk.md) | A payer on a snapshot can sign again what the feeds have not shown it | open, wholly or in part |
+| [B86](B86-forgotten-outcomes-that-moved-nothing.md) | A restored journal cannot recover a key or a file that moved nothing | open, wholly or in part |
+| [B95](B95-paid-payment-rejected-for-another-reason.md) | A payment that had been made was rejected as if it had not | fixed |
+| [B96](B96-description-forbids-a-members-lane.md) | The gateway's description forbade a batch from a member's own lane | fixed |
+| [B110](B110-report-used-twice.md) | The reports of a joint recovery could be used again, to fence an orderer too low | fixed |
+| [B111](B111-recovered-passed-for-whole.md) | An orderer passed for whole after a joint recovery that was abandoned | fixed |
+| [B125](B125-moved-iban-paid-twice.md) | A payment was made twice after its debtor's IBAN had moved | fixed |
+| [B126](B126-names-and-references-fill-the-heap.md) | Payment files could still fill the gateway's heap | fixed |
+| [B127](B127-retry-without-evidence.md) | A retry that had no evidence said that nothing was sent | fixed |
+| [B128](B128-flood-of-probes.md) | A flood of probes used up the gateway's file descriptors | fixed |
+| [B129](B129-pay-help.md) | `pay --help` ended with a stack trace | fixed |
+| [B135](B135-replay-met-by-backfill.md) | A backfill that met the background replay left the executor refilling for ever | fixed |
+| [B136](B136-snapshot-disowns-blocks.md) | A snapshot disowned the blocks that ran while it was downloaded | fixed |
+| [B145](B145-passing-failure-taken-for-damage.md) | A file that failed to open once made a node set a sound disk aside | fixed |
+| [B146](B146-absent-piece-stops-node.md) | A storage node that lacked one piece stopped, and waited for its operator | fixed |
+| [B147](B147-stranger-floods-a-handshake.md) | A stranger's bytes piled up behind its handshake | fixed |
+| [B148](B148-key-store-for-each-node.md) | A client spent a second of its main thread on TLS contexts | fixed |
+| [B155](B155-one-account-takes-half.md) | One customer could take half of its member's places for holds | fixed |
+| [B156](B156-console-hides-a-post.md) | The console showed a credit, and showed the debit as 0 | fixed |
+| [B165](B165-copied-id-passes-for-a-payment.md) | A stranger's copy of an id made a restored gateway say that a key had paid | fixed |
+| [B166](B166-another-memo-passes-for-paid.md) | After a restore, `pay` reported next month's file as paid | fixed |
+| [B167](B167-restored-read-floor.md) | A restored gateway could show an older state than it had shown before | fixed |
+| [B168](B168-restore-unrevokes-tokens.md) | A restore of `gateway/` made revoked tokens valid again | fixed |
+| [B169](B169-whole-folder-unrevokes-tokens.md) | A restore of a member's whole folder makes revoked tokens valid again | open, wholly or in part |
+| [B170](B170-forgotten-key-with-its-own-id.md) | A forgotten key whose caller chose the id can pay again under another id | open, wholly or in part |
+| [B175](B175-failed-write-swallowed.md) | The XML writer went on after a failed write | fixed |
+| [B180](B180-resumed-from-memory.md) | A storage node that was resumed from a snapshot of its memory stayed `ready` | fixed |
+| [B181](B181-ready-before-links-break.md) | A storage node that is resumed from memory says `ready` until its links break | open, wholly or in part |
