@@ -676,6 +676,8 @@ The first two still fail with their fixes taken out. `HalfClosedLinksTest` is un
 | `SuspendedLaneTest.realHolders…`, `PartlySuspendedLaneTest` | The set-up shows the executors a void batch, and waits 1.2 s, where it injected reports. The rest is the same | A bare report suspends nothing |
 | `Samples`, the fuzzer's `Recording` | Their `Voided` messages carry a signed header | The format changed |
 
+A second reader found these **as strict**. `SuspensionTest` keeps the twenty lifetimes, the other lane and the outsiders' reports, and adds that no number of reports is enough.
+
 ## Storage's `ready` and executors' catching up, read by somebody who wrote neither
 
 | Change | Verdict |
