@@ -1,6 +1,7 @@
 """Judges what the record says of the processes: their exits, their logs, their disks, and the final audit."""
 
 import re
+from collections import defaultdict
 
 BUGS = "NullPointer|IllegalState|IllegalArgument|IndexOutOfBounds|Arithmetic|ConcurrentModification|NoSuchElement|Assertion|OutOfMemory"
 # What a node must not say of itself unless its disk was touched. A torn tail does not count as touching it.
@@ -18,12 +19,21 @@ class NodeJudge:
         self.events, self.verdicts, self.check = events, verdicts, verdicts.check
         self.liars = {node for event in events["liars"] for node in event["nodes"]}
         self.fillings = [(name, event["done"]) for event in events["fault"] if event["what"] == "full disk" for name in event["targets"]]
+        self.ends = defaultdict(list)
+        for event in events["process"]:
+            if event["state"] == "down" and event.get("signal") != "SIGSTOP":
+                self.ends[event["name"]].append(event["done"])
 
     def harms_before(self, name, moment):
         return [event["how"] for event in self.events["disk"] if event["node"] == name and event["done"] <= moment]
 
     def is_gateway_full(self, event):
         return any(name == "gateway" and 0 < event["done"] - when < 60 for name, when in self.fillings)
+
+    def met_full_disk(self, name, started):
+        """A full disk explains the errors of the process that met it, and not those of a later one."""
+        ended = min((end for end in self.ends[name] if end > started), default=float("inf"))
+        return any(filled == name and started <= when <= ended for filled, when in self.fillings)
 
     def waits(self):
         events = self.events
@@ -39,15 +49,15 @@ class NodeJudge:
             if last_harm == ["damage"]:
                 self.check("damage-heals", False, event)
             else:
-                self.check("no-exit", last_harm == ["unmounted"] or event["name"] == "gateway" and self.is_gateway_full(event), event)
+                self.check("no-exit", event["name"] == "gateway" and self.is_gateway_full(event), event)
         for event in self.events["process"]:
             if event.get("signal") == "SIGTERM":
-                self.check("no-exit", event["code"] in (0, 143, -15) or self.harms_before(event["name"], event["done"])[-1:] == ["unmounted"], event)
+                self.check("no-exit", event["code"] in (0, 143, -15), event)
             elif event["state"] == "up":
                 self.check("no-exit", True)
 
     def logs(self):
-        events, filled = self.events, {name for name, _ in self.fillings}
+        events = self.events
         self.verdicts.cases["clean-logs"] += len(events["log-read"])
         self.verdicts.cases["no-false-loss"] += sum(event.get("signal") == "SIGKILL" for event in events["process"])
         for event in events["log-read"]:
@@ -58,18 +68,18 @@ class NodeJudge:
             if accused := re.search(r"(\w+:\d+) misbehaved", line):
                 self.check("only-liars-blamed", accused[1] in self.liars, name, line)
             elif "damaged" in line:
-                self.check("no-false-loss", "damage" in harms, name, line)
+                self.check("no-false-loss", harms[-1:] == ["damage"], name, line)
             elif re.search(LOSS, line):
                 self.check("no-false-loss", harms or name in self.liars, name, line)
             elif name != "database":
-                has_cause = name in filled or "damage" in harms or harms[-1:] == ["unmounted"]
+                has_cause = self.met_full_disk(name, event.get("started", 0)) or harms[-1:] == ["damage"]
                 self.check("clean-logs", not re.search("ERROR|Exception|Error", line) or has_cause and not re.search(BUGS, line), name, line)
 
     def disks(self):
         batches = max((event["printed"].get("batches", 0) - event["printed"].get("void_batches", 0) for event in self.events["audit"]), default=0)
         for event in self.events["inspect"]:
             node, printed = event["node"], event["printed"]
-            self.check("inspect-is-harmless", not event["changed"] and (event["code"] == 0 or event["lost"]), event)
+            self.check("inspect-is-harmless", not event["changed"] and (event["code"] == 0 or event["lost"] not in (None, "late mount")), event)
             if event["when"] == "at the end" and event["code"] == 0 and node not in self.liars:
                 tables = {name: table["records"] for name, table in printed["tables"].items()}
                 if printed["layer"] == "ordering":

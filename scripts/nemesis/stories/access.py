@@ -1,6 +1,7 @@
 """Tokens, TLS, foreign pages and `/ready`, on a member's own gateway."""
 
 import json
+import shutil
 import socket
 import ssl
 import subprocess
@@ -66,6 +67,11 @@ def tokens(story):
     pay("tls-and-origins", "a foreign page", True, [403], [mine], 1, Origin="https://elsewhere.example")
     pay("tls-and-origins", "a foreign host name", True, [400, 421], [mine], 1, Host="elsewhere.example")
 
+    office.stop()
+    copy = shutil.copytree(office.folder / "gateway", story.folder / "copy")
+    office.start()
+    office.final(f"/v1/accounts/{mine}")
+
     stream = office.connect(STREAM_END_SECONDS + SLACK_SECONDS)
     cursor = story.final("/v1/members/43")["entries"]
     stream.request("GET", f"/v1/members/43/feed?cursor={cursor}", headers={"Authorization": f"Bearer {made['reader']}"})
@@ -92,6 +98,12 @@ def tokens(story):
 
     logs = "".join(path.read_text(errors="replace") for path in [office.log, *office.folder.glob("gateway/access/*/*")])
     story.step("no-secret-in-logs", "a gateway's logs", [secret for secret in [key[0], office.token, made["reader"], made["payroll"]] if secret in logs], [])
+
+    office.stop()
+    shutil.rmtree(office.folder / "gateway")
+    shutil.copytree(copy, office.folder / "gateway")
+    office.start()
+    story.step("revoked-token-is-dead", "after a restore of the gateway's data", office.final(f"/v1/accounts/{mine}", token=made["payroll"])[0], 401)
 
 
 def unreachable_ledger(story):

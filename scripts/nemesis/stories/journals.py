@@ -11,8 +11,28 @@ from .story import SERIALS, money, outcome_of
 
 ANOTHER_FILE = object()
 HARMLESS = ("nothing", "torn tail")
-# A restored journal may put off every retry until an id's window has closed, so the callers outlast that.
-RETRY_SECONDS = 420
+# A restored journal may put off every retry until an id's window has closed. The run's end waits only for those that are this far into it.
+WORTH_WAITING_SECONDS = 200
+DAMAGED_SECONDS = 30
+
+
+class Retries:
+    """How long a caller goes on after the harm. On an old copy of a journal, that is until it has its final answers."""
+
+    def __init__(self, story, was_old):
+        self.story, self.was_old, self.began, self.cut_short = story, was_old, time.time(), None
+
+    def go_on(self, pause):
+        callers = self.story.callers
+        if callers.no_more.wait(pause):
+            if self.cut_short is None:
+                self.cut_short = not self.was_old or time.time() < self.began + WORTH_WAITING_SECONDS
+            return not self.cut_short and not callers.over.wait(min(pause, 10))
+        return self.was_old or time.time() < self.began + DAMAGED_SECONDS
+
+    def note(self, ended):
+        self.story.recorder.note("retries", story=self.story.name, was_old=self.was_old, ended=ended, cut_short=self.cut_short,
+                                 seconds=round(time.time() - self.began))
 
 
 def restore(copy, target):
@@ -98,6 +118,7 @@ def go_back_in_time(story, check, make_requests, store):
     for request in under_way:
         sender.send(request, "under way", wait=dice.choice([0, 1]))
     requests += under_way
+    shown = office.http(f"/v1/accounts/{sender.payer}")[1].get("height", 0)
     office.stop()
 
     harm = dice.choice(["old folder", "old gateway", "old store", "damage", "damage", "missing store", *HARMLESS])
@@ -112,17 +133,20 @@ def go_back_in_time(story, check, make_requests, store):
         disks.tear_tail(office.folder / store / "db", dice)
     state = office.start()
     story.recorder.note("journal", story=story.name, harm=harm, state=state)
-    if harm in HARMLESS:
+    if harm in HARMLESS or harm.startswith("old"):
         story.step("gateway-starts-rightly", f"after a kill and {harm}", state, "listening", log=office.last_words())
     elif harm == "missing store" and store.endswith("journal"):
         story.step("gateway-starts-rightly", "with no journal", state == "listening", False)
     requests += sender.in_another_file(repeated) + make_requests(sender)
-    end = time.time() + (RETRY_SECONDS if harm.startswith("old") else 30)
-    while state == "listening" and requests and (harm in HARMLESS or time.time() < end and not story.callers.no_more.is_set()):
+    retries = Retries(story, harm.startswith("old"))
+    if state == "listening" and retries.was_old and dice.random() < 0.5:  # A read waits, so the others retry at once.
+        height = office.final(f"/v1/accounts/{sender.payer}")[1]["height"]
+        story.step("old-journal-keeps-floor", f"the first read after {harm}", height >= shown, True, height=height, shown=shown)
+    while state == "listening" and requests:
         requests = [request for request in dice.sample(requests, len(requests)) if not sender.send(request, f"after {harm}", wait=1)]
-        if requests and story.callers.over.wait(3):
-            return
-    story.recorder.note("retries", story=story.name, was_old=harm.startswith("old"), ended=not requests)
+        if requests and (story.callers.over.wait(3) if harm in HARMLESS else not retries.go_on(3)):
+            break
+    retries.note(ended=not requests)
 
 
 def restored_gateway(story):
@@ -163,11 +187,11 @@ def restored_payments(story):
     else:
         restore(copy / harm, office.folder / harm)
     story.recorder.note("journal", story=story.name, harm=harm)
-    end, waiting = time.time() + (30 if " " in harm else RETRY_SECONDS), [second, first, second]
+    retries, waiting = Retries(story, " " not in harm), [second, first, second]
     while waiting := [file for file in waiting if pay(file, f"after the harm to {harm}") == 3]:
-        if time.time() > end or story.callers.no_more.wait(65):
+        if not retries.go_on(65):
             break
-    story.recorder.note("retries", story=story.name, was_old=" " not in harm, ended=not waiting)
+    retries.note(ended=not waiting)
 
 
 def unwritable_files(story):
