@@ -665,6 +665,15 @@ A second reader found it **as strict**: the two empty tasks only wait for the hu
 | `AbsentPieceTest` | The node must rebuild the piece and keep the others, where it had to stop | It asserted [the bug](bugs/B146-absent-piece-stops-node.md). It must notice within the same time |
 
 The first two still fail with their fixes taken out. `HalfClosedLinksTest` is unchanged: a busy machine only weakens its attack, and its limit is on memory.
+By their author's record, the first two still fail with their fixes taken out. `HalfClosedLinksTest` is unchanged: a busy machine only weakens its attack, and its limit is on memory.
+
+Somebody who wrote none of them compared them with the originals:
+
+| Test | Verdict |
+|---|---|
+| `SlowCertificateTest` | **As strict about the work that a stranger can cause, and weaker about waits that cost no work.** The member now dials as the attack begins, not 3 s into it, and has 60 s by the clock, not 10. A main thread that is blocked while neither thread works goes unnoticed. With the limits of [B41](bugs/B41-slow-certificate.md) and [B147](bugs/B147-stranger-floods-a-handshake.md) both raised, it failed, with 48 s of work and a gap of 18 s. **With only B41's raised it passed,** also with certificates of 14 and 48 KB, since the other limit now stops this attack first. So it no longer guards the limit of 1,024 bytes |
+| `RelayedHandshakeTest` | **As strict,** by reading. The quota is the member's, so 73 relayed handshakes exceed it whichever clients make them. The assertions and the second case are unchanged |
+| `AbsentPieceTest` | **Stricter,** by reading. The inspection and the time to notice are unchanged. The node must then keep every other piece at every step, and have exactly its old pieces when it is next `ready` |
 
 ## Suspension on proof
 

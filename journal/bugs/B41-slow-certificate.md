@@ -18,7 +18,7 @@ None. A client in another program that falls back to the JDK's TLS keeps that JV
 
 ## Tests
 
-`SlowCertificateTest`, which fails without the fix. The original attack was run again on real processes, with one other orderer down: six of six transfers settled, and the commands took 3.2 to 4.2 s on a busy machine, against 3.5 s without it.
+`SlowCertificateTest`, which failed without the fix. Since [B147](B147-stranger-floods-a-handshake.md) it fails only if both fixes are taken out. The original attack was run again on real processes, with one other orderer down: six of six transfers settled, and the commands took 3.2 to 4.2 s on a busy machine, against 3.5 s without it.
 
 ## Attempts to break it
 
