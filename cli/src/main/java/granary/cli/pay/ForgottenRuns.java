@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -25,17 +26,27 @@ final class ForgottenRuns {
     private static final String PREFIX = "recovered-";
     private static final Pattern RECOVERED = Pattern.compile(PREFIX + "[0-9a-f]{12}");
 
+    /**
+     * These bits are 0 in a run's fingerprint. The journal takes one in 4,096 random ids for its own, and each of those
+     * would otherwise pass for a run whose name is lost.
+     */
+    private static final long CHECK_BITS = 0xfff;
+
     /** No row has this memo, since it is not UTF-8. */
     private static final Bytes OTHER_MEMO = Bytes.wrap(new byte[] {-1});
 
     private final TaggedIds ids;
-    private final MemoCheck memos;
+    private final BiPredicate<ForgottenTransaction, Payment> hasMemoOf;
     private final Map<Long, List<ForgottenTransaction>> byRun;
     private final List<PaymentRow> rows;
 
-    ForgottenRuns(TaggedIds ids, List<ForgottenTransaction> forgotten, List<PaymentRow> rows, MemoCheck memos) {
+    ForgottenRuns(
+            TaggedIds ids,
+            List<ForgottenTransaction> forgotten,
+            List<PaymentRow> rows,
+            BiPredicate<ForgottenTransaction, Payment> hasMemoOf) {
         this.ids = ids;
-        this.memos = memos;
+        this.hasMemoOf = hasMemoOf;
         byRun = forgotten.stream().collect(Collectors.groupingBy(paid -> ids.fingerprintIn(paid.key())));
         this.rows = rows;
     }
@@ -51,13 +62,15 @@ final class ForgottenRuns {
 
     /** Names with the same fingerprint are names of one run. */
     long fingerprintOf(String name) {
-        return RECOVERED.matcher(name).matches()
+        long whole = RECOVERED.matcher(name).matches()
                 ? HexFormat.fromHexDigitsToLong(name.substring(PREFIX.length()))
                 : ids.fingerprint(name);
+        return whole & ~CHECK_BITS;
     }
 
     List<String> names() {
         return byRun.keySet().stream()
+                .filter(fingerprint -> (fingerprint & CHECK_BITS) == 0)
                 .sorted()
                 .map(fingerprint -> PREFIX + "%012x".formatted(fingerprint))
                 .toList();
@@ -110,7 +123,7 @@ final class ForgottenRuns {
 
     private Payment withMemo(ForgottenTransaction transaction, Deque<Payment> alike) {
         Optional<Payment> found =
-                alike.stream().filter(row -> memos.isOf(transaction, row)).findFirst();
+                alike.stream().filter(row -> hasMemoOf.test(transaction, row)).findFirst();
         found.ifPresent(alike::remove);
         return found.orElseGet(
                 () -> new Payment(transaction.payment(), transaction.entry().reference(), OTHER_MEMO));

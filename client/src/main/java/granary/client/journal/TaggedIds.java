@@ -49,7 +49,7 @@ public record TaggedIds(Hash salt) {
                 (1L << 63) | ((fingerprint ^ mask(origin)) << SERIAL_BITS) | Math.floorMod(serial, SERIALS));
     }
 
-    /** This is also true of one in 4,096 other ids, whose fingerprints then match nothing. */
+    /** This is also true of one in 4,096 other ids, whose fingerprints are then random. */
     boolean mayHaveMade(TransactionId id) {
         return id.equals(withCheck(id.timeMillis(), id.low()));
     }

@@ -1,0 +1,66 @@
+package granary.cli.pay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.client.journal.ForgottenTransaction;
+import granary.client.journal.TaggedIds;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Hash;
+import granary.protocol.state.Entry;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.TransactionId;
+import granary.protocol.transaction.TransactionKey;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The feeds have shown transfers of 5 from account 1 to account 2, and a file asks for one such payment. */
+class ForgottenRunsTest {
+    private static final TaggedIds IDS = new TaggedIds(Hash.ZERO);
+    private static final long NOW_MILLIS = 1_800_000_000_000L;
+    private static final Payment PAYMENT = new Payment(new Operation.Transfer(1, 2, 5), "", Bytes.EMPTY);
+    private static final List<PaymentRow> ROWS = List.of(new PaymentRow(2, PAYMENT, new AssetId(0, "UNIT"), 0));
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void aTransferWhoseRandomIdPassesTheJournalsCheckHasNotPaidTheFile() {
+        var random = new SplittableRandom(1);
+        Stream<TransactionId> byChance = Stream.generate(() -> TransactionId.at(NOW_MILLIS, random))
+                .filter(id -> id.equals(IDS.id(1, NOW_MILLIS, IDS.fingerprintIn(keyOf(id)), TaggedIds.serialIn(id))))
+                .limit(8);
+
+        assertThat(runOfTheFile(shown(byChance))).doesNotStartWith("recovered-");
+    }
+
+    @Test
+    void aRunWhoseNameIsLostHasPaidTheFile() {
+        long fingerprint = shown(Stream.empty()).fingerprintOf("march");
+        ForgottenRuns runs = shown(Stream.of(IDS.id(1, NOW_MILLIS, fingerprint, ForgottenRuns.serial(0, PAYMENT))));
+
+        assertThat(runOfTheFile(runs)).startsWith("recovered-");
+        assertThat(runs.paymentsOf(runOfTheFile(runs))).containsExactly(PAYMENT);
+        assertThat(runs.paymentsOf("march")).containsExactly(PAYMENT);
+    }
+
+    private String runOfTheFile(ForgottenRuns runs) {
+        return new PaymentRunMatcher(dir, Path.of("a.csv"), ROWS, Optional.of(runs)).recognise();
+    }
+
+    private static ForgottenRuns shown(Stream<TransactionId> ids) {
+        List<ForgottenTransaction> forgotten = ids.map(id -> new ForgottenTransaction(new Entry(
+                        Hash.ZERO, 0, 1, 0, 1, NOW_MILLIS, 0, keyOf(id), 0, Entry.Kind.TRANSFER, 2, -5, 0, 0, 0, "")))
+                .toList();
+        return new ForgottenRuns(IDS, forgotten, ROWS, (_, _) -> false);
+    }
+
+    private static TransactionKey keyOf(TransactionId id) {
+        return new TransactionKey(1, id, Hash.ZERO);
+    }
+}
