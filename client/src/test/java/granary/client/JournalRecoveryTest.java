@@ -224,6 +224,23 @@ class JournalRecoveryTest {
         assertThat(sign("new").id().timeMillis()).isEqualTo(ledger.nowMillis);
     }
 
+    /** A folder stands for another user's file, since the journal can write neither. */
+    @Test
+    void nobodyWhoSawTheCountInAnEarlierBootCanTakeItsPlace() throws IOException {
+        Path emptied = Files.createDirectory(folder.resolveSibling("emptied"));
+        try (Stream<Path> seen = Files.list(machine.folder())) {
+            Files.createDirectory(emptied.resolve(seen.findFirst().orElseThrow().getFileName()));
+        }
+        machine = new MachineMemory(2, emptied);
+        assertRefuses("first");
+        ledger.nowMillis += 2 * WINDOW_MILLIS;
+        sign("first");
+
+        signAfterASnapshot("key");
+
+        assertRefuses("key");
+    }
+
     @Test
     void aMachineThatCanRememberNothingGoesOnPaying() throws IOException {
         sign("first");

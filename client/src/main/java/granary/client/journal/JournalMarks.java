@@ -63,7 +63,7 @@ final class JournalMarks {
     private Mark spare;
     private long generation;
 
-    /** A journal has the same {@code name} as all its copies. */
+    /** Within one boot, a journal has the same {@code name} as all its copies. */
     JournalMarks(Path folder, JournalDisk disk, MachineMemory machine, String name) {
         this.folder = folder;
         this.disk = disk;

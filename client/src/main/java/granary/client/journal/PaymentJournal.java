@@ -92,7 +92,9 @@ public final class PaymentJournal implements AutoCloseable {
             throw new UnreadableDataException("the secret of its ids is missing");
         }
         secretIds = new TaggedIds(UnreadableDataException.decodeStored(salt, Hash::read));
-        String name = "%016x".formatted(HashDomain.LEAF.hash(salt).word0());
+        // Every user can read this name. It is new in each boot, so that none can put a file there first.
+        Hash secretInThisBoot = HashDomain.LEAF.hash(out -> out.raw(salt).i64(machine.boot()));
+        String name = "%016x".formatted(secretInThisBoot.word0());
         memory = new JournalMemory(folder, disk, new JournalMarks(folder, disk, machine, name), writtenFloor);
     }
 
