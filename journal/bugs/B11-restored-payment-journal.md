@@ -29,4 +29,4 @@ That of B10. The brief check can also show a run that another folder of the same
 
 - A file that differed only in its memos was reported as paid ([B166](B166-another-memo-passes-for-paid.md)).
 - The original test now stops earlier, since a missing journal ends with 3 and no longer with 2. With that one assertion on the message alone, it fails without the fix (1,200 for 1,100), and passes with it.
-- By reading only: anybody can make ids that `pay` recognises. They count for no payer but their own, but each one that settles is stored, and read at every later `pay`.
+- Anybody can make ids that `pay` recognises ([B196](B196-minted-ids-fill-the-journal.md)). They count for no payer but their own, but each one that settles is stored, and read at every later `pay`.

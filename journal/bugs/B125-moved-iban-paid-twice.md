@@ -21,3 +21,7 @@ A second record for each payment from an IBAN. Payments that an older release ma
 ## Tests
 
 `BankFilesIT.aPaymentIsARepeatThoughItsDebtorsIbanNowNamesAnotherAccountOrNone`. Without the fix its second file was `ACSC`.
+
+## Attempts to break it
+
+By reading only. Both records are written together, and a refusal under one does not hide a payment under the other. The gap that "Cost" names is real: a restore and a moved IBAN together can still pay twice, and no test shows it.

@@ -21,3 +21,7 @@ A file with more names, which only supplementary data could have, gets 400.
 
 `Pain001Test.aFloodOfNamesIsRefusedBeforeTheParserHasKeptThemAll` and `theValidatorKeepsNoListOfReferences`. Twelve kinds of file of the full size were then read or refused
 in a heap of 128 MB. They were given to the reader, and not to a running gateway.
+
+## Attempts to break it
+
+The change was read, and no kind of name was found that it does not count. No file was tried.

@@ -23,3 +23,8 @@ A Java that starts the first time and not the second still ends with 1, and prin
 
 `ExitCodeTest`, `SettlementIT.aRetryIsInDoubtThoughItIsMistypedOrItsRecordOrItsDraftIsGone` and `BankFilesIT.aFileThatWasPaidAndIsNowCutShortOrGoneIsInDoubt`.
 The crash has no test. A small program under `ulimit -d` ended with 1 without the option, and with 134 with it.
+
+## Attempts to break it
+
+Fourteen bad lines of `transfer` were run through `./granary`, in an empty folder and on a running network. A malformed id, an id of version 4, a missing or unknown option and an amount that is no number
+ended with 2 in both, and so did a missing ledger without `--id`. With a well-formed `--id` that had never been used, a missing ledger, a receipt that cannot be written and `--timeout -1` ended with 3.

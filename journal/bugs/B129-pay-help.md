@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `HelpTest.everyCommandShowsItsHelpWithoutItsArguments`. The failure was seen on the command line, before the test was written.
+
+## Attempts to break it
+
+The change was read, and `hold --help` printed its help through `./granary`.

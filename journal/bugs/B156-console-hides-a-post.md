@@ -20,3 +20,7 @@ None.
 ## Tests
 
 "shows on a payee’s receipt what a hold paid out beside what came in", in `web-console.test.ts`. It failed in a browser before the fix, with the words above.
+
+## Attempts to break it
+
+The change was read, and nothing was found. No browser was run.

@@ -20,3 +20,7 @@ One more hash for each id. `POST /v1/operations` drafts twice, to learn the orig
 ## Tests
 
 `RestoredJournalsIT.aRetryByARouteIsPaidOnceAndNeitherACopiedIdNorAnotherMemoPassesForAPayment` failed without the fix. `JournalRecoveryTest.aStrangerWhoCopiesAnIdHasNotPaidUnderItsKey` is the short case.
+
+## Attempts to break it
+
+By reading only. The gateway's mask needs its secret, so a stranger cannot aim an id at a key. The masks of `pay` and bank files are public, but there only the payer's own transactions count.

@@ -21,3 +21,8 @@ A forgotten run with memos cannot be resumed if its payer's keys or its route ha
 ## Tests
 
 `RestoredJournalsIT.aRetryByARouteIsPaidOnceAndNeitherACopiedIdNorAnotherMemoPassesForAPayment` failed without the fix.
+
+## Attempts to break it
+
+- An ordinary transfer could pass for a forgotten run, and a new file was then reported as paid ([B195](B195-chance-id-passes-for-a-run.md)).
+- By reading: a memo that cannot be proven leaves a payment without a row, and `pay` then stops, with or without `--run`.

@@ -22,3 +22,9 @@ After a restore or a reboot, the first reads wait about 5 s.
 
 `JournalRecoveryTest.aCopyTrustsNoFloorUntilItHasSeenASealFromAfterTheRestore` has the rule. `RestoredJournalsIT` checks the seal of the first read after a restore.
 No run has shown a stale read from a real executor.
+
+## Attempts to break it
+
+- The commands' floor goes back ([B197](B197-restored-floor-file.md)).
+- By reading only: the marks and the count change at each opening and signing, and not when the floor rises. So a snapshot of a running gateway's disk is not noticed if
+  nothing was signed or opened after it, and its older floor is believed.

@@ -19,3 +19,7 @@ Each request with a token looks for one more file, and `token revoke` must be ab
 ## Tests
 
 `GatewayAccessTest.aRestoreOfTheGatewaysDataLeavesATokenRevoked`.
+
+## Attempts to break it
+
+By reading only. A kill between the two writes confirms nothing. There is one second record for each name, so if a restore has freed a name, and a new token of that name is revoked, the older token's record is lost.

@@ -20,3 +20,7 @@ None.
 ## Tests
 
 `MessageWriterTest` failed before. The first case was run again, and all 60 failures were thrown, with nothing logged. No real connection was cut.
+
+## Attempts to break it
+
+The change was read: both `write` and `flush` carry a failure through JAXB, and it is thrown as it came. Nothing was run.

@@ -39,3 +39,9 @@ In these cases, delete the journal's `mark-0` and `mark-1`, as [the manual](../.
 
 `JournalRecoveryTest.aSnapshotOfTheDiskDoesNotSignAgainWhatIsStillUnderWay` was the test that was expected to fail. It now passes, with and without a reboot. No real machine was rebooted.
 `aSnapshotOfTheMemoryTooDoesNotSignAgainWhatIsStillUnderWay` is expected to fail, and `aSnapshotOfTheMemoryTooIsRemindedOfWhatHasRun` is its control.
+
+## Attempts to break it
+
+- Another user could take the count's place ([B198](B198-another-user-takes-the-count.md)).
+- With a count of no bytes, as a full `/dev/shm` would leave it, a snapshot passed, and nothing warned of it. No file system was really filled. With another user's count, an honest journal did not wait.
+- By reading: a kill between the two writes leaves the database ahead, which passes, and nothing was sent. Two journals have different secrets, and so different counts.

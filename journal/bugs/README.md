@@ -82,3 +82,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B175](B175-failed-write-swallowed.md) | The XML writer went on after a failed write | fixed |
 | [B180](B180-resumed-from-memory.md) | A storage node that was resumed from a snapshot of its memory stayed `ready` | fixed |
 | [B181](B181-ready-before-links-break.md) | A storage node that is resumed from memory says `ready` until its links break | open, wholly or in part |
+| [B195](B195-chance-id-passes-for-a-run.md) | `pay` took an ordinary transfer for a run that it had forgotten | fixed, but for a chance of one in 2^24 |
+| [B196](B196-minted-ids-fill-the-journal.md) | Any member can fill another's journal of `pay` | open, wholly or in part |
+| [B197](B197-restored-floor-file.md) | The commands' floor goes back with a restore | open, wholly or in part |
+| [B198](B198-another-user-takes-the-count.md) | Another user could keep a journal from noticing a snapshot | fixed |

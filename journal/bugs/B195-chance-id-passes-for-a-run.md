@@ -1,0 +1,25 @@
+# B195: `pay` took an ordinary transfer for a run that it had forgotten
+
+## How it showed
+
+On real processes, with no restore. `transfer` paid 300 from account 1 to account 2, under a random id that had been picked from some thousands. A new file with one such row
+then ended with 0 and `settled_before` 1, and nothing was sent. A file with another amount for that payee ended with 3, as "like the unfinished run `recovered-...`".
+
+## Cause
+
+Every `pay` reads the feeds for its own ids, and one in 4,096 other ids passes that check. The gateway looks only for the fingerprint of a given key, so that does it no harm.
+But since [B11](B11-restored-payment-journal.md), `pay` takes any fingerprint for a run whose name is lost.
+
+## Fix
+
+Twelve bits of a run's fingerprint are 0, and no other fingerprint names a run. This makes the mistake 4,096 times rarer, and not impossible: one in 2^24 of the other payments
+between a row's two accounts still passes for a run. An id has no more bits to spare.
+
+## Cost
+
+A run's fingerprint has 36 bits and not 48, so one pair of names in 2^36 counts as one run. Runs that were paid before this change are not recognised after a restore.
+
+## Tests
+
+`ForgottenRunsTest.aTransferWhoseRandomIdPassesTheJournalsCheckHasNotPaidTheFile` failed without the fix. `aRunWhoseNameIsLostHasPaidTheFile` is its control.
+The case on real processes was not run again.
