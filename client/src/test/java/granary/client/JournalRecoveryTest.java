@@ -332,6 +332,28 @@ class JournalRecoveryTest {
         assertThat(sign("key")).as("payments under one key").isEqualTo(paid);
     }
 
+    @Test
+    @KnownBug(value = "B196", failsWith = "a stranger's transactions")
+    void aStrangerCannotFillAJournalWhoseIdsAnybodyCanMake() {
+        TaggedIds ids = TaggedIds.ofMember(GENESIS, 0, "pay");
+        for (int serial = 0; serial < 1000; serial++) {
+            ledger.run(new TransactionKey(7, ids.id(7, ledger.nowMillis, 0, serial), Hash.ZERO));
+        }
+        try (PaymentJournal journal = open()) {
+            new JournalRecovery(
+                            GENESIS,
+                            ledger,
+                            JournalAccess.of(journal),
+                            ids,
+                            () -> Instant.ofEpochMilli(ledger.nowMillis))
+                    .catchUp(TIMEOUT);
+
+            assertThat(journal.memory().allForgotten().size())
+                    .as("a stranger's transactions that each run reads")
+                    .isZero();
+        }
+    }
+
     private TransactionKey signAfterASnapshotWithMemory(String key) throws IOException {
         Path memory = folder.resolveSibling("memory-then");
         copy(machine.folder(), memory);

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.runtime.SetupException;
+import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +24,20 @@ class RememberedFloorTest {
         LongStream.rangeClosed(1, 40).parallel().forEach(i -> new RememberedFloor(dir).raise(41 - i));
 
         assertThat(new RememberedFloor(dir).height()).isEqualTo(40);
+    }
+
+    @Test
+    @KnownBug(value = "B197", failsWith = "the floor after a restore")
+    void aRestoredFileDoesNotLowerTheFloor(@TempDir Path backup) throws IOException {
+        new RememberedFloor(dir).raise(5);
+        Files.copy(dir.resolve("floor"), backup.resolve("floor"));
+        new RememberedFloor(dir).raise(9);
+
+        Files.copy(backup.resolve("floor"), dir.resolve("floor"), StandardCopyOption.REPLACE_EXISTING);
+
+        assertThat(new RememberedFloor(dir).height())
+                .as("the floor after a restore")
+                .isGreaterThanOrEqualTo(9);
     }
 
     @Test
