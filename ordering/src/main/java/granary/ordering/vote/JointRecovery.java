@@ -42,13 +42,11 @@ public final class JointRecovery {
             long fence = OrderingTable.FENCE.number(disk);
             boolean hasRefilled = fence == 0
                     || (tree.chain().head().view() >= fence && tree.chain().missingBlocks() == 0);
-            // A recovery that the operators gave up before the start may have set the fence too low.
-            boolean awaitsStart = marked.count() == 0 && !marked.equals(Stamp.FIRST);
             boolean whole = DiskHeader.isOn(disk, genesis, node)
                     && OrderingTable.LOSS.number(disk) == 0
                     && StampRange.on(disk).admits(marked)
                     && hasRefilled
-                    && !awaitsStart;
+                    && !awaitsStart(marked);
             return new Report(node, tree.certificates().highestView(), whole, marked);
         }
     }
@@ -68,9 +66,16 @@ public final class JointRecovery {
         }
         long whole = reports.stream().filter(Report::whole).count();
         if (whole >= orderers.quorum()) {
+            List<NodeId> unsafe = reports.stream()
+                    .filter(report -> awaitsStart(report.marked()))
+                    .map(Report::node)
+                    .sorted()
+                    .toList();
+            String first =
+                    unsafe.isEmpty() ? "" : "Run 'node fence' on %s first, or they may vote twice. ".formatted(unsafe);
             return new Plan.Refused(
-                    "%d orderers are whole, which is a quorum. Start them all, and the others will recover unaided"
-                            .formatted(whole));
+                    "%d orderers are whole, which is a quorum. %sStart them all, and the others will recover unaided"
+                            .formatted(whole, first));
         }
         if (whole <= orderers.faults()) {
             return new Plan.Refused(
@@ -79,6 +84,11 @@ public final class JointRecovery {
         }
         return new Plan.FenceThrough(
                 reports.stream().mapToLong(Report::certifiedView).max().orElseThrow());
+    }
+
+    /** A recovery that the operators gave up before the start may have set the fence too low. */
+    private static boolean awaitsStart(Stamp marked) {
+        return marked.count() == 0 && !marked.equals(Stamp.FIRST);
     }
 
     /** Returns a stamp that no disk admits yet. Its count is zero, which that of a running orderer never is. */
