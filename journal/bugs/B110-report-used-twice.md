@@ -21,3 +21,7 @@ A report has two more fields, and `node report` writes a mark where there is non
 ## Tests
 
 `RestoreFromBackupsTest.reportOfOneRecoveryDoesNotFitTheSameBackupAfterIt` failed without the fix. `CeremonyIT` offers the old reports to a real orderer that has lost its mark for the second time.
+
+## Attempts to break it
+
+A second reader traced a lost mark, a recovery that is cut short and a second restore, and found no way to use an orderer's own report twice. The old reports of the *others* are still accepted for a day, which led to [B190](B190-abandoned-recovery-beside-a-quorum.md).

@@ -20,3 +20,7 @@ None.
 ## Tests
 
 `RestoreFromBackupsTest.ordererThatWasFencedByAnAbandonedRecoveryDoesNotPassForWhole` failed without the fix.
+
+## Attempts to break it
+
+A second reader abandoned a recovery when a quorum was in fact whole. No second recovery then replaces the low fence. That is [B190](B190-abandoned-recovery-beside-a-quorum.md).

@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `ReplayBesideDownloadTest.replayThatABackfillMeetsHalfwayStillClosesTheGap` failed before the fix.
+
+## Attempts to break it
+
+A second reader traced a pause, a close and a backfill during the entering of a group, and found no group that is left out or counted as held before it is entered. Nothing was run.

@@ -20,3 +20,7 @@ None.
 ## Tests
 
 `ReplayBesideDownloadTest.blocksThatRanDuringADownloadAreNotFetchedAgain` failed before the fix.
+
+## Attempts to break it
+
+A second reader traced a checkpoint that passes the bottom of the snapshot's window, one that is being written at the adoption, and an earlier gap. No way was found to a block that counts as held without its id index, or to gaps out of order. Nothing was run.

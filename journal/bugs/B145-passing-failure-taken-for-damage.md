@@ -21,3 +21,8 @@ None.
 ## Tests
 
 `PassingFailureTest`, which failed before. The calls were made to fail again, once and for good, with `EMFILE` at 60 places and `EIO` at 247. None gave damage or unreadable data, or lost a write.
+
+## Attempts to break it
+
+A second reader read the change, ran nothing, and found no way to take a sound disk for damaged. One suspicion is untested. If the list of families fails to be read once, in a store whose creation was cut short,
+the opening asks for a family that is not there. That may stop the node with code 65 until it is started again. Such a store holds no data.

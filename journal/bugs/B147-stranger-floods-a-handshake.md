@@ -20,3 +20,12 @@ An honest dialer that sends more than 16 KiB at once waits in its own socket unt
 ## Tests
 
 `UnprovenInputTest`, whose two cases failed before. It was not run on real processes.
+
+## Attempts to break it
+
+A second reader looked for a link that stays paused, and for an honest peer that passes 80 KiB while it is connected, and found neither. `UnprovenInputTest` and `LinksTest` also pass with the JDK's TLS in place of BoringSSL.
+
+It was suspected that strangers could freeze the main thread with key exchanges. They could not, in a node on loopback that was sent 500 hellos at once for each of four groups. The exchange runs on the thread for handshakes.
+The main thread spent 37 to 140 ms of processor time on each burst, and at most 38 ms between two turns of the machine. A sustained flood was not measured.
+
+The thread for handshakes spent 0.2 ms on a hello with X25519 or P-256, 1.5 ms with P-384, and 3.4 ms with P-521. So 512 strangers can put about 1.7 s of work ahead of each step of an honest handshake. Offering only X25519 would cut that, and has not been done.

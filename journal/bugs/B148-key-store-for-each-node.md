@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `DialingCostTest`, which counts processor time, and fails without the fix.
+
+## Attempts to break it
+
+A second reader read the change. The shared key manager is a class of Netty's OpenSSL provider, so `LinksTest` and `UnprovenInputTest` were run with that provider turned off. They passed.
