@@ -24,3 +24,5 @@ None. A client in another program that falls back to the JDK's TLS keeps that JV
 
 A stranger could still fill memory behind its hello: [B147](B147-stranger-floods-a-handshake.md). By reading, BoringSSL does the key exchange of each new connection on the main thread, and nothing limits their rate.
 What a flood of new connections costs was not measured.
+
+`LinkCredentialTest.aLongCertificateIsRefusedBeforeItIsParsed` now guards the limit on the length by itself.

@@ -82,7 +82,25 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B175](B175-failed-write-swallowed.md) | The XML writer went on after a failed write | fixed |
 | [B180](B180-resumed-from-memory.md) | A storage node that was resumed from a snapshot of its memory stayed `ready` | fixed |
 | [B181](B181-ready-before-links-break.md) | A storage node that is resumed from memory says `ready` until its links break | open, wholly or in part |
-| [B195](B195-chance-id-passes-for-a-run.md) | `pay` took an ordinary transfer for a run that it had forgotten | fixed, but for a chance of one in 2^24 |
+| [B190](B190-abandoned-recovery-beside-a-quorum.md) | After an abandoned recovery, the command advised starting an orderer that was fenced too low | fixed |
+| [B195](B195-chance-id-passes-for-a-run.md) | `pay` took an ordinary transfer for a run that it had forgotten | fixed |
 | [B196](B196-minted-ids-fill-the-journal.md) | Any member can fill another's journal of `pay` | open, wholly or in part |
 | [B197](B197-restored-floor-file.md) | The commands' floor goes back with a restore | open, wholly or in part |
 | [B198](B198-another-user-takes-the-count.md) | Another user could keep a journal from noticing a snapshot | fixed |
+
+## What the fixes cost together
+
+c6cf5506 and 96030637 were timed alternately, three times each, on one quiet machine of 32 cores. Every transfer was saved, with no violation.
+
+    ./granary bench --size full --accounts 200000 --rate 10000 --duration 20 --seed 1 --signing shared
+
+| Median of three, and range | c6cf5506 | 96030637 |
+|---|---:|---:|
+| Median wait, ms | 197 (196 to 198) | 204 (203 to 207) |
+| p99, ms | 261 (258 to 272) | 281 (276 to 285) |
+| Worst p99, ms | 292 (285 to 363) | 326 (320 to 333) |
+| Orderers' processor time, s | 110 (109 to 110) | 119 (118 to 123) |
+| Storage's processor time, s | 94 (93 to 94) | 100 (100 to 104) |
+| Executors' processor time, s | 121 (119 to 128) | 123 (119 to 133) |
+
+The added syncs will cost more on a slower disk. Higher rates were not timed, and the gateway is not in this load: [B23](B23-bulk-signed-with-old-keys.md) has its cost.

@@ -1,10 +1,12 @@
 package granary.runtime.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.protocol.genesis.Genesis;
 import granary.runtime.Loopback;
 import granary.testkit.KnownBug;
+import io.netty.handler.ssl.util.LazyX509Certificate;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.Certificate;
@@ -35,6 +37,16 @@ class LinkCredentialTest extends LinksFixture {
         assertThat(key.certificate().getNotAfter().toInstant())
                 .as("the certificate's end")
                 .isBefore(Instant.now().plus(Duration.ofDays(366)));
+    }
+
+    /** These bytes are no certificate, so any attempt to parse them would fail in another way. */
+    @Test
+    void aLongCertificateIsRefusedBeforeItIsParsed() {
+        Certificate[] chain = {new LazyX509Certificate(new byte[1025])};
+
+        assertThatThrownBy(() -> new PinnedKeys(net.genesis).ownerOf(chain))
+                .isInstanceOf(CertificateException.class)
+                .hasMessageContaining("too long");
     }
 
     private static boolean accepts(Genesis genesis, LinkKey key) {
