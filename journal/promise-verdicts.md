@@ -25,7 +25,7 @@ No check was loosened, and no run was repeated.
 
 | Check | What happened | Judgement |
 |---|---|---|
-| *only-liars-blamed*, in both runs | Seven executors logged, in nine lines, that the honest member 40 "misbehaved: the sender is over its quota". Three of those lines came before the suspension, just after the outage | **A real finding, which is open and has no test.** That member ran about ten gateways and commands with restored journals at once. Each recovery reads 16 feeds at a time, and an indexer queues 256 requests for a member, which is the likely cause. The log does not name the quota. No evidence names that member, and its callers got their answers |
+| *only-liars-blamed*, in both runs | Seven executors logged, in nine lines, that the honest member 40 "misbehaved: the sender is over its quota". Three of those lines came before the suspension, just after the outage | **A real finding, which is open as B185.** `BusyReadersTest` shows that the likely cause can give it. That member ran about ten gateways and commands with restored journals at once. Each recovery reads 16 feeds at a time, and an indexer queues 256 requests for a member, which is the likely cause. The log does not name the quota. No evidence names that member, and its callers got their answers |
 | *ready-is-true*, twice in the run of four | A gateway with no ledger did not answer `/ready` within the 7 s allowed | One request spanned the suspension. The other came about 15 s after it, beside 300 strangers, while the other network restarted all its nodes. The gateway's own log has 503 after 5.6 s, so **the 5 s were missed.** Load is the likely cause, but that was not shown. It never said 200 |
 | *goes-on*, once in the run of seven | One `pay` on a restored journal ended 47 s after the check had stopped waiting | **The check's patience was at fault.** It counts from the restore, and the journal from its first contact with the ledger. The suspension and a restart of all nodes put 154 s between them. The command named the time to try again, and the first try at that time found all 40 rows paid once |
 
