@@ -2,6 +2,8 @@ package granary.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.testkit.KnownBug;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -22,5 +24,17 @@ class GatewayReadinessTest {
         proof.complete("proven");
         assertThat(waiting).allMatch(CompletableFuture::join);
         assertThat(readiness.check()).isCompletedWithValue(true);
+    }
+
+    /** A read's own timeout runs on the client's one thread, so it does not end while that thread is busy. */
+    @Test
+    @KnownBug(value = "B200", failsWith = "the probe's answer")
+    void aProbeIsAnsweredWithinFiveSecondsWhileTheClientIsBusy() {
+        var readiness = new GatewayReadiness(CompletableFuture::new);
+
+        assertThat(readiness.check())
+                .as("the probe's answer")
+                .succeedsWithin(Duration.ofSeconds(5))
+                .isEqualTo(false);
     }
 }

@@ -1,0 +1,25 @@
+# B200: `/ready` misses its five seconds
+
+**Open.**
+
+## How it showed
+
+On real processes, a gateway with no ledger answered `/ready` with 503 after 5.6 s. P65 promises an answer within 5 s. The check of the promises
+allowed 7 s, and so did not see that every such answer is late.
+
+## Cause
+
+`GatewayReadiness` has no deadline of its own. It waits for a read whose timeout is the whole 5 s. That timeout begins when the client's one thread takes
+the call, and ends when the same thread runs the timer. So a silent ledger is always reported after more than 5 s, and a busy client delays the answer without bound.
+
+## Fix
+
+None yet. The probe needs a deadline of its own, which leaves time to send the answer.
+
+## Cost
+
+None.
+
+## Tests
+
+`GatewayReadinessTest.aProbeIsAnsweredWithinFiveSecondsWhileTheClientIsBusy` is expected to fail. The check *ready-in-time* of `scripts/nemesis` times the real answer.
