@@ -377,7 +377,10 @@ class BankFilesIT extends GatewayFixture {
                             IbanTable.read(folder.ibans()),
                             new RouteTable(List.of()),
                             FileJournalFolder.of(
-                                    folder.fileJournal(), ledger.genesis(), ledger.defaultMember(), session.client()),
+                                    folder.fileJournal(),
+                                    ledger.genesis(),
+                                    ledger.clientKey(ledger.defaultMember()),
+                                    session.client()),
                             Mandate.UNLIMITED,
                             behind,
                             () -> TIMEOUT)

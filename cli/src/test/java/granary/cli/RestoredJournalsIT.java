@@ -33,6 +33,7 @@ class RestoredJournalsIT extends GatewayFixture {
     private static final Timing TIMING = Timing.STANDARD.withWindows(20_000, 5_000, 10_000);
     private static final String WAIT = "?wait=120";
     private static final String RESTORED = "restored or copied";
+    private static final String IBAN = "DE89370400440532013000";
 
     private Terminal terminal;
 
@@ -100,11 +101,13 @@ class RestoredJournalsIT extends GatewayFixture {
         String file = paying("third", 34, List.of(new Payment("A", 35, "10"))).replace("USD", "XXX");
         write("monday.csv", "36,37,1");
         write("tuesday.csv", "36,38,100");
+        Path ibans = Files.writeString(network.dir().resolve("ibans.csv"), IBAN + ",32");
         String kept = gist(sign(TRANSFERS, "kept", transfer(30, 31, "1")).ok());
         terminal.run("pay ~/monday.csv").done();
         takeCopy(journals, copy);
         String lost = gist(sign(TRANSFERS, "lost", transfer(30, 31, "10")).ok());
         payFile(file);
+        assertThat(statuses(payFile(byIban(from32("paid"))))).isEqualTo("ACSC ACSC");
         terminal.run("pay ~/tuesday.csv").done();
 
         restore(journals, copy);
@@ -119,6 +122,15 @@ class RestoredJournalsIT extends GatewayFixture {
         assertThat(statuses(recovered(() -> payFile(file)))).isEqualTo("ACSC ACSC");
         terminal.run("pay ~/tuesday.csv --run afresh").done();
         assertThat(gains(31, 35, 37, 38)).containsExactly(11L, 10L, 1L, 200L);
+
+        Files.writeString(ibans, IBAN + ",33");
+        assertThat(statuses(payFile(byIban(from32("moved")))))
+                .as("a moved IBAN")
+                .isEqualTo("RJCT RJCT DU04");
+        Files.delete(ibans);
+        assertThat(statuses(payFile(byIban(from32("gone"))))).isEqualTo("RJCT RJCT DU04");
+        assertThat(statuses(payFile(from32("by-number")))).isEqualTo("RJCT RJCT AM05");
+        assertThat(gains(39)).containsExactly(10L);
     }
 
     @Test
@@ -170,6 +182,14 @@ class RestoredJournalsIT extends GatewayFixture {
         assertThat(payOnceRecovered("may.csv").done().get("settled_before").asInt())
                 .isEqualTo(1);
         assertThat(gateway.balance(payee)).isEqualTo("7.00");
+    }
+
+    private static String from32(String messageId) {
+        return paying(messageId, 32, List.of(new Payment("I", 39, "10"))).replace("USD", "XXX");
+    }
+
+    private static String byIban(String file) {
+        return file.replace("<Othr><Id>32</Id></Othr>", "<IBAN>" + IBAN + "</IBAN>");
     }
 
     private void takeCopy(List<String> parts, Path copy) throws IOException {

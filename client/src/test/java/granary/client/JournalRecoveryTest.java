@@ -332,12 +332,14 @@ class JournalRecoveryTest {
         assertThat(sign("key")).as("payments under one key").isEqualTo(paid);
     }
 
+    /** Like {@code pay}, this journal stores only fingerprints that end in twelve bits of 0. */
     @Test
-    @KnownBug(value = "B196", failsWith = "a stranger's transactions")
-    void aStrangerCannotFillAJournalWhoseIdsAnybodyCanMake() {
-        TaggedIds ids = TaggedIds.ofMember(GENESIS, 0, "pay");
+    void aStrangerCannotFillAJournalWithIdsThatItMakesOrCopies() {
+        TaggedIds ids = TaggedIds.ofMember(GENESIS, PAYER, "pay");
+        TaggedIds strangers = TaggedIds.ofMember(GENESIS, SampleGenesis.signer("stranger"), "pay");
         for (int serial = 0; serial < 1000; serial++) {
-            ledger.run(new TransactionKey(7, ids.id(7, ledger.nowMillis, 0, serial), Hash.ZERO));
+            ledger.run(new TransactionKey(7, strangers.id(7, ledger.nowMillis, 0, serial), Hash.ZERO));
+            ledger.run(new TransactionKey(7, ids.id(0, ledger.nowMillis, 0, serial), Hash.ZERO));
         }
         try (PaymentJournal journal = open()) {
             new JournalRecovery(
@@ -345,6 +347,9 @@ class JournalRecoveryTest {
                             ledger,
                             JournalAccess.of(journal),
                             ids,
+                            entry -> Stream.of(ids.fingerprintIn(entry.transaction()))
+                                    .filter(fingerprint -> (fingerprint & 0xfff) == 0)
+                                    .toList(),
                             () -> Instant.ofEpochMilli(ledger.nowMillis))
                     .catchUp(TIMEOUT);
 

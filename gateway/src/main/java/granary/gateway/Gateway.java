@@ -91,7 +91,7 @@ public final class Gateway implements AutoCloseable {
                 JournalAccess.of(journal),
                 journal.secretIds(),
                 InstantSource.system());
-        files = FileJournalFolder.of(config.fileJournal(), credentials.genesis(), credentials.member(), client);
+        files = FileJournalFolder.of(config.fileJournal(), credentials.genesis(), credentials.clientKey(), client);
         files.recovery().share();
         var services = new GatewayServices(
                 verifier,

@@ -28,6 +28,7 @@ final class FileBodies {
     private final FilePayer payer;
     private final PaymentRouter router;
     private final TaggedIds ids;
+    private final PaymentFingerprints fingerprints;
     private final int serial;
     private final List<Optional<ForgottenTransaction>> forgotten;
     private final long timeMillis;
@@ -36,6 +37,7 @@ final class FileBodies {
         this.payer = payer;
         this.router = router;
         ids = payer.journal().recovery().ids();
+        fingerprints = new PaymentFingerprints(ids);
         serial = Math.floorMod(ids.fingerprint("file/" + file.messageId()), TaggedIds.SERIALS);
         forgotten = file.transfers().stream().map(asked -> find(memory, asked)).toList();
         timeMillis = forgotten.stream()
@@ -51,7 +53,7 @@ final class FileBodies {
         long debtor = payable.transfer().from();
         var direct = new TransactionBody(
                 TransactionBody.networkTag(payer.genesis()),
-                ids.id(debtor, timeMillis, fingerprint(debtor, payable.asked()), serial),
+                ids.id(debtor, timeMillis, fingerprints.inId(debtor, payable.asked()), serial),
                 debtor,
                 payable.signers().stream().map(Signer::publicKey).toList(),
                 List.of(payable.transfer()),
@@ -77,17 +79,14 @@ final class FileBodies {
                 .toList();
     }
 
-    /** Anybody can make such an id, so only a transaction that the debtor has signed counts. */
     private Optional<ForgottenTransaction> find(JournalMemory memory, CreditTransfer asked) {
-        return payer.ibans()
+        Optional<ForgottenTransaction> found = payer.ibans()
                 .numberOf(asked.debtor())
-                .flatMap(debtor -> memory.forgotten(fingerprint(debtor, asked)).stream()
-                        .filter(paid -> paid.key().origin() == debtor)
-                        .findFirst());
-    }
-
-    private long fingerprint(long debtor, CreditTransfer asked) {
-        return ids.fingerprint("payment/" + debtor + "/" + asked.endToEndId());
+                .flatMap(debtor -> memory.forgotten(fingerprints.byNumber(debtor, asked.endToEndId())).stream()
+                        .findFirst())
+                .or(() -> memory.forgotten(fingerprints.byName(asked)).stream().findFirst());
+        found.ifPresent(paid -> payer.mandate().requireDebtor(paid.key().origin()));
+        return found;
     }
 
     private static Result repeated(ForgottenTransaction paid, Result asked) {

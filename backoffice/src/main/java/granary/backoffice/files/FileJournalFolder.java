@@ -6,6 +6,7 @@ import granary.client.journal.JournalRecovery;
 import granary.client.journal.MemberFeeds;
 import granary.client.journal.PaymentJournal;
 import granary.client.journal.TaggedIds;
+import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -13,14 +14,16 @@ import java.util.function.Function;
 
 /** The folder of the journal of files, with the recovery that all of one process's files share. */
 public record FileJournalFolder(Path path, JournalRecovery recovery) {
-    public static FileJournalFolder of(Path path, Genesis genesis, int member, GranaryClient client) {
+    public static FileJournalFolder of(Path path, Genesis genesis, Signer memberKey, GranaryClient client) {
+        TaggedIds ids = TaggedIds.ofMember(genesis, memberKey, "files");
         return new FileJournalFolder(
                 path,
                 new JournalRecovery(
                         genesis,
                         MemberFeeds.of(client),
                         access(path, genesis),
-                        TaggedIds.ofMember(genesis, member, "files"),
+                        ids,
+                        new PaymentFingerprints(ids),
                         InstantSource.system()));
     }
 

@@ -24,7 +24,7 @@ public record PaymentReference(String endToEndId, String remittance) {
      * Splits a transaction's reference. One with no separator, as other ways of paying make, serves as the text, and as
      * the id too if it fits.
      */
-    static PaymentReference inLedger(String reference) {
+    public static PaymentReference inLedger(String reference) {
         int separator = reference.indexOf(SEPARATOR);
         if (separator > 0 && separator <= MAX_ID_CHARS) {
             return new PaymentReference(

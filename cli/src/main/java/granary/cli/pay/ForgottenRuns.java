@@ -1,5 +1,6 @@
 package granary.cli.pay;
 
+import granary.client.journal.ForgottenIndex;
 import granary.client.journal.ForgottenTransaction;
 import granary.client.journal.TaggedIds;
 import granary.protocol.codec.Bytes;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The payments that the ledger has shown and the journal had forgotten, by run. Their ids hold a fingerprint of their
@@ -56,6 +58,17 @@ final class ForgottenRuns {
         return 2 * count + (payment.memo().length() == 0 ? 0 : 1);
     }
 
+    /** Only what has the fingerprint of a run is stored. */
+    static ForgottenIndex index(TaggedIds ids) {
+        return entry -> Stream.of(ids.fingerprintIn(entry.transaction()))
+                .filter(ForgottenRuns::isOfARun)
+                .toList();
+    }
+
+    private static boolean isOfARun(long fingerprint) {
+        return (fingerprint & CHECK_BITS) == 0;
+    }
+
     TaggedIds ids() {
         return ids;
     }
@@ -70,16 +83,22 @@ final class ForgottenRuns {
 
     List<String> names() {
         return byRun.keySet().stream()
-                .filter(fingerprint -> (fingerprint & CHECK_BITS) == 0)
+                .filter(ForgottenRuns::isOfARun)
                 .sorted()
                 .map(fingerprint -> PREFIX + "%012x".formatted(fingerprint))
                 .toList();
     }
 
     /**
-     * Returns what the run has paid besides its known attempts. Anybody can make such an id, so only what the file's own
-     * payers have signed counts.
+     * Whether the run may be only one ordinary transfer, whose random id has the form of a run's. A second payment tells
+     * a true run, and so does the serial number that a run begins with.
      */
+    boolean mayBeChance(String name) {
+        List<ForgottenTransaction> paid = byRun.getOrDefault(fingerprintOf(name), List.of());
+        return paid.size() == 1 && TaggedIds.serialIn(paid.getFirst().key().id()) / 2 != 0;
+    }
+
+    /** Returns what the run has paid from the file's own payers, besides its known attempts. */
     List<PaymentAttempt> ofPayers(String name, Collection<PaymentAttempt> known) {
         Set<Long> payers = rows.stream().map(row -> row.payment().from()).collect(Collectors.toSet());
         return of(name, known).stream()

@@ -247,7 +247,7 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
     }
 
     private TaggedIds catchUp(LedgerAccess ledger, ClientSession session, PaymentJournal journal) {
-        TaggedIds ids = TaggedIds.ofMember(ledger.genesis(), ledger.defaultMember(), "pay");
+        TaggedIds ids = TaggedIds.ofMember(ledger.genesis(), ledger.clientKey(ledger.defaultMember()), "pay");
         if (journal.memory().isRecovering()) {
             common.sending().earlierTryMayHaveSent(true);
         }
@@ -256,6 +256,7 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
                         MemberFeeds.of(session.client()),
                         JournalAccess.of(journal),
                         ids,
+                        ForgottenRuns.index(ids),
                         InstantSource.system())
                 .catchUp(timeout.duration());
         return ids;

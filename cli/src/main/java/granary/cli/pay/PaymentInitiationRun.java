@@ -69,7 +69,10 @@ final class PaymentInitiationRun {
                     IbanTable.read(folder.ibans()),
                     new RouteFile(common.dir()).read(),
                     FileJournalFolder.of(
-                            folder.fileJournal(), ledger.genesis(), ledger.defaultMember(), session.client()),
+                            folder.fileJournal(),
+                            ledger.genesis(),
+                            ledger.clientKey(ledger.defaultMember()),
+                            session.client()),
                     Mandate.UNLIMITED,
                     Clock.system(ZoneId.systemDefault()),
                     options.timeout::duration);

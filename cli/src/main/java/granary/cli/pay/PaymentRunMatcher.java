@@ -178,7 +178,7 @@ final class PaymentRunMatcher {
             if (Stream.concat(run.payments().stream(), forgottenPayments(run.name()).stream())
                     .anyMatch(payment ->
                             counts.containsKey(payment) || (mayBeEdited && pairs.contains(new Pair(payment))))) {
-                boolean same = counted(run.payments()).equals(counts);
+                boolean same = counted(run.payments()).equals(counts) && !mayBeChance(run.name());
                 alike.add(new Likeness(run.name(), run.source(), run.writtenMillis(), run.finished(), same));
             }
         });
@@ -193,6 +193,11 @@ final class PaymentRunMatcher {
                         .flatMap(runs -> runs.names().stream())
                         .filter(name -> !isOnFile(filedAs(name)))
                         .map(name -> new Manifest(name, "the ledger", 0, false, forgottenPayments(name))));
+    }
+
+    private boolean mayBeChance(String name) {
+        return !isOnFile(name)
+                && forgotten.filter(runs -> runs.mayBeChance(name)).isPresent();
     }
 
     private List<Payment> forgottenPayments(String name) {

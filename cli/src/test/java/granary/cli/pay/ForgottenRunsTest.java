@@ -1,6 +1,7 @@
 package granary.cli.pay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.client.journal.ForgottenTransaction;
 import granary.client.journal.TaggedIds;
@@ -37,6 +38,15 @@ class ForgottenRunsTest {
                 .limit(8);
 
         assertThat(runOfTheFile(shown(byChance))).doesNotStartWith("recovered-");
+    }
+
+    /** One id in 2^24 has the form of a run's. Its serial number is then random too. */
+    @Test
+    void aLoneTransferWhoseRandomIdHasTheFormOfARunsIsNotTakenForTheFileUnasked() {
+        long fingerprint = shown(Stream.empty()).fingerprintOf("by chance");
+        ForgottenRuns runs = shown(Stream.of(IDS.id(1, NOW_MILLIS, fingerprint, ForgottenRuns.serial(4711, PAYMENT))));
+
+        assertThatThrownBy(() -> runOfTheFile(runs)).hasMessageContaining("add --run and a new name");
     }
 
     @Test

@@ -58,7 +58,7 @@ public final class JournalMemory {
         });
     }
 
-    /** Returns the forgotten transactions whose ids have this fingerprint. */
+    /** Returns the forgotten transactions that are stored under this fingerprint. */
     public List<ForgottenTransaction> forgotten(long fingerprint) {
         return forgottenBetween(fingerprint, fingerprint + 1);
     }
@@ -82,19 +82,15 @@ public final class JournalMemory {
     }
 
     /** Stores those of these verified entries whose transactions have no answer in the journal. */
-    void recall(List<Entry> entries, TaggedIds ids) {
+    void recall(List<Entry> entries, ForgottenIndex index) {
         var answers = new StoredAnswers(disk);
         var writes = new Writes();
-        entries.stream()
-                .filter(entry -> !answers.has(entry.transaction()))
-                .forEach(entry -> writes.put(
-                        JournalTable.FORGOTTEN
-                                .key()
-                                .i64(ids.fingerprintIn(entry.transaction()))
-                                .put(entry.transaction())
-                                .u8(entry.step())
-                                .toArray(),
-                        entry.encode()));
+        for (Entry entry : entries) {
+            if (!answers.has(entry.transaction())) {
+                index.fingerprintsOf(entry)
+                        .forEach(fingerprint -> writes.put(place(fingerprint, entry), entry.encode()));
+            }
+        }
         if (!writes.changes().isEmpty()) {
             disk.sync(writes);
         }
@@ -107,6 +103,15 @@ public final class JournalMemory {
     void syncSigned(Writes writes) {
         gap.filter(open -> !open.restored()).ifPresent(open -> replace(open, Optional.empty()));
         marks.sync(writes);
+    }
+
+    private static byte[] place(long fingerprint, Entry entry) {
+        return JournalTable.FORGOTTEN
+                .key()
+                .i64(fingerprint)
+                .put(entry.transaction())
+                .u8(entry.step())
+                .toArray();
     }
 
     /** A transaction's entries are stored in the order of its operations, so the last one is kept. */

@@ -44,6 +44,7 @@ public final class JournalRecovery implements AutoCloseable {
     private final MemberFeeds feeds;
     private final JournalAccess journal;
     private final TaggedIds ids;
+    private final ForgottenIndex index;
     private final InstantSource clock;
     private volatile boolean checked;
     private volatile boolean shared;
@@ -51,8 +52,20 @@ public final class JournalRecovery implements AutoCloseable {
     private volatile boolean floorIsSafe;
     private CompletableFuture<Void> sharedAttempt = CompletableFuture.completedFuture(null);
 
+    /** Stores what it finds under the fingerprints in their ids. */
     public JournalRecovery(
             Genesis genesis, MemberFeeds feeds, JournalAccess journal, TaggedIds ids, InstantSource clock) {
+        this(genesis, feeds, journal, ids, entry -> List.of(ids.fingerprintIn(entry.transaction())), clock);
+    }
+
+    public JournalRecovery(
+            Genesis genesis,
+            MemberFeeds feeds,
+            JournalAccess journal,
+            TaggedIds ids,
+            ForgottenIndex index,
+            InstantSource clock) {
+        this.index = index;
         this.genesis = genesis;
         this.feeds = feeds;
         this.journal = journal;
@@ -218,8 +231,7 @@ public final class JournalRecovery implements AutoCloseable {
                 List<Entry> page = feeds.entries(member, cursor, positive(timeLeft));
                 page.stream()
                         .limit(end - cursor)
-                        .filter(entry -> entry.height() > gap.afterHeight()
-                                && ids.mayHaveMade(entry.transaction().id()))
+                        .filter(entry -> entry.height() > gap.afterHeight() && ids.mayHaveMade(entry.transaction()))
                         .forEach(found::add);
                 if (found.size() >= RECALLED_AT_ONCE) {
                     recall(found);
@@ -237,7 +249,7 @@ public final class JournalRecovery implements AutoCloseable {
                 Stream.generate(found::poll).takeWhile(Objects::nonNull).toList();
         if (!entries.isEmpty()) {
             update(open -> {
-                open.memory().recall(entries, ids);
+                open.memory().recall(entries, index);
                 open.raiseFloor(entries.stream().mapToLong(Entry::height).max().orElseThrow());
             });
         }

@@ -2,15 +2,19 @@ package granary.client.journal;
 
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
+import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Signable;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
+import granary.runtime.SetupException;
+import java.util.Arrays;
 
 /**
  * Makes transaction ids by which the ledger can remind a journal of what it has forgotten. In place of random bits an id
  * has a 48-bit fingerprint of what was paid (an idempotency key, a run or an end-to-end id), a 14-bit serial number, and
  * 12 bits that tell most of a journal's own ids from all others. Anybody can copy an id to an origin of their own, so
- * the fingerprint is masked by a hash of the origin.
+ * the fingerprint and those 12 bits both depend on the origin.
  *
  * @param salt is hashed with everything, so that one journal's fingerprints mean nothing to another
  */
@@ -21,12 +25,18 @@ public record TaggedIds(Hash salt) {
     private static final int FINGERPRINT_BITS = 48;
 
     /**
-     * Returns the ids that all of a member's journals of one kind make, even a journal that is yet to be created. Anybody
-     * can make these, so a transaction that has one counts only for its own origin.
+     * Returns the ids that all of a member's journals of one kind make, even a journal that is yet to be created. Their
+     * secret is a signature by the member's key, which genesis fixes, so nobody else can make or recognise them.
      */
-    public static TaggedIds ofMember(Genesis genesis, int member, String kind) {
-        return new TaggedIds(HashDomain.LEAF.hash(
-                out -> out.put(genesis.network()).i32(member).text(kind)));
+    public static TaggedIds ofMember(Genesis genesis, Signer memberKey, String kind) {
+        byte[] message = genesis.bytesToSign(
+                new Signable.About(Signable.Kind.JOURNAL_SECRET, HashDomain.LEAF.hash(out -> out.text(kind))));
+        byte[] secret = memberKey.sign(message).bytes();
+        if (!Arrays.equals(secret, memberKey.sign(message).bytes())) {
+            throw new SetupException("the member's key gives one message different signatures, against RFC 8032,"
+                    + " so a restored journal could not recognise its payments");
+        }
+        return new TaggedIds(HashDomain.LEAF.hash(secret));
     }
 
     public static int serialIn(TransactionId id) {
@@ -45,22 +55,24 @@ public record TaggedIds(Hash salt) {
     /** The same arguments give the same id. The serial number is taken modulo {@link #SERIALS}. */
     public TransactionId id(long origin, long timeMillis, long fingerprint, long serial) {
         return withCheck(
+                origin,
                 timeMillis,
                 (1L << 63) | ((fingerprint ^ mask(origin)) << SERIAL_BITS) | Math.floorMod(serial, SERIALS));
     }
 
     /** This is also true of one in 4,096 other ids, whose fingerprints are then random. */
-    boolean mayHaveMade(TransactionId id) {
-        return id.equals(withCheck(id.timeMillis(), id.low()));
+    boolean mayHaveMade(TransactionKey key) {
+        return key.id()
+                .equals(withCheck(key.origin(), key.id().timeMillis(), key.id().low()));
     }
 
     private long mask(long origin) {
         return HashDomain.LEAF.hash(out -> out.put(salt).u8(2).i64(origin)).word0() >>> (Long.SIZE - FINGERPRINT_BITS);
     }
 
-    private TransactionId withCheck(long timeMillis, long low) {
+    private TransactionId withCheck(long origin, long timeMillis, long low) {
         long check = HashDomain.LEAF
-                .hash(out -> out.put(salt).u8(1).i64(timeMillis).i64(low))
+                .hash(out -> out.put(salt).u8(1).i64(origin).i64(timeMillis).i64(low))
                 .word0();
         return new TransactionId((timeMillis << 16) | 0x7000 | (check & 0xfff), low);
     }

@@ -19,7 +19,9 @@ public interface Signable extends Encodable {
         ABSENCE(6),
         GENESIS(7),
         DESCRIPTION(8),
-        DISPLACEMENT(9);
+        DISPLACEMENT(9),
+        /** This signature is a secret, which never leaves its member's process. */
+        JOURNAL_SECRET(16);
 
         final int tag;
 
