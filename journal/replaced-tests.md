@@ -701,4 +701,6 @@ A second reader found these **as strict**. `SuspensionTest` keeps the twenty lif
 
 For B10, `JournalTest.aJournalOfAnUnknownFormatIsRefusedAndKept` uses formats 3 and 2 in place of 2 and 1, since the journal's format is now 2.
 `BankFilesIT` gives its `FilePayer` a `FileJournalFolder` in place of a path. Their assertions are the same. A second reader found both as strict.
+For B196, the stranger in `JournalRecoveryTest` makes ids with its own key and copies the journal's, since it can no longer make those. The journal filters as `pay` does, and must still store none.
+`BankFilesIT` gives `FileJournalFolder` the member's key in place of its number.
 For B85, the two tests of a snapshot in `JournalRecoveryTest` now take the machine's memory back too, with the same assertions. The case of the disk alone is a new test, which passes. A second reader found the two as strict.

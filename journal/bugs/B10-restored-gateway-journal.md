@@ -16,7 +16,7 @@ One mechanism in `granary.client.journal` serves idempotency keys, bank files an
 - **`JournalMarks` notices a copy.** The database names one of two small files by its content and its change time, which no copy of a file can reproduce.
   Each signing moves the database to the other file and rewrites the first, before anything is sent. The named file is never written, so no kill looks like a restore. A reboot does, since [B85](B85-snapshot-of-a-payers-disk.md).
 - **`TaggedIds` makes the ledger a witness.** An id holds a fingerprint of its key, run or `EndToEndId`. A key's is made with the journal's secret. The others
-  depend only on the member, so that a journal which had not been created yet can recognise them, and they count only for the account that signed.
+  depend only on the member's key, so that a journal which had not been created yet can recognise them.
 - **`JournalRecovery` asks it.** A copy signs nothing new until the ledger's time has passed the id window. It then reads every member's feed back to its own floor, and stores what it had forgotten.
   What it still has is served meanwhile. Any other start reads the same feeds for at most 5 s, in case it is on a snapshot, and goes on if it cannot.
 - **A forgotten key or file gets its old ids again.** It so makes the same transactions, and gets their receipts, refusals in a bulk included. If it makes others, the key is

@@ -12,8 +12,11 @@ But since [B11](B11-restored-payment-journal.md), `pay` takes any fingerprint fo
 
 ## Fix
 
-Twelve bits of a run's fingerprint are 0, and no other fingerprint names a run. This makes the mistake 4,096 times rarer, and not impossible: one in 2^24 of the other payments
-between a row's two accounts still passes for a run. An id has no more bits to spare.
+Twelve bits of a run's fingerprint are 0, and no other fingerprint names a run. One random id in 2^24 still has that form. So a lost run of a single payment is believed
+only if that has the serial number with which a run begins, which is 13 bits more. Otherwise `pay` stops, and asks for `--run`.
+
+What is left is one in 2^37 of the other transfers with a row's very accounts, amount and reference. No rule can make that 0: a transfer that happens to have the id that `pay` would have made
+is, byte for byte, the transaction that `pay` would have signed.
 
 ## Cost
 
@@ -22,4 +25,9 @@ A run's fingerprint has 36 bits and not 48, so one pair of names in 2^36 counts 
 ## Tests
 
 `ForgottenRunsTest.aTransferWhoseRandomIdPassesTheJournalsCheckHasNotPaidTheFile` failed without the fix. `aRunWhoseNameIsLostHasPaidTheFile` is its control.
-The case on real processes was not run again.
+The case on real processes was not run again. `aLoneTransferWhoseRandomIdHasTheFormOfARunsIsNotTakenForTheFileUnasked` failed without the rule on serial numbers.
+
+## Attempts to break it
+
+A second reader made an id of the form that one in 2^24 has, and the file was reported as paid. That led to the rule on serial numbers. The form was also public, so that a payer's other software
+could have been led to use it. It is secret since [B196](B196-minted-ids-fill-the-journal.md).

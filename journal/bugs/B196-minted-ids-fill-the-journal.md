@@ -1,6 +1,4 @@
-# B196: any member can fill another's journal of `pay`
-
-**Open.**
+# B196: any member could fill another's journal of `pay`
 
 ## How it showed
 
@@ -9,17 +7,23 @@ and returned them all to be read. Nothing deletes them. They count for no payer 
 
 ## Cause
 
-The ids of `pay` and of bank files have no secret, so that a journal that is lost altogether can still recover. The journal stores whatever passes their check, and `pay` reads it all at every run.
-One in 4,096 of all other transactions passes too.
+The ids of `pay` and of bank files had no secret, so that a journal that is lost altogether could still recover. The journal stored whatever passed their check, and `pay` read it all at every run.
+One in 4,096 of all other transactions passed too.
 
 ## Fix
 
-None yet. The journal could be searched by the file's payers, which would bound what a run reads, but not what is stored. To bound that, it must know whose payments it may have made.
+The secret of those ids is now a signature by the member's key, which is fixed by genesis and outlasts any journal. An id's check depends on its origin, so a copy of an id is as good as a random one.
+A `ForgottenIndex` tests 12 more bits for `pay`, and 16 for bank files, before anything is stored. A stranger thus gets one transaction in 2^24 into the journal, and cannot tell which.
 
 ## Cost
 
-None.
+`Signable.Kind` has a new kind, whose signatures are never sent. Each `pay` and each start of a gateway has the member's key sign twice. A device whose two signatures differ, against RFC 8032, is refused.
+Payments that were made before this change are not recognised after a restore.
 
 ## Tests
 
-`JournalRecoveryTest.aStrangerCannotFillAJournalWhoseIdsAnybodyCanMake` is expected to fail.
+`JournalRecoveryTest.aStrangerCannotFillAJournalWithIdsThatItMakesOrCopies` replaces the test that was expected to fail, in which the stranger made the journal's own ids. It no longer can.
+
+## Attempts to break it
+
+Nobody else has tried yet.
