@@ -1,5 +1,6 @@
 package granary.client.submit;
 
+import granary.client.peer.LedgerClock;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
@@ -17,7 +18,8 @@ import java.util.List;
  *   <li><b>By the shortcut:</b> the member's disperser has it. It goes into the own lane when its receipts are overdue
  *       or the link to the disperser breaks.
  *   <li><b>In the own lane:</b> the client has dispersed a copy itself. If that copy expires, is too early or cannot be
- *       signed, another is made at the parcel's next deadline.
+ *       signed, another is made at the parcel's next deadline. The {@link ShortcutChoice} says when the disperser is
+ *       handed the parcel as well.
  * </ul>
  */
 public final class Parcel {
@@ -25,6 +27,15 @@ public final class Parcel {
 
     /** The parcel's position in the outbox's queue. */
     final long number;
+
+    /** Whether the shortcut was in use when the parcel was launched. */
+    boolean byShortcut;
+
+    /** When the member's disperser was last handed the parcel. */
+    long handedMillis = LedgerClock.NEVER;
+
+    /** When the parcel was last chosen for a trial of the disperser. */
+    long triedMillis = LedgerClock.NEVER;
 
     /** Whether a copy in the member's own lane may still be ordered. */
     boolean inOwnLane;

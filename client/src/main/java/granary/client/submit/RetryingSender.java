@@ -82,7 +82,7 @@ public final class RetryingSender implements Disperser.Owner {
         public void unsigned() {
             if (!ended) {
                 end();
-                shared.ifPresent(disperser -> submit(parcel, disperser));
+                handToDisperser(parcel);
             }
         }
 
@@ -129,8 +129,8 @@ public final class RetryingSender implements Disperser.Owner {
         own = new Disperser(new MemberId(member), memberKey, verifier, host, TICKS_PER_BATCH, this);
     }
 
-    void send(Parcel parcel, boolean byShortcut) {
-        shared.filter(disperser -> (byShortcut || isSuspended()) && peerHealth.isUsable(disperser))
+    void send(Parcel parcel) {
+        shared.filter(disperser -> (parcel.byShortcut || isSuspended()) && peerHealth.isUsable(disperser))
                 .ifPresentOrElse(disperser -> submit(parcel, disperser), () -> sendInOwnLane(parcel));
     }
 
@@ -138,6 +138,10 @@ public final class RetryingSender implements Disperser.Owner {
     void onOverdue(Parcel parcel) {
         sendInOwnLane(parcel);
         shared.filter(_ -> isSuspended()).ifPresent(disperser -> submit(parcel, disperser));
+    }
+
+    void handToDisperser(Parcel parcel) {
+        shared.ifPresent(disperser -> submit(parcel, disperser));
     }
 
     public void onSuspended(NodeId holder) {
@@ -209,6 +213,7 @@ public final class RetryingSender implements Disperser.Owner {
     }
 
     private void submit(Parcel parcel, NodeId disperser) {
+        parcel.handedMillis = host.clock().steadyMillis();
         host.network().send(disperser, new ClientMessage.Submit(bytesOf(parcel.open())));
     }
 

@@ -26,15 +26,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It has one rule against faults. Parcels take the <b>shortcut</b>, one disperser and one executor, until one of
  * them misses the receipt deadline. That parcel, and every later one, then goes in the member's own lane, which depends
- * on no single node, until nothing has been late for a while. The client never works out who was at fault.
+ * on no single node, until the {@link ShortcutChoice} turns to the disperser again. The client never works out who was
+ * at fault.
  */
 public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransaction> {
     static final long LINGER_MILLIS = 20;
 
     private static final long REVIEW_MILLIS = 25;
-
-    /** This is long because each return to a shortcut that is still broken delays the next parcels by one deadline. */
-    private static final long SHORTCUT_RETRY_MILLIS = 30_000;
 
     private record UseOfId(long origin, TransactionId id) {
         UseOfId(TransactionKey key) {
@@ -47,13 +45,13 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     private final RetryingSender sender;
     private final ReceiptWatcher receiptWatcher;
     private final SendWindow window;
+    private final ShortcutChoice shortcut = new ShortcutChoice();
     private final Map<UseOfId, List<PendingTransaction>> byId = new HashMap<>();
     private final TreeMap<Long, Parcel> parcels = new TreeMap<>();
     private @Nullable Parcel filling;
     private long nextParcel;
     private long nextToLaunch;
     private long sentMillis = LedgerClock.NEVER;
-    private long lateMillis = LedgerClock.NEVER;
     private boolean lingering;
     private boolean reviewing;
 
@@ -96,6 +94,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     @Override
     public void saved(PendingTransaction pending, Answer.Saved answer, NodeId executor) {
         receiptWatcher.saved(pending.parcel, executor);
+        shortcut.saved(pending.parcel);
         release(pending, _ -> true, true).forEach(caller -> caller.answer().accept(answer));
     }
 
@@ -139,9 +138,10 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         sentMillis = clock.steadyMillis();
         parcel.overdueMillis = sentMillis + receiptDeadlineMillis;
         parcel.open().forEach(pending -> window.add(pending.transaction));
-        boolean byShortcut = sentMillis - lateMillis >= SHORTCUT_RETRY_MILLIS;
-        sender.send(parcel, byShortcut);
-        receiptWatcher.begin(parcel, byShortcut);
+        parcel.byShortcut = shortcut.isInUse(sentMillis);
+        sender.send(parcel);
+        // A trial of the disperser must not fail for a fault of the member's own executor.
+        receiptWatcher.begin(parcel, shortcut.isCalm(sentMillis));
     }
 
     private PendingTransaction pack(Transaction transaction) {
@@ -202,8 +202,13 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         for (Parcel parcel : launched) {
             if (nowMillis >= parcel.overdueMillis) {
                 parcel.overdueMillis = nowMillis + receiptDeadlineMillis;
+                if (shortcut.onOverdue(parcel, nowMillis)) {
+                    sender.handToDisperser(shortcut.chooseForTrial(launched, nowMillis));
+                }
+                if (shortcut.isOvertaken(parcel, nowMillis)) {
+                    sender.handToDisperser(parcel);
+                }
                 parcel.late = true;
-                lateMillis = nowMillis;
                 sender.onOverdue(parcel);
                 receiptWatcher.onOverdue(parcel);
             }
