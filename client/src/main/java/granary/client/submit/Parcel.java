@@ -17,8 +17,8 @@ import java.util.List;
  *       and otherwise in the member's own lane.
  *   <li><b>By the shortcut:</b> the member's disperser has it. It goes into the own lane when its receipts are overdue
  *       or the link to the disperser breaks.
- *   <li><b>In the own lane:</b> the client has dispersed a copy itself. If that copy expires, is too early or cannot be
- *       signed, another is made at the parcel's next deadline. The {@link ShortcutChoice} says when the disperser is
+ *   <li><b>In the own lane:</b> the client has dispersed a copy itself. If that copy expires or is too early, another is
+ *       made as soon as it could run. If it cannot be signed, that waits for the parcel's next deadline. The {@link ShortcutChoice} says when the disperser is
  *       handed the parcel as well.
  * </ul>
  */
@@ -39,6 +39,9 @@ public final class Parcel {
 
     /** Whether a copy in the member's own lane may still be ordered. */
     boolean inOwnLane;
+
+    /** The ledger time from which the last copy, if it has ended, is replaced without waiting for a deadline. */
+    long nextCopyLedgerMillis = Long.MAX_VALUE;
 
     /** When the parcel's receipts are next overdue, and whether they have ever been. */
     long overdueMillis = Long.MAX_VALUE;

@@ -8,6 +8,7 @@ import granary.protocol.dispersal.Disperser;
 import granary.protocol.dispersal.Submission;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Timing;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.port.Host;
@@ -59,11 +60,14 @@ public final class RetryingSender implements Disperser.Owner {
             return parcel.openCount() > 0;
         }
 
-        /** A transaction that is too early is retried at the next deadline. Only executors can declare one expired. */
+        /** A transaction may seem too early only because the seals were old. Only executors can declare one expired. */
         @Override
         public void refused(int index, Fault fault) {
             if (fault == Fault.TOO_EARLY) {
-                end();
+                end(contents.stream()
+                        .mapToLong(pending -> pending.key().id().opensMillis(timing))
+                        .max()
+                        .orElseThrow());
             } else if (fault != Fault.TOO_LATE && contents.get(index).isOpen()) {
                 invalid.accept(contents.get(index), fault);
             }
@@ -71,7 +75,7 @@ public final class RetryingSender implements Disperser.Owner {
 
         @Override
         public void expired() {
-            end();
+            end(Long.MIN_VALUE);
         }
 
         /**
@@ -81,16 +85,17 @@ public final class RetryingSender implements Disperser.Owner {
         @Override
         public void unsigned() {
             if (!ended) {
-                end();
+                end(Long.MAX_VALUE);
                 handToDisperser(parcel);
             }
         }
 
         /** A copy may span several batches, and ends only once: a later batch's expiry must not end the next copy. */
-        private void end() {
+        private void end(long nextCopyLedgerMillis) {
             if (!ended) {
                 ended = true;
                 parcel.inOwnLane = false;
+                parcel.nextCopyLedgerMillis = nextCopyLedgerMillis;
             }
         }
     }
@@ -102,11 +107,14 @@ public final class RetryingSender implements Disperser.Owner {
     private final Optional<NodeId> shared;
     private final Disperser own;
     private final BiConsumer<PendingTransaction, Fault> invalid;
-    private final long lifetimeMillis;
+    private final Timing timing;
     private final int storageFaults;
 
     /** For each holder, until when its report counts that the member's lane is suspended. */
     private final long[] suspendedUntilMillis;
+
+    /** When an honest executor will have shown its seal, since a quorum is asked about the first parcel that is late. */
+    private long freshSealDueMillis = Long.MAX_VALUE;
 
     public RetryingSender(
             Verifier verifier,
@@ -121,7 +129,7 @@ public final class RetryingSender implements Disperser.Owner {
         this.peerHealth = peerHealth;
         this.ledger = ledger;
         this.invalid = invalid;
-        lifetimeMillis = verifier.genesis().timing().batchLifetimeMillis();
+        timing = verifier.genesis().timing();
         storageFaults = verifier.genesis().storage().faults();
         suspendedUntilMillis = new long[verifier.genesis().storage().size()];
         Arrays.fill(suspendedUntilMillis, Long.MIN_VALUE);
@@ -136,8 +144,27 @@ public final class RetryingSender implements Disperser.Owner {
 
     /** Retries a late parcel. Even a suspended lane gets a copy, which makes the holders renew their reports. */
     void onOverdue(Parcel parcel) {
-        sendInOwnLane(parcel);
+        freshSealDueMillis = Math.min(freshSealDueMillis, host.clock().steadyMillis() + 2 * timing.delayMillis());
+        parcel.nextCopyLedgerMillis = Long.MIN_VALUE;
+        sendCopyIfDue(parcel);
         shared.filter(_ -> isSuspended()).ifPresent(disperser -> submit(parcel, disperser));
+    }
+
+    void sendCopyIfDue(Parcel parcel) {
+        if (ledger.estimateMillis() >= parcel.nextCopyLedgerMillis && !awaitsFreshSeal()) {
+            sendInOwnLane(parcel);
+        }
+    }
+
+    /**
+     * A new client has the ledger's time from one executor, whose old seal could date a batch that expires on its way.
+     * The local clock may be wrong instead, so its doubt delays a copy only until an honest executor has had time to
+     * answer.
+     */
+    private boolean awaitsFreshSeal() {
+        return freshSealDueMillis != Long.MAX_VALUE
+                && host.clock().steadyMillis() < freshSealDueMillis
+                && host.clock().wallMillis() - ledger.estimateMillis() > timing.batchLifetimeMillis() / 2;
     }
 
     void handToDisperser(Parcel parcel) {
@@ -145,7 +172,7 @@ public final class RetryingSender implements Disperser.Owner {
     }
 
     public void onSuspended(NodeId holder) {
-        suspendedUntilMillis[holder.index()] = host.clock().steadyMillis() + lifetimeMillis;
+        suspendedUntilMillis[holder.index()] = host.clock().steadyMillis() + timing.batchLifetimeMillis();
     }
 
     /**

@@ -212,6 +212,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
                 sender.onOverdue(parcel);
                 receiptWatcher.onOverdue(parcel);
             }
+            sender.sendCopyIfDue(parcel);
         }
         receiptWatcher.review(launched);
         send();
