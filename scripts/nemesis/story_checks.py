@@ -8,6 +8,8 @@ from record import id_millis
 def judge_stories(events, check):
     for step in events["step"]:
         check(step["check"], step["got"] in step["lawful"], step["story"], f"'{step['what']}' got", step["got"], "and not", *step["lawful"], step["evidence"])
+    for bound in events["bound"]:
+        check(bound["check"], bound["measured"] <= bound["most"], bound["story"], f"{bound['what']}:", bound["measured"], "and not at most", bound["most"], bound["evidence"])
     for retries in events["retries"]:
         if retries["was_old"] and not retries.get("cut_short"):
             check("goes-on", retries["ended"], retries)

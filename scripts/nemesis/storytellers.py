@@ -2,11 +2,15 @@
 
 import random
 import threading
+import time
 import traceback
 
 from record import STORY_MEMBERS, entry_of
 from stories import STORIES, TELLERS
 from stories.story import MONEY, Abandoned, Story, money
+
+# A caller must have its final answers so long after the time that a restored journal named.
+AFTER_RECOVERY_SECONDS = 135
 
 
 class Storytellers:
@@ -25,18 +29,25 @@ class Storytellers:
     def repeat(self, tell, dice):
         pause = dice.uniform(0, min(120, STORIES[tell]))
         while not self.callers.no_more.wait(pause):
-            story, end = Story(tell.__name__, self.callers, dice), "told"
-            self.newest[threading.current_thread()] = story
-            try:
-                tell(story)
-            except Abandoned:
-                end = "abandoned"
-            except Exception:
-                end = "surprise"
-                self.recorder.say("surprise", trace=f"{story.name}: {traceback.format_exc()}")
-            story.close()
-            self.recorder.note("story", title=story.title, end=end)
+            self.tell_once(tell, dice)
             pause = dice.uniform(0.5, 1.5) * STORIES[tell]
+
+    def tell_once(self, tell, dice, *more):
+        story, end, began = Story(tell.__name__, self.callers, dice), "told", time.time()
+        self.newest[threading.current_thread()] = story
+        try:
+            tell(story, *more)
+        except Abandoned:
+            end = "abandoned"
+        except Exception:
+            end = "surprise"
+            self.recorder.say("surprise", trace=f"{story.name}: {traceback.format_exc()}")
+        story.close()
+        self.recorder.note("story", title=story.title, end=end, began=began)
+
+    def awaits_a_journal(self):
+        """Whether every unfinished story is still within the wait that its own restored journal named."""
+        return all(time.time() < (story.told_to_wait_until or 0) + AFTER_RECOVERY_SECONDS for thread, story in list(self.newest.items()) if thread.is_alive())
 
     def unfinished(self):
         return [thread.name for thread in self.threads if thread.is_alive()]

@@ -122,7 +122,9 @@ def unreachable_ledger(story):
             hoarder.sendall(b"GET /openapi.json HTTP/1.1\r\nHost: localhost\r\n\r\n" * 60)
         time.sleep(2 * bool(crowd))
         for method in ("GET", "HEAD"):
+            began = time.monotonic()
             status = office.http("/ready", token=None, method=method, timeout=READY_SECONDS + SLACK_SECONDS)[0]
+            story.bound("ready-in-time", f"seconds for {method} /ready beside {len(crowd)} strangers", round(time.monotonic() - began, 3), READY_SECONDS)
             story.step("ready-is-true", f"{method} /ready beside {len(crowd)} strangers that do not read", status, 503, *[405] * (method == "HEAD"))
     for hoarder in hoarders:
         hoarder.close()

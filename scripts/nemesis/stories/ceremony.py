@@ -3,7 +3,7 @@
 import json
 import shutil
 
-from network import free_port
+from ports import reserved_port
 from record import LAYERS
 
 CHECK = "ceremony-trusts-nobody"
@@ -15,7 +15,7 @@ def founding(story):
     def describe(folder, name, balance, asset="USD"):
         assets = story.write("assets.csv", "code,scale,issuer,currency,commodity,grade,crop_year,measure\nUSD,2,0,US dollar,,,,\n")
         accounts = story.write("accounts.csv", f"serial,asset,balance\n0,USD,10.00\n1,{asset},{balance}\n")
-        nodes = [word for layer in LAYERS for word in ("--node", f"{layer}=127.0.0.1:{free_port()}")]
+        nodes = [word for layer in LAYERS for word in ("--node", f"{layer}=127.0.0.1:{reserved_port()}")]
         code, printed = story.granary("ceremony", "init", "--network", "trial", "--member", name, "--assets", assets, "--accounts", accounts, *nodes, folder=home / folder)
         story.step(CHECK, f"{folder} describes itself", code, 0, printed=printed)
         return home / folder / "description.json"

@@ -11,17 +11,30 @@ from .story import Abandoned, money, transfer
 PAYERS_BANK, PAYEES_BANK, EXCHANGE = 40, 42, 44
 
 
+class Route:
+    """The payees' bank offers a route on a gateway of its own, and the payers' bank has a token for it."""
+
+    def __init__(self, story):
+        self.story, (payer_key, self.key, self.payee_key) = story, story.new_keys(3)
+        (self.payer,), (self.payee,) = story.open(payer_key, 1_000_000), story.open(self.payee_key, 0, member=PAYEES_BANK)
+        self.way_in, = story.open(self.key, 0, member=PAYEES_BANK, issuer=PAYERS_BANK)
+        self.way_out, self.private = story.open(self.key, 1_000_000, 500, member=PAYEES_BANK)
+        self.owner, self.office = story.office(PAYEES_BANK, self.key[0]), story.office(PAYERS_BANK, payer_key[0])
+        story.until_known("route", "add", "--in", self.way_in, "--out", self.way_out, folder=self.owner.folder)
+        self.owner.start()
+        self.token = self.owner.granary("gateway", "token", "create", "bank", "--may", "route", "--accounts", self.way_out)[1]["token"]
+
+    def join(self, port):
+        self.story.write("token", self.token).chmod(0o600)
+        self.story.until_known("route", "add", "--in", self.way_in, "--out", self.way_out, "--gateway", f"http://127.0.0.1:{port}",
+                               "--token-file", self.story.folder / "token", folder=self.office.folder)
+
+
 def route(story):
-    dice, (payer_key, route_key, payee_key) = story.dice, story.new_keys(3)
-    (payer,), (payee,) = story.open(payer_key, 1_000_000), story.open(payee_key, 0, member=PAYEES_BANK)
-    (way_in,), (way_out, private) = story.open(route_key, 0, member=PAYEES_BANK, issuer=PAYERS_BANK), story.open(route_key, 1_000_000, 500, member=PAYEES_BANK)
-    owner, office = story.office(PAYEES_BANK, route_key[0]), story.office(PAYERS_BANK, payer_key[0])
-    story.until_known("route", "add", "--in", way_in, "--out", way_out, folder=owner.folder)
-    owner.start()
-    token = owner.granary("gateway", "token", "create", "bank", "--may", "route", "--accounts", way_out)[1]["token"]
-    story.write("token", token).chmod(0o600)
-    story.until_known("route", "add", "--in", way_in, "--out", way_out, "--gateway", f"http://127.0.0.1:{owner.port}",
-                      "--token-file", story.folder / "token", folder=office.folder)
+    dice, laid = story.dice, Route(story)
+    payer, payee, way_in, way_out, private = laid.payer, laid.payee, laid.way_in, laid.way_out, laid.private
+    owner, office, token, route_key, payee_key = laid.owner, laid.office, laid.token, laid.key, laid.payee_key
+    laid.join(owner.port)
 
     def ask_to_sign(*operations, only_signer=None, **more):
         body = story.final("/v1/drafts", {"operations": operations, **more})["draft"]["body"]

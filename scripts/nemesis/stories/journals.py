@@ -73,6 +73,7 @@ class Sender:
         """Says whether the answer was final."""
         (path, body, key, refs), sent = request, time.time()
         status, answer = self.office.http(f"{path}?wait={wait}", body, None if key is ANOTHER_FILE else key)
+        self.story.hear(answer)
         if isinstance(answer, str):
             outcomes = [result.outcome for result in pain_002(answer)]
         else:
@@ -166,6 +167,7 @@ def payment_file(story, payer, payee, rows):
 def run_and_claim(story, check, office, refs, when, *words, kill_after=600, entries=2):
     sent = time.time()
     code, printed = office.granary(*words, "--timeout", 15, kill_after=kill_after)
+    story.hear(printed)
     story.claim(check, refs, {0: "paid", 2: "unsent"}.get(code, "unknown"), [when, "exit code", code, printed], sent, entries)
     return code
 

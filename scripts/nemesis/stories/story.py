@@ -3,16 +3,21 @@
 import http.client
 import itertools
 import json
+import re
 import shutil
 import signal
 import socket
 import subprocess
 import threading
+import time
 
-from network import free_port, write_key
-from record import MEMBERS, SPARE_KEY_ACCOUNTS
+from network import write_key
+from ports import reserved_port
+from record import MEMBERS, SPARE_KEY_ACCOUNTS, millis
 
 MONEY = "SIDE"
+# The documents' five minutes and five seconds, a second by which ledger time may be ahead, and one for rounding.
+LONGEST_RECOVERY_SECONDS = 307
 NUMBERS = itertools.count()
 SERIALS = itertools.count(1000)
 # Each command is a JVM, and too many at once would starve the nodes.
@@ -38,12 +43,22 @@ def outcome_of(answer):
 class Story:
     def __init__(self, title, callers, dice):
         self.title, self.callers, self.dice, self.network, self.recorder = title, callers, dice, callers.network, callers.recorder
-        self.name, self.offices = f"{title}-{next(NUMBERS)}", []
+        self.name, self.offices, self.told_to_wait_until = f"{title}-{next(NUMBERS)}", [], None
         self.folder = self.network.out / "stories" / self.name
         self.folder.mkdir(parents=True)
 
     def step(self, check, what, got, *lawful, **evidence):
         self.recorder.note("step", check=check, story=self.name, what=what, got=got, lawful=lawful, evidence=str(evidence)[:500])
+
+    def bound(self, check, what, measured, most, **evidence):
+        self.recorder.note("bound", check=check, story=self.name, what=what, measured=measured, most=most, evidence=str(evidence)[:500])
+
+    def hear(self, answer):
+        """A restored journal names the time to try again once it has reached the ledger. Only the first time that it names counts."""
+        named = re.search(r"Try the same again after ([-0-9T:]+Z)", str(answer))
+        if named and not self.told_to_wait_until:
+            self.told_to_wait_until = millis(named[1]) / 1000
+            self.bound("goes-on", "seconds for which a restored journal puts its caller off", self.told_to_wait_until - time.time(), LONGEST_RECOVERY_SECONDS)
 
     def claim(self, check, refs, told, what, sent=None, entries=2):
         """It was told `paid`, `unpaid` for good, `unsent` by the try that began at `sent`, or `unknown`."""
@@ -137,7 +152,7 @@ class Office:
 
     def start(self, host="127.0.0.1"):
         """Gives `listening`, or the exit code of a gateway that refused to start."""
-        self.port = self.port or free_port()
+        self.port = self.port or reserved_port()
         with open(self.log, "a") as log:
             self.child = subprocess.Popen(self.story.network.command("gateway", "run", "--listen", f"{host}:{self.port}", folder=self.folder),
                                           stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)

@@ -1,0 +1,13 @@
+"""Ordeals are stories that bring their own fault. Each runs once, after the storms and while every node is ready, so nothing else excuses a wait.
+
+The random callers and the stories go on meanwhile.
+"""
+
+from . import gateway, lanes, links, routes
+
+# The ordeals of one row run one after another, and the rows of a round side by side. The second round strikes the nodes themselves.
+ROUNDS = [
+    [[gateway.crowded_lookups, gateway.crowded_memory, gateway.hostile_connections], [routes.slow_route, routes.greedy_route_token],
+     [links.dawdling_executors, links.narrow_link, links.deaf_member]],
+    [[lanes.crowded_lane, lanes.partly_suspended_lane, links.slow_network]],
+]
