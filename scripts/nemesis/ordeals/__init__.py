@@ -9,5 +9,5 @@ from . import gateway, lanes, links, routes
 ROUNDS = [
     [[gateway.crowded_lookups, gateway.crowded_memory, gateway.hostile_connections], [routes.slow_route, routes.greedy_route_token],
      [links.dawdling_executors, links.narrow_link, links.deaf_member]],
-    [[lanes.crowded_lane, lanes.partly_suspended_lane, links.slow_network]],
+    [[lanes.crowded_lane, lanes.partly_suspended_lane, lanes.heavy_frames, links.slow_network]],
 ]

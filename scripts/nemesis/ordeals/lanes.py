@@ -1,6 +1,7 @@
-"""Faults that take a member's clients off their disperser, after which they must find their way back."""
+"""Faults that take a member's clients off their disperser, after which they must find their way back, and a member that floods."""
 
 import itertools
+import subprocess
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -76,3 +77,21 @@ def partly_suspended_lane(story, nemesis):
             payer.pay(office, wait=2)
         time.sleep(5)
         story.step(payer.check, "a transfer beside a healthy disperser", payer.pay_within(office, 120), "settled")
+
+
+def heavy_frames(story, nemesis):
+    """A lying member sends every node frames of 4 MiB, while another member pays. It needs `--liars`."""
+    if not nemesis.liars["member"]:
+        return
+    payer, network, health = Payer(story, "others-are-served"), story.network, []
+    office = payer.office(MEMBER)
+    nemesis.log("heavy frames", [f"member:{BALLAST_MEMBERS[-1]}"])
+    with subprocess.Popen(network.java("HeavyMember", BALLAST_MEMBERS[-1], SPELL_SECONDS), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as flooder:
+        while flooder.poll() is None:
+            payer.expect_service(office, "beside a member's heavy frames")
+            health += [(node, words) for node in network.nodes if "main loop" in (words := network.ask_operator_port(node, "/health")[1])]
+            time.sleep(1)
+        sent, errors = flooder.communicate()
+    if flooder.returncode or not int(sent):
+        raise ValueError(f"no heavy frame was sent: {errors[-500:]}")
+    story.step(payer.check, f"nodes whose main loop was stuck under {int(sent)} heavy frames", health, [])

@@ -127,8 +127,8 @@ class Story:
         return self.patiently(attempt)
 
     def office(self, member, seed):
-        self.offices.append(Office(self, self.folder / f"office-{len(self.offices)}", member, seed))
-        return self.offices[-1]
+        self.offices.append(office := Office(self, self.folder / f"office-{next(NUMBERS)}", member, seed))
+        return office
 
     def close(self):
         for office in self.offices:
