@@ -31,7 +31,8 @@ machine with several times more runnable threads than cores. Loading hashes the 
 | **Keep what each block overwrote, and wind a page back on request** | |
 
 The undo log grows by 2.3 MB a second at that load (measured), so its 192 MB reach back about 80 s, and much further at
-ordinary rates. A peer keeps nothing for a learner between requests, and any recent sealed height will do.
+ordinary rates. Any recent sealed height will do. A peer at first kept nothing for a learner between requests. It now also
+[pins the height on disk](bugs/B31-flooded-snapshot.md), since members can make the log reach back only 10 s.
 
 ## Taking one
 
@@ -59,6 +60,6 @@ executor blamed the liar and was ready 4.3 s after it began to listen.
 
 ## Limits
 
-The accounts must arrive before the peers' undo logs pass their height: at peak load that takes about 2 MB/s beside the
-live traffic. A snapshot that is interrupted starts again; older results resume where they stopped. A snapshot carries
+The first request must reach a peer before its undo log has passed the height, and the peer then pins it.
+A snapshot that is interrupted starts again; older results resume where they stopped. A snapshot carries
 only balances and entry heads onto disk, so an operation that opens an account or changes a key will have to widen that.

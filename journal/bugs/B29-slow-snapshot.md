@@ -24,4 +24,4 @@ A download that takes over 15 s shares the processor and the link with a replay 
 
 Running blocks during a download caused [B136](B136-snapshot-disowns-blocks.md). By reading, liars that win every survey cost 15 s and then nothing, since the replay goes on.
 
-One doubt was not run. On a link that the replay fills, a download of over 15 s is slowed by the replay's share. Peers can serve a height only while their undo logs reach it, so B31 needs less of a flood than before.
+One doubt was not run. On a link that the replay fills, a download of over 15 s is slowed by the replay's share. Peers can serve a height only while their undo logs reach it, so B31 needed less of a flood than before. They now [pin the height](B31-flooded-snapshot.md).

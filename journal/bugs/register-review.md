@@ -19,5 +19,5 @@ not that no other does. It now checks every leaf's next key.
 ## Left as it is
 
 - A snapshot must arrive while its teachers' undo logs reach back to it. By arithmetic, 192 MiB lasts about two minutes at 15,000 transfers a second,
-  but about 10 s if liars fill the ledger's capacity with changes of eight keys. A learner on a slow link would then keep starting again. This was not tried.
+  but about 10 s if liars fill the ledger's capacity with changes of eight keys. A learner on a slow link would then keep starting again. This became [B31](B31-flooded-snapshot.md).
 - A lookup whose covering leaf has just changed is proven twice, and charged once. It does not starve, because the second proof is held until its own height is sealed.

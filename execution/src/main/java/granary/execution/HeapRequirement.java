@@ -19,7 +19,7 @@ import java.util.List;
  * @param holds the most that the register can hold, active and ended
  * @param openingBytes the file of founding accounts, which stays in memory since a replay starts from it
  */
-public record HeapRequirement(long ids, long accounts, long holds, long openingBytes, int members) {
+public record HeapRequirement(long ids, long accounts, long holds, long openingBytes, int members, int executors) {
     /**
      * The worst case is an id with a high origin, in a table that has just doubled and whose slots then take twice
      * their size in heap regions.
@@ -51,6 +51,9 @@ public record HeapRequirement(long ids, long accounts, long holds, long openingB
      */
     private static final long WORKING_BYTES = 1024L << 20;
 
+    /** This covers the undo records that are being saved for a pinned height, and their copies in the write. */
+    private static final long PINNED_RUN_BYTES = 96L << 20;
+
     public static HeapRequirement of(Genesis genesis, ExecutionTuning tuning) {
         long ids = BlockBudget.maxWeightWithin(genesis.capacity(), IdWindow.spanMillis(genesis.timing()))
                 + tuning.checkpoints().mostUnindexedResults();
@@ -60,7 +63,8 @@ public record HeapRequirement(long ids, long accounts, long holds, long openingB
                 limits.stream().mapToLong(RecordLimits::accounts).sum(),
                 2 * limits.stream().mapToLong(RecordLimits::holds).sum(),
                 genesis.accounts().count() * LEAST_BYTES_PER_OPENING,
-                genesis.members().size());
+                genesis.members().size(),
+genesis.execution().size());
     }
 
     /** Assumes the tuning that a member's node runs with, and one key for each founding account. */
@@ -94,7 +98,12 @@ public record HeapRequirement(long ids, long accounts, long holds, long openingB
      * everything again but the fixed bounds, and 128 MiB for its blocks and for the accounts that the index buffers.
      */
     public long mebibytes() {
-        return 2 * oneLedgerMebibytes() - ((WORKING_BYTES >> 20) - 128) * 5 / 4;
+        return 2 * oneLedgerMebibytes() - ((WORKING_BYTES >> 20) - 128) * 5 / 4 + pinsMebibytes();
+    }
+
+    /** Each other executor may pin a height, which takes a byte for each record, and one run is saved at a time. */
+    private long pinsMebibytes() {
+        return Math.ceilDiv(((executors - 1) * (accounts + holds) + PINNED_RUN_BYTES) * 5 / 4, 1 << 20);
     }
 
     public boolean isMetBy(long heapBytes) {
@@ -107,6 +116,6 @@ public record HeapRequirement(long ids, long accounts, long holds, long openingB
     }
 
     private HeapRequirement withOpening(long bytes) {
-        return new HeapRequirement(ids, accounts, holds, bytes, members);
+        return new HeapRequirement(ids, accounts, holds, bytes, members, executors);
     }
 }

@@ -46,6 +46,7 @@ public final class Archive {
     private final StoredBlocks blocks;
     private final IdIndex index;
     private final FairScheduler members;
+    private final PinnedUndos pinnedUndos;
     private ArchiveGaps gaps;
     private long checkpointHeight;
 
@@ -61,6 +62,7 @@ public final class Archive {
         index = new IdIndex(genesis.timing(), indexSeed());
         members = new FairScheduler(host.clock(), MEMBERS_BYTES_PER_SECOND, MEMBER_BURST_BYTES, 1);
         gaps = ArchiveGaps.storedOn(disk);
+        pinnedUndos = new PinnedUndos(disk);
     }
 
     public StoredBlocks blocks() {
@@ -69,6 +71,10 @@ public final class Archive {
 
     public IdIndex index() {
         return index;
+    }
+
+    public PinnedUndos pinnedUndos() {
+        return pinnedUndos;
     }
 
     public ArchiveGaps gaps() {

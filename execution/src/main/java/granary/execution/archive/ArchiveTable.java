@@ -22,7 +22,9 @@ enum ArchiveTable {
     /** Runs of the id index, by bin and then the first and last heights that the run covers. */
     INDEX(9),
     /** Checkpoint deltas, by generation and then sequence. */
-    DELTA(Writes.SHORT_LIVED);
+    DELTA(Writes.SHORT_LIVED),
+    /** The undo patches of pinned heights, by pin, then page and then run. They are as short-lived as deltas. */
+    PINNED_UNDO(Writes.SHORT_LIVED + 1);
 
     private final byte tag;
 

@@ -18,8 +18,8 @@ import granary.protocol.verify.Verifier;
 import java.util.stream.IntStream;
 
 /**
- * Downloads the snapshot of one sealed height to disk: first the register, which peers can serve only for a while, and
- * then the results of the id window.
+ * Downloads the snapshot of one sealed height to disk: first the register, which peers keep while they are asked
+ * for it, and then the results of the id window.
  */
 final class SnapshotDownload {
     /** A head whose seal has been checked. */

@@ -7,7 +7,6 @@ import granary.execution.index.EntryIndex;
 import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.history.SealedHead;
-import granary.execution.ledger.register.BlockUndo;
 import granary.execution.ledger.register.PageCopy;
 import granary.execution.limit.MemoryQuota;
 import granary.protocol.codec.Bytes;
@@ -19,7 +18,6 @@ import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ExecutionMessage.Chunk;
 import granary.protocol.message.ExecutionMessage.ChunkRequest;
 import granary.protocol.port.Host;
-import granary.protocol.register.LeafRange;
 import granary.protocol.state.BlockRecord;
 import granary.protocol.state.Result;
 import java.nio.ByteBuffer;
@@ -49,7 +47,7 @@ public final class StateSyncServer {
     private final Archive archive;
     private final EntryIndex index;
     private final Ledger ledger;
-    private final UndoLog undoLog = new UndoLog();
+    private final PinnedHeights pins;
     private final MemoryQuota queued;
     private final FairScheduler scheduler;
 
@@ -65,6 +63,7 @@ public final class StateSyncServer {
         this.archive = archive;
         this.index = index;
         this.ledger = ledger;
+        pins = new PinnedHeights(host, archive.pinnedUndos(), ledger.head().height());
         sender = new ChunkPartSender(host, this::resubmitBackedUp);
         scheduler = new FairScheduler(host.clock(), BYTES_PER_SECOND, BURST_BYTES, MAX_TASKS);
         queued = new MemoryQuota(genesis.execution().size(), QUEUED_PER_PEER, QUEUED_PER_PEER, 0);
@@ -78,7 +77,7 @@ public final class StateSyncServer {
     }
 
     public void ran(ExecutedBlock block) {
-        undoLog.add(block.undo());
+        pins.ran(block.undo());
     }
 
     public void sealed(SealedHead latest) {
@@ -88,6 +87,7 @@ public final class StateSyncServer {
     public void close() {
         closed = true;
         sender.close();
+        pins.releaseAll();
     }
 
     private void resubmitBackedUp() {
@@ -110,7 +110,7 @@ public final class StateSyncServer {
 
     /** An answer costs what was read for it or what is sent, whichever is more. */
     private void start(NodeId requester, ChunkRequest request, LongConsumer finished) {
-        Function<ArchiveReader, byte[]> task = taskFor(request.wanted());
+        Function<ArchiveReader, byte[]> task = taskFor(requester, request.wanted());
         if (task == null) {
             sender.send(requester, List.of(Chunk.refusal(request.request())));
             finished.accept(0);
@@ -125,11 +125,11 @@ public final class StateSyncServer {
     }
 
     /** Returns a task that makes the answer, or null if this node does not hold what is wanted. */
-    private @Nullable Function<ArchiveReader, byte[]> taskFor(ChunkQuery wanted) {
+    private @Nullable Function<ArchiveReader, byte[]> taskFor(NodeId requester, ChunkQuery wanted) {
         SealedHead latest = sealed;
         return switch (wanted) {
             case ChunkQuery.Head() -> latest == null ? null : _ -> latest.encode();
-            case ChunkQuery.Page page -> windBack(page.range(), ledger.head().height() - page.height());
+            case ChunkQuery.Page page -> windBack(requester, page);
             case ChunkQuery.Entries entries -> index.isKept() ? index.slicesFor(entries) : null;
             case ChunkQuery.Records(long first, long last) ->
                 holds(first, last)
@@ -143,16 +143,18 @@ public final class StateSyncServer {
         };
     }
 
-    private @Nullable Function<ArchiveReader, byte[]> windBack(LeafRange page, long blocks) {
-        if (!undoLog.reachesBack(blocks)) {
+    private @Nullable Function<ArchiveReader, byte[]> windBack(NodeId requester, ChunkQuery.Page page) {
+        PinnedHeights.WayBack wayBack = pins.wayBack(requester, page.height(), page.index());
+        if (wayBack == null) {
             return null;
         }
-        PageCopy copy = ledger.register().copyOfPage(page);
-        List<BlockUndo> undos = undoLog.last(blocks);
-        return reader -> {
-            undos.forEach(undo -> reader.charge(copy.undo(undo)));
-            return copy.prove().encode();
-        };
+        PageCopy copy = ledger.register().copyOfPage(page.range());
+        return reader -> wayBack.apply(reader)
+                .map(undos -> {
+                    undos.forEach(undo -> reader.charge(copy.undo(undo)));
+                    return copy.prove().encode();
+                })
+                .orElse(new byte[0]);
     }
 
     private boolean holds(long first, long last) {

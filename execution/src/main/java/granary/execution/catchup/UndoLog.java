@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * Records what the latest blocks overwrote, so that any page of the register can be rolled back to a recent height. A
- * node can thus serve a snapshot while it keeps executing, and holds no state for a requester between requests.
+ * node can thus serve a snapshot while it keeps executing. {@link PinnedHeights} serves a download that outlasts the log.
  */
 final class UndoLog {
     private static final long MAX_BYTES = 192L << 20;

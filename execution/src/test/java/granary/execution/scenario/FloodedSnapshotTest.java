@@ -23,7 +23,6 @@ import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
-import granary.testkit.KnownBug;
 import granary.testkit.Slow;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -57,7 +56,6 @@ class FloodedSnapshotTest {
     }
 
     @Test
-    @KnownBug(value = "B31", failsWith = "a snapshot was adopted within 90 s")
     void snapshotArrivesWhileAccountsWithEightKeysAreFrozenAndThawed() {
         assertSnapshotArrives(Keyring.MAX_KEYS);
     }

@@ -3,10 +3,13 @@ package granary.execution.ledger.register;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.register.LeafRange;
 import granary.protocol.register.ProvenRecords;
 import granary.protocol.register.RegisterLeaf;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * A compact binary diff of the state tree's leaves, with one patch for each changed leaf, in rising order of slot. Each
@@ -16,7 +19,7 @@ import java.util.Arrays;
  * <p>The layout is a count, then for each the slot, the bytes kept and where its new bytes end, and then all those bytes.
  */
 public record LeafPatches(Bytes packed) {
-    static final LeafPatches NONE = new Builder(0).build();
+    public static final LeafPatches NONE = new Builder(0).build();
 
     private static final int ITEM_BYTES = Integer.BYTES + Short.BYTES + Integer.BYTES;
 
@@ -35,11 +38,14 @@ public record LeafPatches(Bytes packed) {
         }
 
         void add(int slot, int kept, byte[] leaf) {
-            int length = leaf.length - kept;
+            add(slot, kept, leaf, kept, leaf.length - kept);
+        }
+
+        void add(int slot, int kept, byte[] tail, int offset, int length) {
             if (tailBytes + length > tails.length) {
                 tails = Arrays.copyOf(tails, 2 * (tailBytes + length));
             }
-            System.arraycopy(leaf, kept, tails, tailBytes, length);
+            System.arraycopy(tail, offset, tails, tailBytes, length);
             tailBytes += length;
             items.putInt(slot).putChar((char) kept).putInt(tailBytes);
         }
@@ -67,6 +73,13 @@ public record LeafPatches(Bytes packed) {
 
     public int bytes() {
         return packed.length();
+    }
+
+    /** Returns how many patches each page has that has any. */
+    SortedMap<Integer, Integer> countsByPage() {
+        var counts = new TreeMap<Integer, Integer>();
+        forEach(0, Integer.MAX_VALUE, (slot, _, _, _, _) -> counts.merge(slot / LeafRange.PAGE_SIZE, 1, Integer::sum));
+        return counts;
     }
 
     /** Patches copies of the leaves from that slot on, and returns how many bytes it wrote. */

@@ -43,7 +43,7 @@ final class LeafWrites {
             int kept = differing < 0 ? after.length : differing;
             slots.add(first.slot);
             redo.add(first.slot, kept, after);
-            undo.add(first.slot, kept, first.before);
+            undo.add(first.slot, UndoFilter.keptOf(kept), first.before);
         }
         return new Summary(slots.build().toArray(), redo.build(), undo.build());
     }

@@ -1,0 +1,26 @@
+# B31. One member's flood kept a snapshot from ever arriving
+
+## How it showed
+
+One member froze and thawed its accounts with eight keys, within the ledger's capacity. A wiped executor, whose link needed 13 s for the register, gave up three downloads in 90 s and adopted none.
+
+## Cause
+
+A peer could serve a height only while its undo log reached back to it. The log is bounded by bytes that members choose, and the flood cut it to 10 s.
+
+## Fix
+
+A request for a page pins its height for that peer, until a minute after the last request (`PinnedHeights`). In the background the pin copies the undo records to disk, by page, before the log drops them.
+Only the first overwriting of each byte is kept (`UndoFilter`), so a pin takes about one copy of the register however long it lives, and reading a page costs about a page.
+No message changed, and the downloading side is as it was.
+
+## Cost
+
+The standard heap grows by 211 MiB. Each of the twelve peers can hold a pin. Four liars that keep changing theirs can make an executor write four times what its undo log takes in, one write at a time.
+A member that rewrites every leaf in small steps can about double a pin's size. An undo patch now begins at a multiple of 16 bytes, so it is up to 15 bytes longer.
+
+Execution never waits for a pin. So a disk that falls behind by the whole log loses the pin, and the download goes on from other peers or begins again. A peer that restarts has no pins.
+
+## Tests
+
+`FloodedSnapshotTest`, which is also the original case, fails without the fix. `PinnedHeightsTest` compares two peers' pages with the true ones over 17,000 blocks, bounds the disk that they take, and shows that it is given back.
