@@ -18,7 +18,9 @@ import granary.testbed.sim.SimWorld;
 import granary.testkit.KnownBug;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,7 +33,6 @@ class HeldFollowerTest {
 
     @ParameterizedTest(name = "the follower is held: {0}")
     @ValueSource(booleans = {false, true})
-    @KnownBug(value = "B46", controls = 1, failsWith = "unchecked segments that the follower keeps")
     void fewUncheckedSegmentsAreKept(boolean held) {
         List<NodeId> orderers = world.genesis().ordering().nodes();
         orderers.forEach(world::scripted);
@@ -61,7 +62,34 @@ class HeldFollowerTest {
                 .isLessThanOrEqualTo(2);
     }
 
+    @Test
+    void largeAnswersThatComeTogetherDoNotAllWaitForTheirCheck() {
+        List<NodeId> orderers = world.genesis().ordering().nodes();
+        orderers.forEach(world::scripted);
+        var follower = new ChainFollower(
+                world.keys().verifier(),
+                world.scripted(NodeId.storage(0)).host(),
+                ChainFollower.Pace.RELAXED,
+                BlockHeader.first(world.genesis()),
+                _ -> {});
+        follower.start();
+        world.runFor(120_000);
+
+        List<WeakReference<ChainSegment>> sent = orderers.subList(0, 10).stream()
+                .map(liar -> answerWithJunk(follower, liar, 1000))
+                .toList();
+        System.gc();
+
+        assertThat(sent.stream().filter(segment -> !segment.refersTo(null)).count())
+                .as("large segments that the follower keeps at height %d", follower.head().height())
+                .isBetween(1L, 2L);
+    }
+
     private WeakReference<ChainSegment> answerWithJunk(ChainFollower follower, NodeId liar) {
+        return answerWithJunk(follower, liar, 1);
+    }
+
+    private WeakReference<ChainSegment> answerWithJunk(ChainFollower follower, NodeId liar, int blocks) {
         Block block = Block.after(
                 BlockHeader.first(world.genesis()),
                 1,
@@ -70,7 +98,7 @@ class HeldFollowerTest {
                 Reservations.FULL);
         Vote vote = Vote.toFinalize(1, block.digest());
         var junk = new ChainSegment(
-                List.of(block),
+                Collections.nCopies(blocks, block),
                 List.of(),
                 new VoteCertificate(vote, world.keys().signedBy(Layer.ORDERING, 10, vote)));
         follower.receive(liar, new Blocks(junk));
