@@ -64,7 +64,7 @@ public record HeapRequirement(long ids, long accounts, long holds, long openingB
                 2 * limits.stream().mapToLong(RecordLimits::holds).sum(),
                 genesis.accounts().count() * LEAST_BYTES_PER_OPENING,
                 genesis.members().size(),
-genesis.execution().size());
+                genesis.execution().size());
     }
 
     /** Assumes the tuning that a member's node runs with, and one key for each founding account. */

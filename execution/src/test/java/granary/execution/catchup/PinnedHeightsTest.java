@@ -9,7 +9,11 @@ import granary.execution.ledger.register.PageCopy;
 import granary.execution.ledger.register.Register;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
+import granary.protocol.message.NodeStatus;
 import granary.protocol.port.Disk;
+import granary.protocol.port.NodeMachine;
 import granary.protocol.port.Writes;
 import granary.protocol.register.Account;
 import granary.protocol.register.LeafRange;
@@ -20,10 +24,6 @@ import granary.protocol.register.RegisterRecord;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.Keyring;
 import granary.testbed.sim.NetworkSize;
-import granary.protocol.port.NodeMachine;
-import granary.protocol.genesis.Peer;
-import granary.protocol.message.Message;
-import granary.protocol.message.NodeStatus;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import java.util.ArrayList;
@@ -177,10 +177,13 @@ class PinnedHeightsTest {
     private Optional<ProvenRecords> windBack(PinnedHeights.WayBack wayBack, int page) {
         PageCopy copy = register.copyOfPage(LeafRange.page(page));
         var proven = new ArrayList<ProvenRecords>();
-        archive.get().queryMetered(wayBack, (found, _) -> found.ifPresent(undos -> {
-            undos.forEach(copy::undo);
-            proven.add(copy.prove());
-        }));
+        archive.get()
+                .queryMetered(
+                        wayBack,
+                        (found, _) -> found.ifPresent(undos -> {
+                            undos.forEach(copy::undo);
+                            proven.add(copy.prove());
+                        }));
         world.runFor(100);
         return proven.stream().findFirst();
     }

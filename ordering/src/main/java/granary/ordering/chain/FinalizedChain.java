@@ -15,6 +15,7 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.Verified;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +50,7 @@ public final class FinalizedChain {
 
     private final Queue<BatchHeader> orderedByExpiry =
             new PriorityQueue<>(Comparator.comparingLong(BatchHeader::expiryMillis));
+    private final List<BatchHeader> newlyOrdered = new ArrayList<>();
     private BlockHeader head;
     private Hash headDigest;
     private Reservations headReservations;
@@ -150,6 +152,13 @@ public final class FinalizedChain {
 
     public boolean hasOrdered(Hash batch) {
         return ordered.contains(batch);
+    }
+
+    /** Returns the batches for which {@link #hasOrdered} has become true since the last call. */
+    public List<BatchHeader> takeNewlyOrdered() {
+        List<BatchHeader> taken = List.copyOf(newlyOrdered);
+        newlyOrdered.clear();
+        return taken;
     }
 
     /** Adds consecutive blocks above the head, the last of which the finalization names. */
@@ -268,6 +277,7 @@ public final class FinalizedChain {
         for (BatchHeader batch : block.batches()) {
             if (batch.expiryMillis() > head.timeMillis() && ordered.add(batch.id())) {
                 orderedByExpiry.add(batch);
+                newlyOrdered.add(batch);
             }
         }
     }

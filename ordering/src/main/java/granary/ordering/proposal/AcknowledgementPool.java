@@ -8,28 +8,37 @@ import granary.protocol.certificate.CertificateBuilder.Part;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
  * The pool of the batches that holders have acknowledged and that are neither ordered nor expired. An acknowledgement
  * comes over its holder's own link, which is enough to tell when a block is due. Its signature is checked only by a
  * leader that uses it.
+ *
+ * <p>An honest holder has checked the signature of every header that it names. So a holder that has many batches here
+ * which too few others have acknowledged is spot-checked, and one false header costs it all of its places.
  */
 public final class AcknowledgementPool {
     /** An honest holder keeps at most this many unordered batches of one lane. */
@@ -37,6 +46,16 @@ public final class AcknowledgementPool {
 
     /** No honest holder accepts a batch that expires later than the chain's time plus one batch lifetime plus this. */
     private static final long MAX_LEAD_MILLIS = 30_000;
+
+    /** A holder is spot-checked while it has more batches than this that nobody honest is known to have acknowledged. */
+    private static final int UNVOUCHED_BEFORE_CHECKS = 256;
+
+    /** Orders the entries by expiry. The number tells apart those that have one header and different signatures. */
+    private record ExpiryKey(long expiryMillis, Hash id, long number) {
+        static final Comparator<ExpiryKey> ORDER = Comparator.comparingLong(ExpiryKey::expiryMillis)
+                .thenComparing(ExpiryKey::id)
+                .thenComparingLong(ExpiryKey::number);
+    }
 
     /** A holder that has sent an invalid signature is ignored for this many batch lifetimes. */
     private static final int IGNORED_LIFETIMES = 4;
@@ -47,15 +66,17 @@ public final class AcknowledgementPool {
         final Hash id;
         final List<Part> parts = new ArrayList<>(1);
         final long namedMillis;
+        private final ExpiryKey key;
         private final BitSet holders = new BitSet();
 
         /** When more than f holders had acknowledged the batch. One of them is honest, and has told every leader. */
         long vouchedMillis = ViewState.NEVER;
 
-        private Entry(SignedHeader signed, Hash id, long namedMillis) {
+        private Entry(SignedHeader signed, Hash id, long namedMillis, long number) {
             this.signed = signed;
             this.id = id;
             this.namedMillis = namedMillis;
+            key = new ExpiryKey(signed.header().expiryMillis(), id, number);
         }
 
         BatchHeader header() {
@@ -63,6 +84,7 @@ public final class AcknowledgementPool {
         }
     }
 
+    private final Verifier verifier;
     private final Genesis genesis;
     private final Host host;
     private final FinalizedChain chain;
@@ -73,17 +95,26 @@ public final class AcknowledgementPool {
      */
     private final Map<SignedHeader, Entry> entries = new LinkedHashMap<>();
 
+    /** The same entries, so that pruning visits only those that it removes. */
+    private final NavigableMap<ExpiryKey, Entry> byExpiry = new TreeMap<>(ExpiryKey.ORDER);
+
     private final Set<Entry> vouched = new LinkedHashSet<>();
 
     /** For each lane, how many of its batches each holder has here. */
     private final Map<Principal, int[]> counts = new HashMap<>();
 
-    private final long[] ignoredUntilMillis;
+    /** For each holder, how many of its batches here are not vouched for. */
+    private final int[] unvouched;
 
-    public AcknowledgementPool(Genesis genesis, Host host, FinalizedChain chain) {
-        this.genesis = genesis;
+    private final long[] ignoredUntilMillis;
+    private long nextNumber;
+
+    public AcknowledgementPool(Verifier verifier, Host host, FinalizedChain chain) {
+        this.verifier = verifier;
+        genesis = verifier.genesis();
         this.host = host;
         this.chain = chain;
+        unvouched = new int[genesis.storage().size()];
         ignoredUntilMillis = new long[genesis.storage().size()];
         Arrays.fill(ignoredUntilMillis, Long.MIN_VALUE);
         genesis.lanes()
@@ -99,23 +130,49 @@ public final class AcknowledgementPool {
         var named = new ArrayList<Entry>();
         for (SignedHeader signed : acknowledgement.batches()) {
             Entry known = entries.get(signed);
-            named.add(known != null ? known : new Entry(signed, signed.header().id(), nowMillis));
+            named.add(known != null ? known : new Entry(signed, signed.header().id(), nowMillis, nextNumber++));
         }
         var part = new Part(
                 named.stream().map(entry -> entry.id).toList(), acknowledgement.holder(), acknowledgement.signature());
         boolean news = false;
+        var doubtful = new ArrayList<Entry>();
         for (Entry entry : named) {
             if (!entry.holders.get(part.holder()) && takesPlace(entry, part.holder())) {
-                entry.holders.set(part.holder());
-                entry.parts.add(part);
-                boolean isVouched = entry.parts.size() == genesis.storage().faults() + 1 && vouched.add(entry);
-                if (isVouched) {
-                    entry.vouchedMillis = nowMillis;
+                news |= join(entry, part, nowMillis);
+                if (!vouched.contains(entry)) {
+                    doubtful.add(entry);
                 }
-                news = news || isVouched || entry.parts.size() == 1;
             }
         }
+        if (!doubtful.isEmpty() && unvouched[part.holder()] > UNVOUCHED_BEFORE_CHECKS) {
+            spotCheck(part.holder(), doubtful.get(host.random().nextInt(doubtful.size())));
+        }
         return news;
+    }
+
+    /** Returns whether the batch is new, or has just been vouched for. */
+    private boolean join(Entry entry, Part part, long nowMillis) {
+        entry.holders.set(part.holder());
+        entry.parts.add(part);
+        if (vouched.contains(entry)) {
+            return entry.parts.size() == 1;
+        }
+        unvouched[part.holder()]++;
+        if (entry.parts.size() <= genesis.storage().faults()) {
+            return entry.parts.size() == 1;
+        }
+        vouched.add(entry);
+        entry.vouchedMillis = nowMillis;
+        entry.parts.forEach(each -> unvouched[each.holder()]--);
+        return true;
+    }
+
+    /** One header of each acknowledgement is drawn, so about one acknowledgement's worth of false ones get past. */
+    private void spotCheck(int holder, Entry drawn) {
+        if (verifier.storage().header(drawn.signed) instanceof Rejected<SignedHeader>(Fault fault)) {
+            host.monitor().blame(NodeId.storage(holder), fault);
+            forget(holder);
+        }
     }
 
     /**
@@ -127,8 +184,11 @@ public final class AcknowledgementPool {
         if (ofLane == null || ofLane[holder] >= MAX_PER_HOLDER_AND_LANE) {
             return false;
         }
-        if (entry.parts.isEmpty() && (!mayBeOrdered(entry) || entries.putIfAbsent(entry.signed, entry) != null)) {
-            return false;
+        if (entry.parts.isEmpty()) {
+            if (!mayBeOrdered(entry) || entries.putIfAbsent(entry.signed, entry) != null) {
+                return false;
+            }
+            byExpiry.put(entry.key, entry);
         }
         ofLane[holder]++;
         return true;
@@ -157,8 +217,8 @@ public final class AcknowledgementPool {
     }
 
     /**
-     * Drops all of a holder's acknowledgements and ignores it for a while, because one had an invalid signature. Each
-     * invalid signature costs a leader part of its deadline.
+     * Drops all of a holder's acknowledgements and ignores it for a while, because one had an invalid signature or
+     * named a false header. Each invalid signature costs a leader part of its deadline.
      */
     void forget(int holder) {
         ignoredUntilMillis[holder] = host.clock().steadyMillis()
@@ -166,10 +226,9 @@ public final class AcknowledgementPool {
         for (Entry entry : List.copyOf(entries.values())) {
             if (entry.parts.removeIf(part -> part.holder() == holder)) {
                 entry.holders.clear(holder);
-                Objects.requireNonNull(counts.get(entry.header().disperser()))[holder]--;
+                givePlaceBack(entry, holder);
                 if (entry.parts.isEmpty()) {
-                    entries.remove(entry.signed);
-                    vouched.remove(entry);
+                    remove(entry);
                 }
             }
         }
@@ -177,16 +236,34 @@ public final class AcknowledgementPool {
 
     /** Forgets what was ordered or has expired. */
     public void prune() {
-        for (Iterator<Entry> each = entries.values().iterator(); each.hasNext(); ) {
-            Entry entry = each.next();
-            if (!mayBeOrdered(entry)) {
-                each.remove();
-                if (vouched.remove(entry) && chain.hasOrdered(entry.id)) {
+        for (BatchHeader ordered : chain.takeNewlyOrdered()) {
+            Hash id = ordered.id();
+            var first = new ExpiryKey(ordered.expiryMillis(), id, 0);
+            var end = new ExpiryKey(ordered.expiryMillis(), id, nextNumber);
+            for (Entry entry : List.copyOf(byExpiry.subMap(first, end).values())) {
+                if (vouched.contains(entry)) {
                     host.monitor().time("ordering", host.clock().steadyMillis() - entry.vouchedMillis);
                 }
-                int[] ofLane = Objects.requireNonNull(counts.get(entry.header().disperser()));
-                entry.parts.forEach(part -> ofLane[part.holder()]--);
+                remove(entry);
             }
+        }
+        while (!byExpiry.isEmpty()
+                && byExpiry.firstKey().expiryMillis <= chain.head().timeMillis()) {
+            remove(byExpiry.firstEntry().getValue());
+        }
+    }
+
+    private void remove(Entry entry) {
+        entry.parts.forEach(part -> givePlaceBack(entry, part.holder()));
+        entries.remove(entry.signed);
+        byExpiry.remove(entry.key);
+        vouched.remove(entry);
+    }
+
+    private void givePlaceBack(Entry entry, int holder) {
+        Objects.requireNonNull(counts.get(entry.header().disperser()))[holder]--;
+        if (!vouched.contains(entry)) {
+            unvouched[holder]--;
         }
     }
 

@@ -3,7 +3,6 @@ package granary.storage.serve;
 import granary.protocol.batch.Piece;
 import granary.protocol.genesis.Peer;
 import granary.protocol.limit.FairQueue;
-import granary.protocol.limit.TokenBucket;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
@@ -14,14 +13,12 @@ import granary.storage.store.StoredPiece;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Queues and rate-limits the piece reads of one kind of reader, so that no other kind can starve it. Readers within the
- * kind take turns, and each has its own rate limit. A refusal is sent at once, so that the reader can ask another node.
+ * kind take turns, under {@link PieceReadRates}. A refusal is sent at once, so that the reader can ask another node.
  */
 final class PieceReadQueue {
     private static final int MAX_WAITING_EACH = 512;
@@ -30,31 +27,26 @@ final class PieceReadQueue {
     /** A request costs this much beyond its bytes, so that asking for tiny or unknown pieces is not free. */
     private static final int REQUEST_COST_BYTES = 1024;
 
-    private record Request(Peer reader, TokenBucket bucket, BatchKey key) {}
+    private record Request(Peer reader, BatchKey key) {}
 
     private final Host host;
     private final Disk disk;
-    private final long bytesPerSecondEach;
-    private final Map<Integer, TokenBucket> buckets = new HashMap<>();
+    private final PieceReadRates rates;
     private final FairQueue<Request> waiting = new FairQueue<>();
     /** The requests whose turn has come, and that are being read or will be next. */
     private final Deque<Request> taken = new ArrayDeque<>();
 
     private boolean reading;
 
-    PieceReadQueue(Host host, Disk disk, long bytesPerSecondEach) {
+    PieceReadQueue(Host host, Disk disk, long bytesPerSecondEach, long bytesPerSecondInAll) {
         this.host = host;
         this.disk = disk;
-        this.bytesPerSecondEach = bytesPerSecondEach;
+        rates = new PieceReadRates(host.clock(), bytesPerSecondEach, bytesPerSecondInAll);
     }
 
-    /** The owner identifies the rate limit to charge. All the connections of one member share one. */
+    /** The owner identifies the line to wait in. All the connections of one member share one. */
     void serve(int owner, Peer reader, BatchKey key, @Nullable StoredPiece cached) {
-        TokenBucket bucket = buckets.computeIfAbsent(
-                owner,
-                _ -> new TokenBucket(
-                        bytesPerSecondEach, bytesPerSecondEach, host.clock().steadyMillis()));
-        var request = new Request(reader, bucket, key);
+        var request = new Request(reader, key);
         boolean queueFull = cached == null && waiting.weightOf(owner) >= MAX_WAITING_EACH;
         if (queueFull || !host.network().hasRoom(reader) || !isAffordable(request)) {
             refuse(request);
@@ -115,12 +107,11 @@ final class PieceReadQueue {
     }
 
     private boolean isAffordable(Request request) {
-        return request.bucket().waitMillis(host.clock().steadyMillis()) == 0;
+        return rates.allows(request.reader());
     }
 
     private void answer(Request request, List<Piece> pieces) {
-        request.bucket()
-                .spend(REQUEST_COST_BYTES + bytesOf(pieces), host.clock().steadyMillis());
+        rates.charge(request.reader(), REQUEST_COST_BYTES + bytesOf(pieces));
         host.network().send(request.reader(), new Pieces(request.key().batch(), pieces));
     }
 

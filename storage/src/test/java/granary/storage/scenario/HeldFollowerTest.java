@@ -15,7 +15,6 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimWorld;
-import granary.testkit.KnownBug;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -81,7 +80,9 @@ class HeldFollowerTest {
         System.gc();
 
         assertThat(sent.stream().filter(segment -> !segment.refersTo(null)).count())
-                .as("large segments that the follower keeps at height %d", follower.head().height())
+                .as(
+                        "large segments that the follower keeps at height %d",
+                        follower.head().height())
                 .isBetween(1L, 2L);
     }
 

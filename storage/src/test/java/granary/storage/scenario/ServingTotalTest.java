@@ -3,12 +3,14 @@ package granary.storage.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.certificate.BatchHeader;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.testbed.sim.ScriptedMachine;
-import granary.testkit.KnownBug;
+import granary.testbed.sim.TestGenesis;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Byzantine holders ask one honest holder for pieces as fast as they can. What it serves them must have a total. */
@@ -21,11 +23,41 @@ class ServingTotalTest {
     }
 
     @Test
-    @KnownBug(value = "B57", failsWith = "pieces served to twenty liars")
     void moreReadersShareATotal() {
         assertThat(piecesServedInASecondTo(20))
                 .as("pieces served to twenty liars, against twice what five get")
                 .isLessThanOrEqualTo(2 * piecesServedInASecondTo(5));
+    }
+
+    @Test
+    void readersWithinTheirSharesAreServedWhileOthersUseUpTheTotals() {
+        var layer = new StorageLayer(StorageLayer.FULL, IntStream.range(30, 50).toArray());
+        BatchHeader header = layer.order(0).signedHeader().header();
+        var request = new PieceRequest(header.id(), header.expiryMillis());
+        List<ScriptedMachine> greedy = Stream.concat(
+                        IntStream.range(31, 50).mapToObj(layer::liar),
+                        IntStream.range(0, TestGenesis.MEMBERS).mapToObj(layer::client))
+                .toList();
+        ScriptedMachine repairer = layer.liar(30);
+        ScriptedMachine executor = layer.world.scripted(NodeId.execution(3));
+        layer.world.runFor(100);
+        for (int millis = 0; millis < 1500; millis += 10) {
+            greedy.forEach(reader -> ask(reader, layer.ranked(0), request, REQUESTS_PER_TEN_MILLIS));
+            ask(repairer, layer.ranked(0), request, 20);
+            ask(executor, layer.ranked(0), request, 100);
+            layer.world.runFor(10);
+            greedy.forEach(ScriptedMachine::forgetReceived);
+        }
+
+        assertThat(layer.node(0).monitor().metric("reads_refused")).isPositive();
+        assertThat(List.of(repairer, executor))
+                .allSatisfy(reader -> assertThat(reader.received(Pieces.class))
+                        .isNotEmpty()
+                        .noneMatch(answer -> answer.pieces().isEmpty()));
+    }
+
+    private static void ask(ScriptedMachine reader, NodeId holder, PieceRequest request, int times) {
+        IntStream.range(0, times).forEach(_ -> reader.send(holder, request));
     }
 
     private static long piecesServedInASecondTo(int count) {

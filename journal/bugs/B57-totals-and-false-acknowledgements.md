@@ -1,0 +1,27 @@
+# B57. Serving pieces had no total, and false acknowledgements went unblamed
+
+## How it showed
+
+Both were found by reading. All the faulty together could draw 336 MB/s from one storage node. Twenty holders could keep 69,000 invented batches at an orderer, which took up to 150 MiB, and 22 to 33 ms after each final block.
+
+## Cause
+
+`PieceReadQueue` had a rate for each reader and none for all. `AcknowledgementPool` never checked a header, and walked through all its entries to find the few that a block had settled.
+
+## Fix
+
+Executors, storage nodes and members each have a total of their own: 64, 72 and 24 MB/s (`PieceReadRates`). So no kind can take from another. Once a total is used up, it is split evenly among those that are reading.
+
+An honest holder checks every header that it acknowledges. So once a holder has over 256 batches at an orderer that at most a third of storage has acknowledged, the orderer checks one header, drawn at random, of each further
+acknowledgement. One false header has the holder blamed, its places emptied and its acknowledgements ignored for four batch lifetimes. Pruning now visits only what was ordered or has expired.
+
+## Cost
+
+Many honest readers at once get less than they did: with 13 executors reading, each has 4.9 MB/s from one node, and with 59 storage nodes 1.2. An acknowledgement of a holder that is over the threshold costs one signature check on the main thread,
+which lying lanes can bring about for all 40 honest holders. The pool has one more index.
+
+A holder is not blamed for its first 256 false headers. Nor is it for headers that a lying lane has truly signed, since an honest holder may have been sent those. They stay bounded by the 64 places of each holder and lane.
+
+## Tests
+
+`ServingTotalTest` and `FalseAcknowledgementsTest` fail without the fix. They also show that a reader within its share is not refused, and that an honest holder of scattered batches is not blamed. The time of pruning was not measured again.
