@@ -11,6 +11,7 @@ import granary.protocol.port.Host;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Function;
@@ -88,7 +89,7 @@ final class PinnedHeights {
         log.add(undo);
         long nowMillis = host.clock().steadyMillis();
         for (NodeId peer : List.copyOf(pins.keySet())) {
-            Pin pin = pins.get(peer);
+            Pin pin = Objects.requireNonNull(pins.get(peer));
             pin.unsavedBlocks++;
             pin.unsavedBytes += undo.bytes();
             if (!log.reachesBack(pin.unsavedBlocks) || nowMillis - pin.askedMillis > LEASE_MILLIS) {

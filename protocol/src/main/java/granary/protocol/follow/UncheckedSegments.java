@@ -48,7 +48,7 @@ final class UncheckedSegments {
 
     private static boolean isSmall(ChainSegment segment) {
         long blockBytes = segment.blocks().stream().mapToLong(Block::bytes).sum();
-        long items = segment.bridge().size()
+        long items = (long) segment.bridge().size()
                 + segment.finalization().voters().entries().size();
         return blockBytes * DECODED_BYTES_PER_BYTE + items * ITEM_BYTES <= SMALL_BYTES;
     }
