@@ -15,6 +15,7 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Signer;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
+import granary.protocol.transaction.TransactionKey;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -49,6 +50,10 @@ final class FileBodies {
                 .orElseGet(payer.clock()::millis);
     }
 
+    boolean remembersTheSameAs(FileBodies other) {
+        return forgottenKeys().equals(other.forgottenKeys());
+    }
+
     TransactionBody of(Payable payable) {
         long debtor = payable.transfer().from();
         var direct = new TransactionBody(
@@ -76,6 +81,12 @@ final class FileBodies {
                                 && of(payable).hash().equals(paid.key().bodyHash())))
                         .map(paid -> repeated(paid, checked.get(place)))
                         .orElse(routed.get(place)))
+                .toList();
+    }
+
+    private List<Optional<TransactionKey>> forgottenKeys() {
+        return forgotten.stream()
+                .map(paid -> paid.map(ForgottenTransaction::key))
                 .toList();
     }
 

@@ -22,10 +22,8 @@ import granary.client.journal.JournalMemory;
 import granary.client.sign.Wallet;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
-import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.Transaction;
-import granary.protocol.transaction.TransactionBody;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.LocalDateTime;
@@ -34,8 +32,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -100,27 +99,29 @@ public record FilePayer(
     }
 
     /**
-     * Decides the file once the outcomes of all earlier transactions for its payments are known. The loop repeats after
-     * it has resolved those, and again only if another file has had one of these payments signed meanwhile.
+     * Decides the file once the outcomes of all earlier transactions for its payments are known. The journal is not
+     * locked while the ledger or a route's owner is asked, so the signatures count only if it then still says the same
+     * of every payment. Otherwise nobody has seen them, and they are thrown away. That happens only if another file has
+     * had one of these payments signed meanwhile.
      */
     private DecidedFile decide(PaymentInitiation file) {
         List<TransferCheck.Result> results = checked(file);
-        FileRouting routing = routing(results);
+        var counted = new HashSet<CreditTransfer>();
         while (true) {
+            FileRouting routing = routing(results);
             var unresolved = new HashMap<Transaction, TransferCheck.Result>();
+            var known = new ArrayList<Precedents>(1);
             Optional<DecidedFile> decided =
                     exclusively(record -> record.file(file.messageId()).or(() -> {
-                        for (int place = 0; place < results.size(); place++) {
-                            TransferCheck.Result result = results.get(place);
-                            earlier(record, file.transfers().get(place))
-                                    .map(EarlierSigning::transaction)
-                                    .filter(signed -> record.answer(signed).isEmpty())
-                                    .ifPresent(signed -> unresolved.put(signed, result));
+                        unresolved.putAll(unresolved(record, file, results));
+                        if (unresolved.isEmpty()) {
+                            known.add(precedents(record, file, results, routing));
                         }
-                        return unresolved.isEmpty()
-                                ? Optional.of(decideNow(record, file, results, routing))
-                                : Optional.empty();
+                        return Optional.empty();
                     }));
+            if (decided.isEmpty() && unresolved.isEmpty()) {
+                decided = decideNow(file, known.getFirst(), routing, counted);
+            }
             if (decided.isPresent()) {
                 return decided.get();
             }
@@ -130,16 +131,50 @@ public record FilePayer(
         }
     }
 
-    private DecidedFile decideNow(
-            FileJournal record, PaymentInitiation file, List<TransferCheck.Result> results, FileRouting routing) {
-        FileBodies bodies = bodies(record, file, routing);
-        return record.decide(file, sign(toPay(record, file, results, routing, bodies), routing.router(), bodies));
+    private Map<Transaction, TransferCheck.Result> unresolved(
+            FileJournal record, PaymentInitiation file, List<TransferCheck.Result> results) {
+        var unresolved = new HashMap<Transaction, TransferCheck.Result>();
+        for (int place = 0; place < results.size(); place++) {
+            TransferCheck.Result result = results.get(place);
+            earlier(record, file.transfers().get(place))
+                    .map(EarlierSigning::transaction)
+                    .filter(signed -> record.answer(signed).isEmpty())
+                    .ifPresent(signed -> unresolved.put(signed, result));
+        }
+        return unresolved;
     }
 
-    private FileBodies bodies(FileJournal record, PaymentInitiation file, FileRouting routing) {
+    /** Returns empty if the precedents have changed while the file was signed. */
+    private Optional<DecidedFile> decideNow(
+            PaymentInitiation file, Precedents before, FileRouting routing, Set<CreditTransfer> counted) {
+        FileSigning signing;
+        try {
+            signing = FileSigning.of(before, routing, mandate, counted, timeLeft);
+        } catch (TradeException obstacle) {
+            // Another copy of this file may have paid it meanwhile, and this error would say that it is unpaid.
+            return Optional.of(decisionOn(file).orElseThrow(() -> obstacle));
+        }
+        return exclusively(record -> record.file(file.messageId()).or(() -> {
+            if (!precedents(record, file, before.checked(), routing).agreeWith(before)) {
+                return Optional.empty();
+            }
+            mandate.signed(signing.keys());
+            return Optional.of(record.decide(file, signing.decisions()));
+        }));
+    }
+
+    /** A repeat is named as one whatever else is wrong with it, since any other reason would say that it is unpaid. */
+    private Precedents precedents(
+            FileJournal record, PaymentInitiation file, List<TransferCheck.Result> results, FileRouting routing) {
         JournalMemory memory = record.journal().memory();
         memory.requireRecovered();
-        return new FileBodies(this, memory, file, routing.router());
+        return new Precedents(
+                results,
+                IntStream.range(0, results.size())
+                        .mapToObj(
+                                place -> unlessRepeated(record, file.transfers().get(place), results.get(place)))
+                        .toList(),
+                new FileBodies(this, memory, file, routing.router()));
     }
 
     /**
@@ -147,7 +182,9 @@ public record FilePayer(
      * earlier transaction's outcome is only queried.
      */
     private CompletableFuture<Answer> outcomeOf(Transaction earlier, TransferCheck.Result result) {
-        return isSameTransfer(earlier, result) ? submit(earlier) : client.outcome(earlier.key(), timeLeft.get());
+        return isSameTransfer(earlier, result)
+                ? submit(earlier)
+                : mandate.lookUp(earlier.key(), client, timeLeft.get());
     }
 
     private CompletableFuture<Answer> submit(Transaction transaction) {
@@ -166,14 +203,14 @@ public record FilePayer(
 
     private List<TransferCheck.Result> checked(PaymentInitiation file) {
         journal.recovery().catchUp(timeLeft.get());
-        var check = new TransferCheck(
-                ProofBundle.from(genesis, client, timeLeft.get()), wallet, ibans, LocalDateTime.now(clock));
+        var check =
+                new TransferCheck(ProofBundle.from(genesis, client, timeLeft), wallet, ibans, LocalDateTime.now(clock));
         return file.transfers().stream().map(check::check).toList();
     }
 
     private FileRouting routing(List<TransferCheck.Result> results) {
-        var router = new PaymentRouter(routes, ProofBundle.from(genesis, client, timeLeft.get()), wallet);
-        List<Long> creditors = payables(results).stream()
+        var router = new PaymentRouter(routes, ProofBundle.from(genesis, client, timeLeft), wallet);
+        List<Long> creditors = TransferCheck.payables(results).stream()
                 .filter(payable -> router.hasRoutesFrom(payable.asset()))
                 .map(payable -> payable.transfer().to())
                 .toList();
@@ -187,28 +224,11 @@ public record FilePayer(
 
     private List<PaymentStatus> foresee(PaymentInitiation file, List<TransferCheck.Result> results) {
         FileRouting routing = routing(results);
-        return exclusively(record -> toPay(record, file, results, routing, bodies(record, file, routing))).stream()
+        return exclusively(record -> precedents(record, file, results, routing)).toPay(routing).stream()
                 .map(result -> result instanceof Unpayable(Rejection rejection)
                         ? declined(rejection)
                         : new PaymentStatus.Acceptable())
                 .toList();
-    }
-
-    /** A repeat is named as one whatever else is wrong with it, since any other reason would say that it is unpaid. */
-    private List<TransferCheck.Result> toPay(
-            FileJournal record,
-            PaymentInitiation file,
-            List<TransferCheck.Result> results,
-            FileRouting routing,
-            FileBodies bodies) {
-        return bodies.unlessForgotten(
-                results,
-                IntStream.range(0, results.size())
-                        .mapToObj(
-                                place -> unlessRepeated(record, file.transfers().get(place), results.get(place)))
-                        .map(result -> result instanceof Unsignable unsignable ? unsignable.rejected() : result)
-                        .map(routing::route)
-                        .toList());
     }
 
     private TransferCheck.Result unlessRepeated(FileJournal record, CreditTransfer asked, TransferCheck.Result result) {
@@ -227,25 +247,6 @@ public record FilePayer(
                 isSameTransfer(earlier.transaction(), result)
                         ? Reason.DUPLICATION.because("it " + fate)
                         : Reason.DUPLICATE_END_TO_END_ID.because("another payment with this EndToEndId " + fate));
-    }
-
-    private List<PaymentDecision> sign(List<TransferCheck.Result> results, PaymentRouter router, FileBodies maker) {
-        var signersOf = new HashMap<Long, List<Signer>>();
-        var bodies = new ArrayList<TransactionBody>();
-        for (Payable payable : payables(results)) {
-            mandate.spend(
-                    payable.transfer().from(), payable.asset(), payable.asked().amount());
-            signersOf.put(payable.transfer().from(), payable.signers());
-            bodies.add(maker.of(payable));
-        }
-        List<Transaction> signed = router.sign(bodies, body -> Objects.requireNonNull(signersOf.get(body.origin())));
-        mandate.signed(signed.stream().map(Transaction::key).toList());
-        Iterator<Transaction> next = signed.iterator();
-        return results.stream()
-                .<PaymentDecision>map(result -> result instanceof Unpayable(Rejection rejection)
-                        ? new PaymentDecision.Declined(rejection)
-                        : new PaymentDecision.Signed(next.next()))
-                .toList();
     }
 
     private StatusReport report(
@@ -319,13 +320,6 @@ public record FilePayer(
             case Unsignable unsignable -> Route.paymentIn(earlier.body()).equals(unsignable.transfer());
             case Unpayable _ -> false;
         };
-    }
-
-    private static List<Payable> payables(List<TransferCheck.Result> results) {
-        return results.stream()
-                .filter(Payable.class::isInstance)
-                .map(Payable.class::cast)
-                .toList();
     }
 
     private static PaymentStatus declined(Rejection rejection) {

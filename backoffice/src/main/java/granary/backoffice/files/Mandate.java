@@ -1,9 +1,14 @@
 package granary.backoffice.files;
 
+import granary.client.GranaryClient;
+import granary.client.answer.Answer;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.TransactionKey;
 import java.math.BigDecimal;
+import java.net.URI;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Limits which accounts the sender of a payment file may debit, and by how much. A method that throws stops the whole
@@ -30,6 +35,14 @@ public interface Mandate {
 
     /** Counts a payment that is about to be signed against the sender's limits. */
     void spend(long account, AssetId asset, BigDecimal amount);
+
+    /** Notes that the file is about to wait for the gateway of a route's owner. */
+    default void waitFor(URI owner) {}
+
+    /** Asks for the outcome of an earlier transaction. A sender that has had too many looked up may be told unknown. */
+    default CompletableFuture<Answer> lookUp(TransactionKey earlier, GranaryClient client, Duration timeout) {
+        return client.outcome(earlier, timeout);
+    }
 
     /** Records these transactions, before their signatures are stored or used. */
     void signed(List<TransactionKey> transactions);

@@ -63,6 +63,13 @@ final class TransferCheck {
         this.now = now;
     }
 
+    static List<Payable> payables(List<Result> results) {
+        return results.stream()
+                .filter(Payable.class::isInstance)
+                .map(Payable.class::cast)
+                .toList();
+    }
+
     Result check(CreditTransfer asked) {
         if (asked.unsupported().isPresent()) {
             return unpayable(

@@ -10,12 +10,16 @@ import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +27,12 @@ import java.util.stream.Stream;
  * one thread.
  */
 public final class PaymentRouter {
+    /**
+     * Larger requests take turns at an owner. It signs only so much that has not run, and several that were signed side
+     * by side could use all that up before any was whole.
+     */
+    private static final int MAX_WITHOUT_TURN = 1024;
+
     private final RouteTable routes;
     private final ProofBundle proofBundle;
     private final Wallet wallet;
@@ -64,14 +74,55 @@ public final class PaymentRouter {
                 direct.memo());
     }
 
+    /** Returns the other banks' gateways that must sign any of these bodies, in the order of their addresses. */
+    public List<RouteGateway> ownersOf(List<TransactionBody> bodies) {
+        return bodies.stream()
+                .flatMap(body -> routes.carrying(body).flatMap(Route::gateway).stream())
+                .distinct()
+                .sorted(Comparator.comparing(RouteGateway::url))
+                .toList();
+    }
+
     /** Signs plain transfers and routed ones, and returns them in the order given. */
     public List<Transaction> sign(List<TransactionBody> bodies, Function<TransactionBody, List<Signer>> payersOf) {
+        return sign(bodies, payersOf, this::maxWait);
+    }
+
+    /**
+     * Signs as above, and gives the routes' owners no more than the time that is left. Together they never get more
+     * than half of an id's window, or a slow one could have all the payments expire.
+     */
+    public List<Transaction> sign(
+            List<TransactionBody> bodies,
+            Function<TransactionBody, List<Signer>> payersOf,
+            Supplier<Duration> timeLeft) {
+        long endNanos = System.nanoTime() + maxWait().toNanos();
+        Supplier<Duration> left =
+                () -> Collections.min(List.of(timeLeft.get(), Duration.ofNanos(endNanos - System.nanoTime())));
+        Supplier<List<Transaction>> signing = () -> signGroups(bodies, payersOf, left);
+        if (bodies.size() > MAX_WITHOUT_TURN) {
+            for (RouteGateway owner : ownersOf(bodies)) {
+                Supplier<List<Transaction>> inner = signing;
+                signing = () -> owner.inTurn(left.get(), inner);
+            }
+        }
+        return signing.get();
+    }
+
+    private Duration maxWait() {
+        return Duration.ofMillis(proofBundle.genesis().timing().idWindowMillis() / 2);
+    }
+
+    private List<Transaction> signGroups(
+            List<TransactionBody> bodies,
+            Function<TransactionBody, List<Signer>> payersOf,
+            Supplier<Duration> timeLeft) {
         return SharedSigning.signGroups(proofBundle.genesis(), bodies, group -> {
             TransactionBody first = group.getFirst();
             var signers = new ArrayList<>(payersOf.apply(first));
             for (PublicKey key :
                     first.signers().subList(signers.size(), first.signers().size())) {
-                signers.add(ownersSigner(routes.carrying(first).orElseThrow(), key, group));
+                signers.add(ownersSigner(routes.carrying(first).orElseThrow(), key, group, timeLeft));
             }
             return signers;
         });
@@ -101,9 +152,9 @@ public final class PaymentRouter {
                 : wallet.signersFor(out).stream().map(Signer::publicKey).toList();
     }
 
-    private Signer ownersSigner(Route route, PublicKey key, List<TransactionBody> bodies) {
+    private Signer ownersSigner(Route route, PublicKey key, List<TransactionBody> bodies, Supplier<Duration> timeLeft) {
         return route.gateway()
-                .map(gateway -> gateway.signerOf(key, bodies))
+                .map(gateway -> gateway.signerOf(key, bodies, timeLeft))
                 .orElseGet(() -> wallet.signer(route.out(), key).orElseThrow());
     }
 }

@@ -23,14 +23,17 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -47,12 +50,13 @@ import tools.jackson.databind.node.ObjectNode;
  * class is thread-safe.
  */
 public final class RouteGateway {
-    private static final long TIMEOUT_SECONDS = 15;
+    private static final Duration TIMEOUT = Duration.ofSeconds(15);
     private static final int MAX_ANSWER_BYTES = 16 << 10;
 
     private final URI url;
     private final Path tokenFile;
     private final Optional<Path> authorityFile;
+    private final Semaphore turn = new Semaphore(1, true);
     private @Nullable HttpClient http;
 
     /** @param authorityFile the CA certificates to trust, as PEM, in place of the system's */
@@ -79,8 +83,25 @@ public final class RouteGateway {
         return authorityFile;
     }
 
+    /** Runs the step while no other thread runs one for this gateway. */
+    <T> T inTurn(Duration timeout, Supplier<T> step) {
+        try {
+            if (!turn.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+                throw unavailable("it is still signing earlier payments");
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw unavailable("the wait for it was interrupted");
+        }
+        try {
+            return step.get();
+        } finally {
+            turn.release();
+        }
+    }
+
     /** Returns a remote signer that can sign only these bodies, together and in this order. */
-    Signer signerOf(PublicKey key, List<TransactionBody> bodies) {
+    Signer signerOf(PublicKey key, List<TransactionBody> bodies, Supplier<Duration> timeLeft) {
         return new Signer() {
             @Override
             public PublicKey publicKey() {
@@ -89,14 +110,17 @@ public final class RouteGateway {
 
             @Override
             public Signature sign(byte[] message) {
-                return signatureIn(ask(key, bodies))
+                return signatureIn(ask(key, bodies, timeLeft.get()))
                         .filter(signature -> Ed25519.SCHEME.verify(key, message, signature))
                         .orElseThrow(() -> unavailable("its signature is false"));
             }
         };
     }
 
-    private JsonNode ask(PublicKey key, List<TransactionBody> bodies) {
+    private JsonNode ask(PublicKey key, List<TransactionBody> bodies, Duration timeLeft) {
+        if (!timeLeft.isPositive()) {
+            throw unavailable("the time for all its signatures has run out");
+        }
         ObjectNode json = JsonNodeFactory.instance.objectNode().put("key", key.toString());
         ArrayNode encoded = json.putArray("bodies");
         bodies.forEach(body -> encoded.add(Base64.getEncoder().encodeToString(body.encode())));
@@ -106,7 +130,8 @@ public final class RouteGateway {
                             .header("Authorization", "Bearer " + token())
                             .header("Content-Type", "application/json")
                             .POST(HttpRequest.BodyPublishers.ofString(json.toString()))
-                            .build());
+                            .build(),
+                    Math.min(TIMEOUT.toNanos(), timeLeft.toNanos()));
             JsonNode answer = JsonMapper.shared().readTree(response.body());
             if (response.statusCode() == 200) {
                 return answer;
@@ -126,12 +151,12 @@ public final class RouteGateway {
     }
 
     /** The deadline and the size limit cover the whole response, since another member runs the gateway. */
-    private HttpResponse<String> exchange(HttpRequest request)
+    private HttpResponse<String> exchange(HttpRequest request, long timeoutNanos)
             throws IOException, GeneralSecurityException, ExecutionException, TimeoutException, InterruptedException {
         CompletableFuture<HttpResponse<String>> answer =
                 http().sendAsync(request, BodyHandlers.limiting(BodyHandlers.ofString(), MAX_ANSWER_BYTES));
         try {
-            return answer.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            return answer.get(timeoutNanos, TimeUnit.NANOSECONDS);
         } finally {
             answer.cancel(true);
         }

@@ -2,6 +2,7 @@ package granary.client.journal;
 
 import granary.client.GranaryClient;
 import granary.client.answer.Answer;
+import granary.client.trade.TradeException;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
@@ -21,13 +22,16 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -143,18 +147,29 @@ public final class PaymentJournal implements AutoCloseable {
      * @throws KeyReusedException if the key was used for another request
      */
     public List<Transaction> signOnce(String key, byte[] request, Supplier<List<Transaction>> sign) {
+        return signOnce(key, request, ChronoUnit.FOREVER::getDuration, sign);
+    }
+
+    /** Does the same, but throws a {@link TradeException} if its turn has not come in the time that is left. */
+    public List<Transaction> signOnce(
+            String key, byte[] request, Supplier<Duration> timeLeft, Supplier<List<Transaction>> sign) {
         Hash digest = HashDomain.LEAF.hash(request);
         var turn = new CompletableFuture<Void>();
         for (var other = signing.putIfAbsent(key, turn); other != null; other = signing.putIfAbsent(key, turn)) {
-            other.join();
+            awaitTurn(other, timeLeft.get());
         }
         try {
-            JournalEntry entry =
-                    find(key).orElseGet(() -> store(key, new JournalEntry(digest, List.copyOf(sign.get()))));
-            if (!entry.request().equals(digest)) {
+            byte[] stored = disk.get(place(JournalTable.SIGNED, key));
+            if (stored == null) {
+                return store(key, new JournalEntry(digest, List.copyOf(sign.get())))
+                        .transactions();
+            }
+            // A small request with the key of a large one must not have all that one's transactions decoded.
+            if (stored.length >= Hash.BYTES && !Hash.at(stored, 0).equals(digest)) {
                 throw new KeyReusedException(key);
             }
-            return entry.transactions();
+            return UnreadableDataException.decodeStored(stored, JournalEntry::read)
+                    .transactions();
         } finally {
             signing.remove(key);
             turn.complete(null);
@@ -236,6 +251,17 @@ public final class PaymentJournal implements AutoCloseable {
     @Override
     public void close() {
         disk.close();
+    }
+
+    private static void awaitTurn(CompletableFuture<Void> other, Duration timeout) {
+        try {
+            other.copy()
+                    .orTimeout(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS)
+                    .join();
+        } catch (CompletionException _) {
+            throw new TradeException(
+                    TradeException.Reason.UNANSWERED, "an earlier request with this key is still being signed");
+        }
     }
 
     private Optional<JournalEntry> find(String key) {

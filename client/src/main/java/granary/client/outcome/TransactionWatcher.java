@@ -30,7 +30,7 @@ import java.util.function.Predicate;
  */
 public final class TransactionWatcher implements OpenOutcomeQueries<TransactionWatcher.Watched> {
     /** This limit plus the send window is within a member's quota of watches, so watching never crowds out paying. */
-    private static final int MAX_WATCHED = 8192;
+    public static final int MAX_WATCHED = 8192;
 
     private static final long TICK_MILLIS = 50;
     private static final long FIRST_TIMEOUT_MILLIS = 500;

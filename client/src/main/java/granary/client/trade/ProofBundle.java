@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /**
  * Fetches and caches the verified records that one request needs, each with its Merkle proof. The first look-up of a
@@ -42,8 +43,13 @@ public final class ProofBundle {
 
     /** Each look-up may take as long as the timeout. */
     public static ProofBundle from(Genesis genesis, GranaryClient client, Duration timeout) {
+        return from(genesis, client, () -> timeout);
+    }
+
+    /** Each look-up asks anew how long it may take, so that one deadline can bound them all. */
+    public static ProofBundle from(Genesis genesis, GranaryClient client, Supplier<Duration> timeLeft) {
         return new ProofBundle(
-                genesis, key -> await(client.record(key, timeout)).proof());
+                genesis, key -> await(client.record(key, timeLeft.get())).proof());
     }
 
     /** Makes a bundle that has these verified proofs and can fetch no more. */
