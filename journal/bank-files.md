@@ -25,7 +25,7 @@ corrects the debtor's account in a file that was already paid would then pay a s
 ## One record for the gateway and the command line
 
 The gateway holds its own journal for as long as it runs. A second journal for the command would have paid a file once by each way. So files have a journal
-of their own, which either opens under a lock for one step, and never while it waits for the ledger. A file costs four openings.
+of their own, which either opens under a lock for one step, and never while it waits for the ledger or [for another bank](bugs/B51-slow-route.md). A file costs five openings.
 
 On a small network and a busy machine, a file of one payment took 0.2 s, and one of 10,000 took 2 to 5 s. Neither grew over 325 files and 250,000 payments.
 Closing the journal abandons a compaction, so small tables pile up until a large file keeps it open. A record of many gigabytes has not been tried.

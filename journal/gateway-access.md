@@ -31,7 +31,7 @@ needs durable totals, and a rule for refusals and for drafts that are signed and
 
 One file for everything would let a caller with no token fill the journal's disk, or, if it were bounded, push the evidence out. Measured: a flood
 with a false token wrote 47 MB in 12 s. So requests go to a bounded file for each caller. Signatures go to files that are never cut, which grow more slowly
-than the journal does. A signature's line is synced before the journal's record, so a kill can leave a line for something that was never sent, but
+than the journal does, except for routes' signatures. Those have [an allowance](bugs/B53-route-token-fills-disk.md). A signature's line is synced before the journal's record, so a kill can leave a line for something that was never sent, but
 never the reverse.
 
 ## Sharing

@@ -1,7 +1,5 @@
 # B200: `/ready` misses its five seconds
 
-**Open.**
-
 ## How it showed
 
 On real processes, a gateway with no ledger answered `/ready` with 503 after 5.6 s. P65 promises an answer within 5 s. The check of the promises
@@ -14,12 +12,12 @@ the call, and ends when the same thread runs the timer. So a silent ledger is al
 
 ## Fix
 
-None yet. The probe needs a deadline of its own, which leaves time to send the answer.
+Each probe has a deadline of its own, 4 s after its head arrived, on a timer that is not the client's. That leaves a second to send the answer.
 
 ## Cost
 
-None.
+A gateway that needs between 4 and 5 s to prove an answer now says 503.
 
 ## Tests
 
-`GatewayReadinessTest.aProbeIsAnsweredWithinFiveSecondsWhileTheClientIsBusy` is expected to fail. The check *ready-in-time* of `scripts/nemesis` times the real answer.
+`GatewayReadinessTest.aProbeIsAnsweredWithinFiveSecondsWhileTheClientIsBusy` failed before. `scripts/gateway-crowd` times the probe under each flood. The check *ready-in-time* of `scripts/nemesis` times the real answer.

@@ -1,4 +1,4 @@
-# B49. A token that only reads killed the gateway with four statements (partly open)
+# B49. A token that only reads killed the gateway with four statements
 
 ## How it showed
 
@@ -12,15 +12,20 @@ One such statement is 62 MB, and was built whole several times: as JAXB's tree, 
 
 The statement is checked first, and then written to the caller entry by entry, through a filter.
 
-**The second cause is open.** The largest bodies alone add up to 600 MiB, before they are parsed, in a heap of 1 GiB. That needs one budget of bytes for all requests, which has not been built.
+All requests are charged to one `MemoryBudget` of 448 MiB, of which a caller may hold twice what it leaves free. A request pays for its class when it starts, for its body as that arrives,
+for the tree before it is parsed, and for its payments or entries once they are counted. `MemoryCosts` has the prices. One that cannot pay gets 429 before anything is signed.
+A body must arrive within `wait`. Two things that lay outside any limit were made smaller: a request that reuses a key no longer has that key's transactions decoded,
+and remembered accounts share the ids of 100,000 assets, where they shared 1,000.
 
 ## Cost
 
-A `camt.053` has no `Content-Length`.
+A `camt.053` has no `Content-Length`. One caller can have three bulks of 10,000 in progress where it had eight, and two of the longest statements in JSON or CSV where it had four.
+A caller's large requests can now crowd out its own small ones. `/v1/transactions` takes 64 KiB where it took 1 MiB, and needs 11 kB. The budget does not grow with the heap.
 
 ## Tests
 
-`StatementMemoryIT` has the two original cases, which failed before. `RequestLimitsTest` adds up the limits, and is expected to fail.
+`StatementMemoryIT` has the two original cases, which failed before. `RequestLimitsTest` adds up the limits, and failed before. It also fills the budget, and shows that one caller leaves room for another's largest request.
+`GatewaySharingTest` has a running gateway refuse memory to one caller and give it to another, and end a body that never does. The prices are estimates, which `scripts/gateway-crowd` [checks against a real heap](../gateway-access.md#measured).
 
 ## Attempts to break it
 

@@ -3,7 +3,6 @@ package granary.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.transaction.TransactionId;
-import granary.testkit.KnownBug;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,7 +18,6 @@ class OutcomeLookupsIT extends GatewayFixture {
     private static final int AT_ONCE = 480;
 
     @Test
-    @KnownBug(value = "B52", failsWith = "last request has ended")
     void aReaderThatHasStoppedAskingKeepsNobodyFromLearningAnOutcome() {
         // The command pays, so the outcome is not in the gateway's journal. A payee is always in that position.
         new Terminal(network.dir()).run("transfer --from 3 --to 4 --amount 1").done();

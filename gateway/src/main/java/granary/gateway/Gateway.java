@@ -8,6 +8,7 @@ import granary.client.journal.JournalRecovery;
 import granary.client.journal.MemberFeeds;
 import granary.client.journal.PaymentJournal;
 import granary.gateway.access.AccessLog;
+import granary.gateway.access.DiskReserve;
 import granary.gateway.api.AboutRoutes;
 import granary.gateway.api.AccountCache;
 import granary.gateway.api.AssetScaleCache;
@@ -17,8 +18,10 @@ import granary.gateway.api.FreshReads;
 import granary.gateway.api.GatewayReadiness;
 import granary.gateway.api.GatewayServices;
 import granary.gateway.api.HistoryRoutes;
+import granary.gateway.api.OutcomeLookups;
 import granary.gateway.api.PaymentFileRoutes;
 import granary.gateway.api.PaymentRoutes;
+import granary.gateway.api.RouteAllowances;
 import granary.gateway.api.StateRoutes;
 import granary.gateway.api.TransactionRoutes;
 import granary.gateway.console.ConsoleRoutes;
@@ -101,11 +104,16 @@ public final class Gateway implements AutoCloseable {
                 client,
                 journal,
                 recovery,
-                new FreshReads(client, journal, recovery));
+                new FreshReads(client, journal, recovery),
+                new OutcomeLookups(client::outcome, credentials.genesis().timing(), InstantSource.system()));
         var connections = new ConnectionTable(maxConnections);
         accessLog = new AccessLog(config.accessLog(), AccessLog.MAX_FILE_BYTES);
         var admission = new RequestAdmission(
-                data.authenticator(), new OriginPolicy(config.names(), config.origins()), connections, accessLog);
+                data.authenticator(),
+                new OriginPolicy(config.names(), config.origins()),
+                connections,
+                accessLog,
+                new DiskReserve(config.data().toFile()::getUsableSpace));
         server = Javalin.create(javalin -> {
             configure(javalin);
             javalin.jetty.addConnector((jetty, http) -> connector(jetty, http, config.listen(), tls, connections));
@@ -215,7 +223,11 @@ public final class Gateway implements AutoCloseable {
                         tls.map(TlsIdentity::expires),
                         new GatewayReadiness(services.client())),
                 new PaymentRoutes(services, credentials.wallet(), scales, credentials.routes()),
-                new CorrespondentRoutes(services, credentials.wallet(), credentials.routes()),
+                new CorrespondentRoutes(
+                        services,
+                        credentials.wallet(),
+                        credentials.routes(),
+                        new RouteAllowances(InstantSource.system())),
                 new PaymentFileRoutes(services, credentials.wallet(), ibans, credentials.routes(), files),
                 new DraftRoutes(services, credentials.wallet()),
                 new TransactionRoutes(services),

@@ -43,7 +43,7 @@ public record AboutRoutes(
     }
 
     private void ready(ApiCall call) {
-        if (!readiness.check().join()) {
+        if (!readiness.check(call.elapsed()).join()) {
             throw Problem.UNANSWERED.because("the gateway cannot prove a fresh answer now");
         }
         call.answer(Json.object().put("ready", true));

@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 public final class AccountCache {
     private static final int KEPT = 2_000_000;
 
-    private static final int ASSETS_KEPT = 1000;
+    private static final int ASSETS_KEPT = 100_000;
 
     private final GranaryClient client;
     private final AccountFinder finder;

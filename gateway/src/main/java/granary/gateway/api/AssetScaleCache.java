@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Caches each asset's scale (its decimal places), and finds each account's asset. Neither ever changes. */
 public final class AssetScaleCache {
@@ -21,8 +22,8 @@ public final class AssetScaleCache {
     }
 
     /** Reads all uncached accounts together, which is far quicker than one at a time. Missing accounts are left out. */
-    Map<Long, AssetId> assetsOf(List<Long> numbers, Duration timeout) {
-        accounts.learn(numbers, () -> timeout);
+    Map<Long, AssetId> assetsOf(List<Long> numbers, Supplier<Duration> timeLeft) {
+        accounts.learn(numbers, timeLeft);
         var found = new HashMap<Long, AssetId>();
         numbers.forEach(number -> accounts.find(number).ifPresent(asset -> found.put(number, asset)));
         // The cache may have evicted an account meanwhile, so only a proof shows that one is missing.
@@ -30,7 +31,7 @@ public final class AssetScaleCache {
                 .distinct()
                 .filter(number -> !found.containsKey(number))
                 .toList();
-        var present = accounts.renew(lacking, timeout).iterator();
+        var present = accounts.renew(lacking, timeLeft.get()).iterator();
         lacking.forEach(number -> present.next().ifPresent(asset -> found.put(number, asset)));
         return found;
     }

@@ -1,5 +1,6 @@
 package granary.gateway.api;
 
+import granary.client.answer.Answer;
 import granary.client.interbank.Route;
 import granary.client.interbank.RouteFile;
 import granary.client.interbank.RouteSigner;
@@ -8,6 +9,7 @@ import granary.client.trade.ProofBundle;
 import granary.gateway.access.SpendingTotal;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.Json;
+import granary.gateway.http.MemoryCosts;
 import granary.gateway.http.Problem;
 import granary.gateway.http.RequestAdmission;
 import granary.gateway.http.RequestClass;
@@ -21,13 +23,17 @@ import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.config.RoutesConfig;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 
 /** The HTTP route by which a correspondent bank signs the second leg of other members' payments. It submits nothing. */
-public record CorrespondentRoutes(GatewayServices services, Wallet wallet, RouteFile routeFile) implements RouteGroup {
+public record CorrespondentRoutes(
+        GatewayServices services, Wallet wallet, RouteFile routeFile, RouteAllowances allowances)
+        implements RouteGroup {
     @Override
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
         routes.post("/v1/routes/sign", admission.admit(RequestClass.ROUTING, this::sign, "wait"));
@@ -38,6 +44,7 @@ public record CorrespondentRoutes(GatewayServices services, Wallet wallet, Route
         if (fields.list("bodies").size() > Authorisation.MAX_BODIES) {
             throw Problem.TOO_LARGE.because("one signature covers at most " + Authorisation.MAX_BODIES + " bodies");
         }
+        call.holdWithBody(MemoryCosts.PROOF_BYTES * fields.list("bodies").size());
         List<TransactionBody> bodies = fields.list("bodies")
                 .valueStream()
                 .map(CorrespondentRoutes::body)
@@ -55,11 +62,30 @@ public record CorrespondentRoutes(GatewayServices services, Wallet wallet, Route
                     route.to(),
                     BigDecimal.valueOf(Route.paymentIn(body).amount(), proofBundle.scale(route.to())));
         }
-        call.logSignatures(bodies.stream()
+        List<TransactionKey> keys = bodies.stream()
                 .map(body -> new TransactionKey(body.origin(), body.id(), body.hash()))
-                .toList());
+                .toList();
+        String caller = call.callerName();
+        call.logRouteSignature(keys, lineBytes -> {
+            if (!allowances.tryCharge(caller, keys, lineBytes, key -> runs(caller, key))) {
+                throw Problem.OVER_QUOTA.because("this token has had too many payments signed that have not run."
+                        + " It gets more as they do, and within five minutes");
+            }
+        });
         call.answer(Json.object()
                 .put("signature", HexFormat.of().formatHex(signer.sign().encode())));
+    }
+
+    /** A transaction that had run before it was shown here does not count. */
+    private CompletableFuture<Boolean> runs(String caller, TransactionKey key) {
+        long height = services.client().floor();
+        long leftMillis = key.id().closesMillis(services.genesis().timing()) - System.currentTimeMillis();
+        return services.outcomes()
+                .tryAsk(caller, key, Duration.ofMillis(Math.max(0, leftMillis)))
+                .orElseGet(() -> CompletableFuture.completedFuture(new Answer.Unknown(key)))
+                .thenApply(answer -> answer instanceof Answer.Saved saved
+                        && saved.receipt().key().equals(key)
+                        && saved.receipt().height() > height);
     }
 
     private static TransactionBody body(JsonNode base64) {

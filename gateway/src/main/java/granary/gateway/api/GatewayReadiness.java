@@ -4,6 +4,7 @@ import granary.client.GranaryClient;
 import granary.protocol.register.LeafRange;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -12,6 +13,9 @@ import java.util.function.Supplier;
  */
 public final class GatewayReadiness {
     static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /** The client's timeout runs on the client's thread, which callers can keep busy. This one does not. */
+    private static final Duration ANSWER_WITHIN = Duration.ofSeconds(4);
 
     /** A probe that waits holds memory and a thread, even once its connection has been closed. */
     static final int MAX_WAITING = 512;
@@ -30,8 +34,19 @@ public final class GatewayReadiness {
         this.prove = prove;
     }
 
+    CompletableFuture<Boolean> check() {
+        return check(Duration.ZERO);
+    }
+
+    /** Answers a probe that arrived this long ago, early enough for the answer to leave within 5 s of that. */
+    CompletableFuture<Boolean> check(Duration elapsed) {
+        return sharedCheck()
+                .copy()
+                .completeOnTimeout(false, ANSWER_WITHIN.minus(elapsed).toNanos(), TimeUnit.NANOSECONDS);
+    }
+
     /** A probe for which there is no room to wait is told at once whether an answer was proven in the last 5 s. */
-    synchronized CompletableFuture<Boolean> check() {
+    private synchronized CompletableFuture<Boolean> sharedCheck() {
         if (latest.isDone()) {
             before = latest.join();
             waiting = 0;

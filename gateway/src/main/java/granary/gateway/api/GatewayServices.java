@@ -24,13 +24,14 @@ public record GatewayServices(
         GranaryClient client,
         PaymentJournal journal,
         JournalRecovery recovery,
-        FreshReads reads) {
+        FreshReads reads,
+        OutcomeLookups outcomes) {
     public Genesis genesis() {
         return verifier.genesis();
     }
 
     ProofBundle proofBundle(ApiCall call) {
-        return ProofBundle.from(genesis(), client, call.timeLeft());
+        return ProofBundle.from(genesis(), client, call::timeLeft);
     }
 
     int memberNumbered(long number) {

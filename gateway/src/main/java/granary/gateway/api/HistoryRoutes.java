@@ -9,6 +9,7 @@ import granary.client.file.StatementFile;
 import granary.client.trade.Amounts;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.Json;
+import granary.gateway.http.MemoryCosts;
 import granary.gateway.http.Problem;
 import granary.gateway.http.RequestAdmission;
 import granary.gateway.http.RequestClass;
@@ -59,7 +60,7 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
                         call,
                         left -> services.client().feed(member, cursor, Duration.ZERO, left),
                         found -> found.seal().height());
-        call.answer(toJson(page, call.timeLeft()));
+        call.answer(toJson(page, call::timeLeft));
     }
 
     /**
@@ -80,7 +81,7 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
             OutputStream out = call.context().res().getOutputStream();
             write(out, "retry: " + PAUSE.toMillis());
             while (call.isStillAdmitted()) {
-                cursor = relay(out, member, cursor);
+                cursor = relay(call, out, member, cursor);
             }
         } catch (IOException _) {
             // The reader has gone, which is how most streams end.
@@ -88,7 +89,8 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
     }
 
     /** Always writes something, since only a write finds out that the reader has gone. Returns the next cursor. */
-    private long relay(OutputStream out, int member, long cursor) throws IOException, InterruptedException {
+    private long relay(ApiCall call, OutputStream out, int member, long cursor)
+            throws IOException, InterruptedException {
         try {
             FeedPage page = services.client()
                     .feed(member, cursor, WAIT_FOR_NEWS, PAGE_TIMEOUT)
@@ -97,13 +99,20 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
                 write(out, ": nothing new");
                 return cursor;
             }
+            if (!call.share().tryHold(2 * MemoryCosts.ENTRY_BYTES * page.size())) {
+                write(out, ": this caller has its share of the memory");
+                Thread.sleep(PAUSE);
+                return cursor;
+            }
             services.reads().shown(page.seal().height());
-            write(out, "event: entries\nid: " + page.nextCursor() + "\ndata: " + toJson(page, PAGE_TIMEOUT));
+            write(out, "event: entries\nid: " + page.nextCursor() + "\ndata: " + toJson(page, () -> PAGE_TIMEOUT));
             return page.nextCursor();
         } catch (CompletionException _) {
             write(out, ": the ledger has not answered");
             Thread.sleep(PAUSE);
             return cursor;
+        } finally {
+            call.share().hold(0);
         }
     }
 
@@ -124,6 +133,7 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
             call.streamXml(Camt053.of(statement, services.genesis(), ibans.get(), System.currentTimeMillis()));
             return;
         }
+        call.share().hold(MemoryCosts.ENTRY_BYTES * statement.entries().size());
         boolean csv = format.equals("csv");
         var file = new StatementFile(statement);
         String text = csv ? file.toCsv() : file.toJson(services.genesis());
@@ -173,21 +183,21 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
         }
     }
 
-    private ObjectNode toJson(FeedPage page, Duration timeout) {
+    private ObjectNode toJson(FeedPage page, Supplier<Duration> timeLeft) {
         ObjectNode json = Json.object()
                 .put("member", page.member())
                 .put("cursor", page.cursor())
                 .put("next_cursor", page.nextCursor())
                 .put("more", page.hasMore());
-        var _ = scales.assetsOf(page.entries().stream().map(Entry::account).toList(), timeout);
+        var _ = scales.assetsOf(page.entries().stream().map(Entry::account).toList(), timeLeft);
         ArrayNode entries = json.putArray("entries");
-        page.entries().forEach(entry -> entries.add(toJson(entry, timeout)));
+        page.entries().forEach(entry -> entries.add(toJson(entry, timeLeft)));
         return StateRoutes.putProof(json, page.seal(), page);
     }
 
-    private ObjectNode toJson(Entry entry, Duration timeout) {
-        AssetId asset = scales.assetOf(entry.account(), timeout);
-        int scale = scales.scaleOf(asset, timeout);
+    private ObjectNode toJson(Entry entry, Supplier<Duration> timeLeft) {
+        AssetId asset = scales.assetOf(entry.account(), timeLeft.get());
+        int scale = scales.scaleOf(asset, timeLeft.get());
         ObjectNode json = Json.object()
                 .put("sequence", entry.sequence())
                 .put("account", entry.account())

@@ -3,15 +3,19 @@ package granary.gateway.api;
 import granary.backoffice.files.FileJournalFolder;
 import granary.backoffice.files.FilePayer;
 import granary.backoffice.files.Mandate;
+import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.IbanTable;
 import granary.backoffice.iso20022.Pain001;
 import granary.backoffice.iso20022.Pain002;
 import granary.backoffice.iso20022.PaymentInitiation;
 import granary.backoffice.iso20022.StatusReport;
+import granary.client.GranaryClient;
+import granary.client.answer.Answer;
 import granary.client.interbank.RouteFile;
 import granary.client.sign.Wallet;
 import granary.gateway.access.SpendingTotal;
 import granary.gateway.http.ApiCall;
+import granary.gateway.http.MemoryCosts;
 import granary.gateway.http.RequestAdmission;
 import granary.gateway.http.RequestClass;
 import granary.gateway.http.RouteGroup;
@@ -19,9 +23,12 @@ import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.config.RoutesConfig;
 import java.math.BigDecimal;
+import java.net.URI;
 import java.time.Clock;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -35,7 +42,7 @@ public record PaymentFileRoutes(
         RouteFile routeFile,
         FileJournalFolder journal)
         implements RouteGroup {
-    private record TokenMandate(ApiCall call, SpendingTotal spending) implements Mandate {
+    private record TokenMandate(ApiCall call, SpendingTotal spending, OutcomeLookups outcomes) implements Mandate {
         @Override
         public void requireDebtor(long account) {
             call.grant().requireAccount(account);
@@ -44,6 +51,17 @@ public record PaymentFileRoutes(
         @Override
         public void spend(long account, AssetId asset, BigDecimal amount) {
             spending.add(account, asset, amount);
+        }
+
+        @Override
+        public void waitFor(URI owner) {
+            call.share().waitFor(owner);
+        }
+
+        @Override
+        public CompletableFuture<Answer> lookUp(TransactionKey earlier, GranaryClient client, Duration timeout) {
+            return outcomes.tryAsk(call.callerName(), earlier, timeout)
+                    .orElseGet(() -> CompletableFuture.completedFuture(new Answer.Unknown(earlier)));
         }
 
         @Override
@@ -63,8 +81,11 @@ public record PaymentFileRoutes(
     }
 
     private void pay(ApiCall call) {
-        PaymentInitiation file = Pain001.read(call.rawBody());
-        var mandate = new TokenMandate(call, new SpendingTotal(call.grant()));
+        PaymentInitiation file = Pain001.read(call.xmlBody());
+        long debtors =
+                file.transfers().stream().map(CreditTransfer::debtor).distinct().count();
+        call.share().hold(MemoryCosts.ofPayments(file.transfers().size(), debtors));
+        var mandate = new TokenMandate(call, new SpendingTotal(call.grant()), services.outcomes());
         StatusReport report = new FilePayer(
                         services.genesis(),
                         services.client(),

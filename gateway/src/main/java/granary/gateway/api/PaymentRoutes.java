@@ -13,6 +13,7 @@ import granary.gateway.access.SpendingTotal;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.ErrorMapper;
 import granary.gateway.http.Json;
+import granary.gateway.http.MemoryCosts;
 import granary.gateway.http.Problem;
 import granary.gateway.http.ProblemException;
 import granary.gateway.http.RequestAdmission;
@@ -32,6 +33,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -77,7 +79,7 @@ public final class PaymentRoutes implements RouteGroup {
             TransactionBody body =
                     order.body(payer, services.genesis(), new SpendingTotal(call.grant()), ids.at(0, order.from()));
             RequestRouting routing = routing(call, List.of(order), _ -> payer);
-            return routing.sign(List.of(routing.route(body)));
+            return routing.sign(call, List.of(routing.route(body)));
         }));
     }
 
@@ -139,9 +141,12 @@ public final class PaymentRoutes implements RouteGroup {
                 .mapToObj(place -> ids.at(place, orders.get(place).from()))
                 .toList()
                 .iterator();
-        return routing.sign(each(
-                orders,
-                order -> routing.route(order.body(payerOf.apply(order.from()), genesis, spending, next.next()))));
+        return routing.sign(
+                call,
+                each(
+                        orders,
+                        order -> routing.route(
+                                order.body(payerOf.apply(order.from()), genesis, spending, next.next()))));
     }
 
     private RequestRouting routing(
@@ -152,24 +157,34 @@ public final class PaymentRoutes implements RouteGroup {
                         router.hasRoutesFrom(payerOf.apply(order.from()).asset()))
                 .map(TransferOrder::to)
                 .toList();
-        return new RequestRouting(router, payerOf, scales.assetsOf(payees, call.timeLeft()));
+        return new RequestRouting(router, payerOf, scales.assetsOf(payees, call::timeLeft));
     }
 
     private List<Transaction> signOnce(
             ApiCall call, List<String> known, BiFunction<RequestFields, KeyIds, List<Transaction>> sign) {
         String key = call.idempotencyKey();
         RequestFields fields = call.body(known);
+        call.holdWithBody(memoryFor(call, fields.json()));
         // No body is valid for two routes, so the body alone tells one request from another.
-        List<Transaction> filed = services.journal().signOnce(key, Json.canonical(fields.json()), () -> {
-            List<Transaction> signed = new KeyIds(services, call).signed(ids -> sign.apply(fields, ids));
-            call.logSignatures(signed.stream().map(Transaction::key).toList());
-            return signed;
-        });
+        List<Transaction> filed = services.journal()
+                .signOnce(key, Json.canonical(fields.json()), call::timeLeft, () -> {
+                    List<Transaction> signed = new KeyIds(services, call).signed(ids -> sign.apply(fields, ids));
+                    call.logSignatures(signed.stream().map(Transaction::key).toList());
+                    return signed;
+                });
         // Idempotency keys are shared by all tokens, so that a retry with a new token does not pay again. These
         // transactions may therefore be another caller's.
         filed.forEach(
                 transaction -> call.grant().requireAccount(transaction.key().origin()));
         return filed;
+    }
+
+    /** An operation names up to two accounts, and a proof in an answer is held as bytes, as text and as bytes again. */
+    private static long memoryFor(ApiCall call, JsonNode body) {
+        int transfers = Math.min(body.path("transfers").size(), MAX_IN_BULK);
+        int operations = Math.min(body.path("operations").size(), TransactionBody.MAX_OPERATIONS);
+        boolean proven = call.query("proofs").equals(Optional.of("true")) && transfers <= MAX_WITH_PROOFS;
+        return MemoryCosts.ofPayments(transfers, 2L * operations + (proven ? 3L * transfers : 0));
     }
 
     private List<Answer> send(ApiCall call, List<Transaction> signed) {

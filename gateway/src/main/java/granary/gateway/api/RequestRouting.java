@@ -2,6 +2,7 @@ package granary.gateway.api;
 
 import granary.client.interbank.PaymentRouter;
 import granary.client.interbank.Route;
+import granary.gateway.http.ApiCall;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
@@ -27,7 +28,8 @@ record RequestRouting(PaymentRouter router, Function<Long, PayerReader.Payer> pa
                 .orElse(direct);
     }
 
-    List<Transaction> sign(List<TransactionBody> bodies) {
-        return router.sign(bodies, body -> payerOf.apply(body.origin()).signers());
+    List<Transaction> sign(ApiCall call, List<TransactionBody> bodies) {
+        router.ownersOf(bodies).forEach(owner -> call.share().waitFor(owner.url()));
+        return router.sign(bodies, body -> payerOf.apply(body.origin()).signers(), call::timeLeft);
     }
 }

@@ -42,7 +42,7 @@ public record TransactionRoutes(GatewayServices services) implements RouteGroup 
     /** An outcome is final, so it is as true at the caller's floor as at any other height. */
     private void outcome(ApiCall call) {
         TransactionKey key = keyIn(call);
-        Answer answer = ask(key, () -> services.client().outcome(key, call.timeLeft()));
+        Answer answer = ask(key, () -> services.outcomes().ask(call, key, call.timeLeft()));
         if (answer instanceof Answer.Unknown) {
             call.answerUnknown(OutcomeJson.brief(answer));
         } else {

@@ -100,14 +100,14 @@ public record ConsoleRoutes(GatewayServices services, OnDemandMonitor onDemand) 
     }
 
     private void journey(ApiCall call) throws InterruptedException, TimeoutException {
-        Receipt receipt = receipt(TransactionRoutes.keyIn(call));
+        Receipt receipt = receipt(call, TransactionRoutes.keyIn(call));
         services.reads().shown(receipt.seal().height());
         NetworkMonitor monitor = onDemand.monitor();
         call.answer(json(monitor).journey(monitor.explorer().journey(receipt)));
     }
 
-    private Receipt receipt(TransactionKey key) {
-        return switch (services.client().outcome(key, TIMEOUT_FOR_OUTCOME).join()) {
+    private Receipt receipt(ApiCall call, TransactionKey key) {
+        return switch (services.outcomes().ask(call, key, TIMEOUT_FOR_OUTCOME).join()) {
             case Answer.Saved saved when saved.receipt().key().equals(key) -> saved.receipt();
             case Answer.Unknown _ -> throw Problem.UNANSWERED.because("no executor has shown a result for it yet");
             case Answer.Saved _, Answer.Expired _, Answer.Invalid _ ->

@@ -19,7 +19,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -31,15 +33,24 @@ public final class ApiCall {
     private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
     private static final Pattern KEY = Pattern.compile("[ -~]{1,255}");
 
+    private static final int HASH_DIGITS = 64;
+    private static final int ROUTE_HASH_DIGITS = 16;
+
+    /** What the journal and the log keep for a transaction, beyond what the request's body held. */
+    private static final long STORED_BYTES = 1024;
+
     private final Context context;
     private final int maxBodyBytes;
+    private final RequestShare share;
     private final RequestAdmission admission;
     private final RequestLogContext notes;
-    private final long beganNanos = System.nanoTime();
+    private final long beganNanos;
+    private long bodyLength;
 
     ApiCall(
             Context context,
             int maxBodyBytes,
+            RequestShare share,
             List<String> parameters,
             RequestAdmission admission,
             RequestLogContext notes) {
@@ -47,6 +58,9 @@ public final class ApiCall {
         this.notes = notes;
         this.context = context;
         this.maxBodyBytes = maxBodyBytes;
+        this.share = share;
+        beganNanos =
+                ServletContextRequest.getServletContextRequest(context.req()).getHeadersNanoTime();
         // A mistyped 'floor' that was ignored would quietly give a stale answer.
         context.queryParamMap().forEach((name, values) -> {
             if (!parameters.contains(name) || values.size() != 1) {
@@ -62,6 +76,19 @@ public final class ApiCall {
         return context;
     }
 
+    public RequestShare share() {
+        return share;
+    }
+
+    public String callerName() {
+        return notes.caller().name();
+    }
+
+    /** Returns the time since the request's head arrived, which includes its wait for a processor. */
+    public Duration elapsed() {
+        return Duration.ofNanos(System.nanoTime() - beganNanos);
+    }
+
     public TokenGrant grant() {
         return notes.caller().grant();
     }
@@ -73,17 +100,24 @@ public final class ApiCall {
 
     /**
      * Logs which caller had these transactions signed. It must be called before the signatures are stored or shown, and
-     * if it throws they must be discarded. The token is checked again, since a caller can take as long as it likes to
+     * if it throws they must be discarded. The token is checked again, since a caller can take all its wait to
      * send its body.
      */
     public void logSignatures(List<TransactionKey> signed) {
-        if (!isStillAdmitted()) {
-            throw Problem.NO_TOKEN.because("that token has just been revoked, or has expired");
-        }
-        ObjectNode line = notes.line();
-        ArrayNode transactions = line.putArray("transactions");
-        signed.forEach(key -> transactions.add(key.origin() + "/" + key.id() + "/" + key.bodyHash()));
-        admission.logSignature(line);
+        admission.logSignature(
+                notes.caller(), signatureLine(signed, HASH_DIGITS), bodyLength + STORED_BYTES * signed.size());
+    }
+
+    /**
+     * Does the same for a route's signature, of which nothing but the line is kept.
+     *
+     * @param allow is shown the line's length in bytes, and throws if it may not be written
+     */
+    public void logRouteSignature(List<TransactionKey> signed, IntConsumer allow) {
+        ObjectNode line = signatureLine(signed, ROUTE_HASH_DIGITS);
+        int bytes = Json.bytes(line).length + 1;
+        allow.accept(bytes);
+        admission.logSignature(notes.caller(), line, bytes);
     }
 
     /** Must be called before anything is sent to the ledger. No error can then say that the request did nothing. */
@@ -136,7 +170,7 @@ public final class ApiCall {
         if (seconds < 1 || seconds > MAX_WAIT_SECONDS) {
             throw Problem.BAD_REQUEST.because("'wait' must be 1 to " + MAX_WAIT_SECONDS + " seconds");
         }
-        Duration left = Duration.ofSeconds(seconds).minusNanos(System.nanoTime() - beganNanos);
+        Duration left = Duration.ofSeconds(seconds).minus(elapsed());
         return left.isNegative() ? Duration.ZERO : left;
     }
 
@@ -152,12 +186,21 @@ public final class ApiCall {
     }
 
     public RequestFields body(List<String> known) {
-        return new RequestFields(Json.parse(bodyBytes(Problem.BAD_JSON)), known);
+        byte[] body = bodyBytes(Problem.BAD_JSON);
+        holdWithBody(0);
+        return new RequestFields(Json.parse(body), known);
     }
 
-    /** Reads a body that is not JSON. */
-    public byte[] rawBody() {
-        return bodyBytes(Problem.BAD_REQUEST);
+    /** Charges the request this much memory, on top of its parsed JSON. */
+    public void holdWithBody(long bytes) {
+        share.hold(MemoryCosts.ofJson(bodyLength) + bytes);
+    }
+
+    /** Reads a body of XML, and charges the request the memory for parsing it. */
+    public byte[] xmlBody() {
+        byte[] body = bodyBytes(Problem.BAD_REQUEST);
+        share.hold(MemoryCosts.ofXml(body.length));
+        return body;
     }
 
     public void answerXml(String xml) {
@@ -212,16 +255,19 @@ public final class ApiCall {
     }
 
     private byte[] bodyBytes(Problem ifCutShort) {
-        try {
-            if (context.req().getContentLengthLong() <= maxBodyBytes) {
-                byte[] body = context.bodyInputStream().readNBytes(maxBodyBytes + 1);
-                if (body.length <= maxBodyBytes) {
-                    return body;
-                }
-            }
-        } catch (IOException e) {
-            throw ifCutShort.because("the body was cut short");
+        byte[] body = new RequestBody(context, maxBodyBytes, share, this::timeLeft).read(ifCutShort);
+        bodyLength = body.length;
+        return body;
+    }
+
+    private ObjectNode signatureLine(List<TransactionKey> signed, int hashDigits) {
+        if (!isStillAdmitted()) {
+            throw Problem.NO_TOKEN.because("that token has just been revoked, or has expired");
         }
-        throw Problem.TOO_LARGE.because("this route takes a body of at most " + maxBodyBytes + " bytes");
+        ObjectNode line = notes.line();
+        ArrayNode transactions = line.putArray("transactions");
+        signed.forEach(key -> transactions.add(
+                key.origin() + "/" + key.id() + "/" + key.bodyHash().toString().substring(0, hashDigits)));
+        return line;
     }
 }

@@ -29,6 +29,7 @@ public enum Problem {
     NOT_A_SIGNER(422, RetryAdvice.CORRECTED, "The draft has no use for that key"),
     EXPIRED(422, RetryAdvice.NEW_KEY, "The transaction did not run within its window, and never will"),
     BUSY(429, RetryAdvice.SAME, "The caller has too many requests of this kind in progress"),
+    OVER_QUOTA(429, RetryAdvice.SAME, "The caller has used up its share of the disk or of the look-ups, for now"),
     INTERNAL(500, RetryAdvice.SAME, "The gateway has a fault, and the outcome is unknown"),
     UNANSWERED(503, RetryAdvice.SAME, "The ledger proved no answer in time"),
     BELOW_FLOOR(503, RetryAdvice.SAME, "The ledger has not been seen to reach that height"),

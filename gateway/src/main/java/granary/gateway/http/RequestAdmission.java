@@ -4,7 +4,9 @@ import granary.client.answer.Answer;
 import granary.gateway.access.AccessLog;
 import granary.gateway.access.ApiCaller;
 import granary.gateway.access.Authenticator;
+import granary.gateway.access.DiskReserve;
 import granary.gateway.access.FairConcurrencyLimit;
+import granary.gateway.access.MemoryBudget;
 import granary.gateway.access.NotGrantedException;
 import granary.gateway.access.Permission;
 import granary.runtime.metrics.Exposition;
@@ -24,16 +26,21 @@ import org.eclipse.jetty.io.EndPoint;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The gateway's admission control, which checks each request's permission and limits how many are served at once. Every
- * request passes through it, and is logged and counted here.
+ * The gateway's admission control, which checks each request's permission and limits how many are served at once and
+ * the memory that they hold. Every request passes through it, and is logged and counted here.
  */
 public final class RequestAdmission {
     private final Authenticator authenticator;
     private final OriginPolicy browsers;
     private final ConnectionTable connections;
     private final AccessLog log;
+    private final DiskReserve disk;
+    private final MemoryBudget memory = new MemoryBudget(MemoryCosts.BUDGET_BYTES);
     private final RequestMetrics metrics = new RequestMetrics();
     private final Map<RequestClass, FairConcurrencyLimit> places = new EnumMap<>(RequestClass.class);
+
+    /** Half of each class's places may go to requests that depend on other banks, which share them as callers do. */
+    private final Map<RequestClass, FairConcurrencyLimit> ownersPlaces = new EnumMap<>(RequestClass.class);
 
     /** Serves one request. */
     public interface Action {
@@ -41,7 +48,12 @@ public final class RequestAdmission {
     }
 
     public RequestAdmission(
-            Authenticator authenticator, OriginPolicy browsers, ConnectionTable connections, AccessLog log) {
+            Authenticator authenticator,
+            OriginPolicy browsers,
+            ConnectionTable connections,
+            AccessLog log,
+            DiskReserve disk) {
+        this.disk = disk;
         this.authenticator = authenticator;
         this.browsers = browsers;
         this.connections = connections;
@@ -60,6 +72,8 @@ public final class RequestAdmission {
     public Handler admit(RequestClass requestClass, Action action, String... parameters) {
         FairConcurrencyLimit shared =
                 places.computeIfAbsent(requestClass, _ -> new FairConcurrencyLimit(requestClass.atOnce));
+        FairConcurrencyLimit owners =
+                ownersPlaces.computeIfAbsent(requestClass, _ -> new FairConcurrencyLimit(requestClass.atOnce / 2));
         return context -> {
             RequestLogContext notes = RequestLogContext.of(context, authenticator);
             notes.enter(requestClass);
@@ -75,9 +89,10 @@ public final class RequestAdmission {
                         "this caller has its share of the " + requestClass.atOnce + " served at once");
             }
             long beganNanos = System.nanoTime();
-            try {
+            try (var share = new RequestShare(memory.leaseFor(caller.name()), requestClass.baseBytes, owners)) {
                 connections.beginServing(connection);
-                var call = new ApiCall(context, requestClass.maxBodyBytes, List.of(parameters), this, notes);
+                share.hold(0);
+                var call = new ApiCall(context, requestClass.maxBodyBytes, share, List.of(parameters), this, notes);
                 notes.acceptQuery();
                 if (requestClass == RequestClass.STREAMING) {
                     // A stream can last for weeks, or until the gateway is killed.
@@ -99,10 +114,11 @@ public final class RequestAdmission {
      * loses its own connections, and keeps out nobody else's.
      */
     public Handler admitProbe(Action action) {
+        var nothing = new RequestShare(new MemoryBudget(0).leaseFor("probe"), 0, new FairConcurrencyLimit(0));
         return context -> {
             RequestLogContext notes = RequestLogContext.of(context, authenticator);
             notes.enter(RequestClass.PUBLIC);
-            action.serve(new ApiCall(context, 0, List.of(), this, notes));
+            action.serve(new ApiCall(context, 0, nothing, List.of(), this, notes));
         };
     }
 
@@ -110,6 +126,8 @@ public final class RequestAdmission {
         metrics.addTo(page);
         page.gauge("granary_gateway_free_places", "How many more requests of a kind it would serve at once.");
         places.forEach((requestClass, shared) -> page.sample(shared.free(), "lane", requestClass.toString()));
+        page.gauge("granary_gateway_free_memory_bytes", "How much more memory it would let requests hold.")
+                .sample(memory.freeBytes());
         connections.addTo(page);
         page.counter("granary_gateway_access_log_failures_total", "Lines that could not be written to the access log.")
                 .sample(log.failures());
@@ -122,7 +140,11 @@ public final class RequestAdmission {
                 .equals(caller);
     }
 
-    void logSignature(JsonNode line) {
+    void logSignature(ApiCaller caller, JsonNode line, long storedBytes) {
+        if (!disk.tryStore(caller.name(), storedBytes)) {
+            throw Problem.OVER_QUOTA.because(
+                    "the gateway's disk is nearly full, and the rest is kept for other callers");
+        }
         if (!log.signature(line)) {
             throw Problem.JOURNAL_FAILED.because("it cannot write its access log, and signs nothing until it can");
         }
@@ -161,7 +183,7 @@ public final class RequestAdmission {
         }
     }
 
-    private static EndPoint connectionOf(Context context) {
+    static EndPoint connectionOf(Context context) {
         return ServletContextRequest.getServletContextRequest(context.req())
                 .getConnectionMetaData()
                 .getConnection()

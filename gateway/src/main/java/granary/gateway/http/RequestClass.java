@@ -6,36 +6,39 @@ import java.util.Locale;
 
 /**
  * A class of HTTP requests, with its permission, concurrency limit and largest body. Each class has its own limit, so
- * that none crowds out another.
+ * that none crowds out another. The last number is the memory that a request is charged from its start, before its body
+ * or the length of its answer is known.
  */
 public enum RequestClass {
     /** Requests whose answers reveal nothing of the ledger. */
-    PUBLIC(Permission.NONE, 384, 0),
-    READING(Permission.READ, 768, 0),
+    PUBLIC(Permission.NONE, 384, 0, 192 << 10),
+    READING(Permission.READ, 768, 0, 128 << 10),
     /** The console's view of the network, its blocks and its batches, which show every account. */
-    WATCHING(Permission.READ, 96, 0),
+    WATCHING(Permission.READ, 96, 0, 2 << 20),
     /** Reads of lists, whose answers can take a megabyte or two. */
-    LISTING(Permission.READ, 48, 0),
-    STATEMENTS(Permission.READ, 6, 0),
-    STREAMING(Permission.READ, 96, 0),
-    DRAFTING(Permission.READ, 48, 1 << 20),
-    /** Requests to submit transactions that others have signed. */
-    CARRYING(Permission.SEND, 192, 1 << 20),
+    LISTING(Permission.READ, 48, 0, 8 << 20),
+    STATEMENTS(Permission.READ, 6, 0, 32 << 20),
+    STREAMING(Permission.READ, 96, 0, 1 << 20),
+    DRAFTING(Permission.READ, 48, 1 << 20, 2 << 20),
+    /** Requests to submit transactions that others have signed. The largest takes 11 kB in base64. */
+    CARRYING(Permission.SEND, 192, 64 << 10, 128 << 10),
     /** Requests to sign other members' payments by this member's routes. */
-    ROUTING(Permission.ROUTE, 96, 2 << 20),
-    SIGNING(Permission.SIGN, 768, 64 << 10),
-    SIGNING_DRAFTS(Permission.SIGN, 24, 1 << 20),
-    BULK(Permission.SIGN, 12, 4 << 20),
-    FILES(Permission.SIGN, 3, Pain001.MAX_BYTES);
+    ROUTING(Permission.ROUTE, 96, 2 << 20, 1 << 20),
+    SIGNING(Permission.SIGN, 768, 64 << 10, 128 << 10),
+    SIGNING_DRAFTS(Permission.SIGN, 24, 1 << 20, 2 << 20),
+    BULK(Permission.SIGN, 12, 4 << 20, 4 << 20),
+    FILES(Permission.SIGN, 6, Pain001.MAX_BYTES, 4 << 20);
 
     final Permission needs;
     final int atOnce;
     final int maxBodyBytes;
+    final int baseBytes;
 
-    RequestClass(Permission needs, int atOnce, int maxBodyBytes) {
+    RequestClass(Permission needs, int atOnce, int maxBodyBytes, int baseBytes) {
         this.needs = needs;
         this.atOnce = atOnce;
         this.maxBodyBytes = maxBodyBytes;
+        this.baseBytes = baseBytes;
     }
 
     @Override

@@ -2,7 +2,6 @@ package granary.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +27,6 @@ class GatewayReadinessTest {
 
     /** A read's own timeout runs on the client's one thread, so it does not end while that thread is busy. */
     @Test
-    @KnownBug(value = "B200", failsWith = "the probe's answer")
     void aProbeIsAnsweredWithinFiveSecondsWhileTheClientIsBusy() {
         var readiness = new GatewayReadiness(CompletableFuture::new);
 

@@ -2,7 +2,8 @@ package granary.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.testkit.KnownBug;
+import granary.gateway.access.MemoryBudget;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -11,7 +12,6 @@ class RequestLimitsTest {
     private static final long HEAP_MIB = 1024;
 
     @Test
-    @KnownBug(value = "B49", failsWith = "MiB that the bodies")
     void theBodiesOfAllRequestsFitInTheHeap() {
         long bodyBytes = Stream.of(RequestClass.values())
                 .mapToLong(requests -> (long) requests.atOnce * requests.maxBodyBytes)
@@ -20,5 +20,40 @@ class RequestLimitsTest {
         assertThat(2 * bodyBytes >> 20)
                 .as("MiB that the bodies can take, each with only one parsed copy of its own size")
                 .isLessThan(HEAP_MIB);
+    }
+
+    @Test
+    void callersThatFillEveryClassWithTheLargestBodiesHoldLessThanHalfTheHeap() {
+        var budget = new MemoryBudget(MemoryCosts.BUDGET_BYTES);
+        long heldBytes = 0;
+
+        for (RequestClass requests : RequestClass.values()) {
+            long bytes = requests.baseBytes + MemoryCosts.ofJson(requests.maxBodyBytes);
+            for (int place = 0; place < requests.atOnce; place++) {
+                heldBytes += budget.leaseFor("caller " + place).tryResize(bytes) ? bytes : 0;
+            }
+        }
+
+        assertThat(heldBytes >> 20).isBetween(HEAP_MIB / 4, HEAP_MIB / 2);
+    }
+
+    @Test
+    void aCallerThatTakesAllItCanLeavesRoomForTheLargestRequestOfAnother() {
+        var budget = new MemoryBudget(MemoryCosts.BUDGET_BYTES);
+        for (long bytes = MemoryCosts.BUDGET_BYTES / 3; bytes > 0; ) {
+            bytes = budget.leaseFor("greedy").tryResize(bytes) ? bytes : bytes / 2;
+        }
+
+        for (long bytes : List.of(
+                RequestClass.FILES.baseBytes + MemoryCosts.ofXml(RequestClass.FILES.maxBodyBytes),
+                RequestClass.FILES.baseBytes + MemoryCosts.ofPayments(10_000, 10_000),
+                RequestClass.BULK.baseBytes
+                        + MemoryCosts.ofJson(RequestClass.BULK.maxBodyBytes)
+                        + MemoryCosts.ofPayments(10_000, 0),
+                RequestClass.STATEMENTS.baseBytes + 25_000 * MemoryCosts.ENTRY_BYTES)) {
+            try (MemoryBudget.Lease lease = budget.leaseFor("modest")) {
+                assertThat(lease.tryResize(bytes)).as("%d MiB", bytes >> 20).isTrue();
+            }
+        }
     }
 }

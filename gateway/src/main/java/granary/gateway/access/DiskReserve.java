@@ -1,0 +1,33 @@
+package granary.gateway.access;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/**
+ * Keeps the end of the journal's disk from the callers that have filled it. Once less than the reserve is free, a caller
+ * has nothing more signed if it has had more stored, since the gateway started, than is left. The others go on.
+ */
+public final class DiskReserve {
+    static final long RESERVE_BYTES = 2L << 30;
+
+    private final LongSupplier freeBytes;
+    private final Map<String, Long> stored = new HashMap<>();
+
+    public DiskReserve(LongSupplier freeBytes) {
+        this.freeBytes = freeBytes;
+    }
+
+    /** Returns whether the caller may have this much more kept for ever, and if so counts it. */
+    public boolean tryStore(String caller, long bytes) {
+        long free = freeBytes.getAsLong();
+        synchronized (this) {
+            long total = stored.getOrDefault(caller, 0L) + bytes;
+            if (free < RESERVE_BYTES && total > free) {
+                return false;
+            }
+            stored.put(caller, total);
+            return true;
+        }
+    }
+}

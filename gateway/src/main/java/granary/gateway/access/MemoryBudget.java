@@ -1,0 +1,59 @@
+package granary.gateway.access;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Limits the memory that all requests in progress may hold, and shares it fairly among callers. As with a
+ * {@link FairConcurrencyLimit}, a caller may hold twice what it leaves free. A caller's only request need leave
+ * much less, so what one caller must leave is enough for another's request of nearly a third of the budget.
+ */
+public final class MemoryBudget {
+    private static final int ALONE_TIMES_FREE = 32;
+
+    private final Map<String, Long> held = new HashMap<>();
+    private long freeBytes;
+
+    /** What one request holds, which is nothing at first. */
+    public final class Lease implements AutoCloseable {
+        private final String caller;
+        private long bytes;
+
+        private Lease(String caller) {
+            this.caller = caller;
+        }
+
+        /** Returns whether the request now holds this much in all. It may always hold less than before. */
+        public boolean tryResize(long wantedBytes) {
+            synchronized (MemoryBudget.this) {
+                long othersBytes = held.getOrDefault(caller, 0L) - bytes;
+                long leftBytes = freeBytes + bytes - wantedBytes;
+                boolean fair = othersBytes + wantedBytes <= (othersBytes == 0 ? ALONE_TIMES_FREE : 2) * leftBytes;
+                if (wantedBytes > bytes && !fair) {
+                    return false;
+                }
+                held.compute(caller, (_, _) -> othersBytes + wantedBytes == 0 ? null : othersBytes + wantedBytes);
+                freeBytes = leftBytes;
+                bytes = wantedBytes;
+                return true;
+            }
+        }
+
+        @Override
+        public void close() {
+            var _ = tryResize(0);
+        }
+    }
+
+    public MemoryBudget(long bytes) {
+        freeBytes = bytes;
+    }
+
+    public Lease leaseFor(String caller) {
+        return new Lease(caller);
+    }
+
+    public synchronized long freeBytes() {
+        return freeBytes;
+    }
+}

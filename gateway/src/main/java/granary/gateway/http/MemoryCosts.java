@@ -1,0 +1,37 @@
+package granary.gateway.http;
+
+/** Says how much of the heap the parts of a request may take, at most. They are all charged to one budget. */
+public final class MemoryCosts {
+    /** The rest of a heap of 1 GiB is for the caches, the connections, the client and the collector's slack. */
+    static final long BUDGET_BYTES = 448L << 20;
+
+    /** A payment of a bulk or a file, from its order to its transaction, its receipt and its part of the answer. */
+    private static final long PAYMENT_BYTES = 8 << 10;
+
+    /** The proof of one account or one outcome, with a seal of its own. */
+    public static final long PROOF_BYTES = 6 << 10;
+
+    /** An entry of a statement or a feed, while it is made into JSON or CSV. */
+    public static final long ENTRY_BYTES = 4 << 10;
+
+    /** A tree takes up to 52 times the room of its text. The parsers bound its nodes, and so bound it. */
+    private static final int TREE_BYTES_PER_BYTE = 52;
+
+    private static final long MAX_JSON_TREE_BYTES = 16 << 20;
+    private static final long MAX_XML_TREE_BYTES = 80 << 20;
+
+    private MemoryCosts() {}
+
+    public static long ofPayments(long payments, long proofs) {
+        return PAYMENT_BYTES * payments + PROOF_BYTES * proofs;
+    }
+
+    /** The body is held as bytes, as the parser's characters, as strings, and as bytes again in its canonical form. */
+    static long ofJson(long length) {
+        return 6 * length + Math.min(TREE_BYTES_PER_BYTE * length, MAX_JSON_TREE_BYTES);
+    }
+
+    static long ofXml(long length) {
+        return 3 * length + Math.min(TREE_BYTES_PER_BYTE * length, MAX_XML_TREE_BYTES);
+    }
+}

@@ -1,0 +1,55 @@
+package granary.gateway.http;
+
+import granary.gateway.access.FairConcurrencyLimit;
+import granary.gateway.access.MemoryBudget;
+import java.net.URI;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * What one request holds of the gateway's memory, and of the places for requests that wait for another bank. Only the
+ * request's thread uses it.
+ */
+public final class RequestShare implements AutoCloseable {
+    private final MemoryBudget.Lease memory;
+    private final long baseBytes;
+    private final FairConcurrencyLimit waitingForOwners;
+    private final Set<String> owners = new HashSet<>();
+
+    RequestShare(MemoryBudget.Lease memory, long baseBytes, FairConcurrencyLimit waitingForOwners) {
+        this.memory = memory;
+        this.baseBytes = baseBytes;
+        this.waitingForOwners = waitingForOwners;
+    }
+
+    /** Returns whether the request may now hold this much beyond what its class does, in place of what it held. */
+    public boolean tryHold(long bytes) {
+        return memory.tryResize(baseBytes + bytes);
+    }
+
+    /** Does the same, but ends the request if it may not. */
+    public void hold(long bytes) {
+        if (!tryHold(bytes)) {
+            throw noMemory();
+        }
+    }
+
+    /** Counts the request among those that depend on this route's owner, so that a slow one cannot take all places. */
+    public void waitFor(URI owner) {
+        String name = owner.toString();
+        if (!owners.contains(name) && !waitingForOwners.tryTake(name)) {
+            throw Problem.BUSY.because("too many requests of this kind depend on the route's gateway at " + name);
+        }
+        owners.add(name);
+    }
+
+    @Override
+    public void close() {
+        memory.close();
+        owners.forEach(waitingForOwners::giveBack);
+    }
+
+    static ProblemException noMemory() {
+        return Problem.BUSY.because("this caller has its share of the memory for requests in progress");
+    }
+}

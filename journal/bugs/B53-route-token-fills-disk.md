@@ -1,0 +1,31 @@
+# B53: a route's token could fill the disk that the journal is on
+
+## How it showed
+
+A token for a route had 128 bodies signed in each request, and sent none of them. The log of signatures, which is never cut, grew by 140 GB a day.
+
+## Cause
+
+A route's signature cost its caller nothing. No caller's use of the disk was counted at all.
+
+## Fix
+
+`RouteAllowances` gives each token 960 KiB of lines, made up again every five minutes. The gateway watches one payment of each line, drawn in secret, and pays the line back twice if that runs.
+A body that is shown again, or has run already, earns nothing. So a bank that pays has no rate, and one that does not can add 280 MB a day. A plain rate would have had to be either
+too low for a busy route or too high for the disk.
+
+A route's lines have 16 digits of each hash, so that the largest file fits in the allowance. Requests of more than 1,024 payments take turns at an owner, or two could use it up with neither whole.
+
+`DiskReserve` is the last guard, for every kind of signature. Once less than 2 GiB is free, nothing is signed for a caller that has had more stored since the start than is left.
+
+Either refusal is `over-quota`, and comes before anything is logged or signed. No line is ever dropped.
+
+## Cost
+
+One look-up of an outcome for each request to sign. A payer that abandons two of the largest files in a row, or whose own callers keep doing so, waits up to five minutes for that route.
+A request that needs more than about 3,000 signatures, because its payers have different keys, must wait until earlier payments have earned them. Both counts begin anew when the gateway starts.
+
+## Tests
+
+`InterbankIT.aTokenForARouteCannotFillItsOwnersDiskWithPaymentsThatItNeverMakes` failed before. `aBankThatMakesItsPaymentsHasMoreSignedThanItsAllowance` pays two of the largest files in a row.
+`RouteAllowancesTest` and `DiskReserveTest` have the rules. No real disk was filled.
