@@ -70,6 +70,7 @@ public final class ExecutionNode implements NodeMachine {
     private final ChainFollower follower;
     private final ExecutionQueue supply;
     private final Attestor attestor;
+    private final TimeCheck timeCheck;
     private final StateSyncClient stateSyncClient;
     private final HistoryRepair repair;
     private final OperatorRequestHandler operators;
@@ -98,6 +99,7 @@ public final class ExecutionNode implements NodeMachine {
                 verifier, host, ChainFollower.Pace.LIVE, BlockHeader.first(genesis), this::onFinalized);
         supply = new ExecutionQueue(verifier, host, evidenceStore, events);
         attestor = new Attestor(identity, host, evidenceStore, events);
+        timeCheck = new TimeCheck(genesis.execution(), host.clock());
         repair = new HistoryRepair(
                 identity,
                 host,
@@ -110,8 +112,8 @@ public final class ExecutionNode implements NodeMachine {
         operators = new OperatorRequestHandler(genesis, host, archive, evidenceStore);
         reports = new ExecutionReporter(genesis, host);
         voidBatches = new VoidBatchReporter(genesis, host.network());
-        replicaContext =
-                new Replica.Context(identity, host, tuning, reports, archive, index, follower, supply, attestor);
+        replicaContext = new Replica.Context(
+                identity, host, tuning, reports, archive, index, follower, supply, attestor, timeCheck);
         earlyWatches = new EarlyWatches(genesis);
     }
 
@@ -162,6 +164,12 @@ public final class ExecutionNode implements NodeMachine {
             return new NodeStatus(NodeStatus.State.CATCHING_UP, lastHeight, "loading its register and id window");
         }
         long height = replica.height();
+        if (replica.isEarly()) {
+            return new NodeStatus(
+                    NodeStatus.State.CATCHING_UP,
+                    height,
+                    "its next block is dated in the future, so its clock or the orderers' is wrong");
+        }
         if (!replica.isAtTip()) {
             return new NodeStatus(
                     NodeStatus.State.CATCHING_UP,
@@ -219,6 +227,7 @@ public final class ExecutionNode implements NodeMachine {
                 if (attestation.statement().height() > follower.head().height()) {
                     follower.expectBlockWithin(timing.delayMillis());
                 }
+                timeCheck.peerHasRun(peer, attestation.statement().height());
                 withReplica(_ -> attestor.receive(peer, attestation));
             }
             case ExecutionMessage.AttestationRequest(long height) -> attestor.resend(peer, height);

@@ -13,6 +13,7 @@ import granary.execution.ledger.history.SealedHead;
 import granary.execution.serve.ClientRequestHandler;
 import granary.execution.supply.ExecutionQueue;
 import granary.execution.supply.ReadyBlock;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.Signed;
 import granary.protocol.port.Host;
@@ -39,7 +40,8 @@ final class Replica {
             EntryIndex index,
             ChainFollower follower,
             ExecutionQueue supply,
-            Attestor attestor) {}
+            Attestor attestor,
+            TimeCheck timeCheck) {}
 
     private record Running(ReadyBlock block, BlockExecution run) {}
 
@@ -75,6 +77,12 @@ final class Replica {
 
     boolean isAtTip() {
         return tipTracker.isAtTip();
+    }
+
+    /** Whether the next block is waiting for its time to come. */
+    boolean isEarly() {
+        BlockHeader next = node.supply.nextHeader();
+        return next != null && !node.timeCheck.isDue(next);
     }
 
     ClientRequestHandler clients() {
@@ -141,7 +149,7 @@ final class Replica {
         if (paused || unwrittenBlocks >= MAX_UNWRITTEN_BLOCKS || checkpointer.isOverdue() || node.index.isBackedUp()) {
             return null;
         }
-        ReadyBlock block = node.supply.poll();
+        ReadyBlock block = isEarly() ? null : node.supply.poll();
         if (!node.supply.isFull()) {
             node.follower.resume();
         }

@@ -6,6 +6,7 @@ import granary.execution.ledger.PackedTransactions;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.evidence.Evidence;
@@ -95,6 +96,12 @@ public final class ExecutionQueue {
 
     public void receive(NodeId holder, StorageMessage.Pieces pieces) {
         batches.receive(holder, pieces);
+    }
+
+    /** The header of the block that is to run next, or null if there is none. */
+    public @Nullable BlockHeader nextHeader() {
+        Started next = started.peek();
+        return next == null ? null : next.source.block.header();
     }
 
     /** Takes the next block, or returns null until all its batches have a verdict. */

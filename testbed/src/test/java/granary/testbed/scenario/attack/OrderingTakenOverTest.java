@@ -94,12 +94,13 @@ class OrderingTakenOverTest {
     }
 
     @Test
-    void aQuorumCanPushLedgerTimeAheadAndEveryTransferThenExpires() {
+    void aQuorumThatPushesLedgerTimeAheadStopsTheLedgerAndExpiresNothing() {
         var ledger = new Takeover(NetworkSize.SMALL, Layer.ORDERING, 4);
 
         finalizeFirstBlock(ledger, ledger.world.wallMillis() + 86_400_000, AvailabilityCertificate.EMPTY);
 
-        assertThat(ledger.submit(ledger.client(0), ledger.transfer(0, 1, 5))).isInstanceOf(Answer.Expired.class);
+        ledger.world.allowWaitsOf(120_000);
+        assertThat(ledger.submit(ledger.client(0), ledger.transfer(0, 1, 5))).isInstanceOf(Answer.Unknown.class);
     }
 
     private static void finalizeFirstBlock(Takeover ledger, long timeMillis, AvailabilityCertificate named) {

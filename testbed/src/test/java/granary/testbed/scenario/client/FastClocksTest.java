@@ -2,6 +2,7 @@ package granary.testbed.scenario.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.client.answer.Answer;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Signer;
 import granary.protocol.register.Hold;
@@ -10,11 +11,12 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.testbed.sim.NetworkSize;
+import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
-import granary.testkit.KnownBug;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,7 +30,6 @@ class FastClocksTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
-    @KnownBug(value = "B64", controls = 1, failsWith = "a hold with nearly an hour to run")
     void aHoldLastsUntilItsTrueExpiry(int wrongOrderers) {
         Signer payer = world.keys().accountSigner(0);
         var body = new TransactionBody(
@@ -55,5 +56,30 @@ class FastClocksTest {
                         .map(record -> ((Hold) record).state()))
                 .as("a hold with nearly an hour to run")
                 .containsExactly(Hold.State.ACTIVE);
+    }
+
+    @Test
+    void executorsSayWhyTheyWaitAndGoOnOnceTheTimeHasCome() {
+        ledger.ordering().forEach(orderer -> orderer.setClockSkew(60_000));
+        world.runFor(2000);
+        ledger.ordering().forEach(orderer -> orderer.setClockSkew(0));
+        world.runFor(10_000);
+
+        assertThat(ledger.execution())
+                .allSatisfy(executor -> assertThat(executor.status().toString()).contains("dated in the future"));
+
+        world.runFor(60_000);
+        assertThat(ledger.await(ledger.submit(ledger.transfer(0, 1, 1), 5000))).isInstanceOf(Answer.Settled.class);
+    }
+
+    @Test
+    void anExecutorWhoseOwnClockIsSlowKeepsUpWithItsPeers() {
+        SimNode slow = ledger.execution().getFirst();
+        slow.setClockSkew(-HOUR_MILLIS);
+        world.runFor(10_000);
+        long height = ledger.execution().getLast().height();
+        world.runFor(1000);
+
+        assertThat(slow.height()).isGreaterThanOrEqualTo(height);
     }
 }
