@@ -715,3 +715,13 @@ These changes to `scripts/nemesis` have not yet had a second reader.
 | Nodes' ports are guarded before `down` frees them. Gateways and PostgreSQL get ports from guarded blocks, and not from the range of outgoing connections | Another network or connection could take a port before its process had started. No check changed |
 | `/ready` must answer within 5 s, where 7 s passed | Stricter. The slack hid [B200](bugs/B200-ready-misses-its-five-seconds.md) |
 | Half of the lies keep to one variant, and some are later than usual | More faults, with the same checks |
+
+## Clocks and links' credentials
+
+| Test | Change | Why |
+|---|---|---|
+| `OrderingTakenOverTest.aQuorumThatPushesLedgerTimeAhead…` | It expects `unknown`, where it expected `expired`, and so waits for the client to give up, as the test beside it does | It showed the weakness that B64's fix removes |
+| `LinkCredentialTest.aCertificateExpires` | Replaced by `whatWasSignedTwoDaysAgoOpensNoLink` and `aConnectionEndsInTimeAnsweredOrNot` | It asked for a date within a year, which an intruder could have signed for every year to come. Now a certificate alone opens nothing, and a proof lasts two days |
+| `LinkCredentialTest.aCertificateIsGoodForOneNetwork` | The other network has another name | It differed only in its addresses, which are not hashed, so it was the same network and no fix could pass |
+| `LinksFixture.bareLink` | It answers the challenge, for a member | The handshake changed |
+| `UnprovenInputTest.whatANodeSendsBeforeItsProofIsChecked…` | The dialer is a node, where it was a member | A member can no longer send before its certificate is checked. `whatFollowsTheProofInTheSameWriteArrives` has its case |

@@ -32,7 +32,7 @@ These bounds are per peer. A third of all nodes and many members, all filling th
 ## Dead links
 
 Heartbeats were argued against: one a second each way on 10,000 connections is 20,000 wake-ups a second. The kernel
-does it instead (keep-alive after 5 s, dead after 10 s without an acknowledgement). Measured with machines that do
+does it instead (keep-alive after 5 s, now 1 s; dead after 10 s without an acknowledgement). Measured with machines that do
 nothing: **104 nodes and 45 clients, 10,036 connections, 0.03 cores** in all the nodes together. The kernel's own work on
 the probes is not in that figure.
 

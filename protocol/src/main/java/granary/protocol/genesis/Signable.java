@@ -20,6 +20,7 @@ public interface Signable extends Encodable {
         GENESIS(7),
         DESCRIPTION(8),
         DISPLACEMENT(9),
+        LINK(10),
         /** This signature is a secret, which never leaves its member's process. */
         JOURNAL_SECRET(16);
 

@@ -1,5 +1,9 @@
 package granary.runtime.link;
 
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Peer;
 import granary.runtime.monitor.PrintableText;
 import io.netty.channel.Channel;
@@ -9,22 +13,24 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 
-/** Runs the TLS handshake of a new connection, and reports the authenticated peer or the failure. */
+/** Runs the TLS handshake of a new connection, and then a member's challenge, and reports the authenticated peer or the failure. */
 final class Handshake extends ChannelInboundHandlerAdapter {
     private static final long LINGER_MILLIS = 500;
 
-    private final Tls tls;
+    private final Links links;
     private final SslHandler ssl;
     private final Consumer<Peer> proved;
     private final Consumer<String> failed;
 
-    private Handshake(Tls tls, SslHandler ssl, Consumer<Peer> proved, Consumer<String> failed) {
-        this.tls = tls;
+    private Handshake(Links links, SslHandler ssl, Consumer<Peer> proved, Consumer<String> failed) {
+        this.links = links;
         this.ssl = ssl;
         this.proved = proved;
         this.failed = failed;
@@ -34,7 +40,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     static void begin(Channel channel, Links links, SslHandler ssl, Consumer<Peer> proved, Consumer<String> failed) {
         Transport.tune(channel);
         links.hook().opened(channel);
-        channel.pipeline().addLast(new UnprovenInputLimit(), ssl, new Handshake(links.tls(), ssl, proved, failed));
+        channel.pipeline().addLast(new UnprovenInputLimit(), ssl, new Handshake(links, ssl, proved, failed));
     }
 
     @Override
@@ -56,8 +62,10 @@ final class Handshake extends ChannelInboundHandlerAdapter {
 
     private void finish(ChannelHandlerContext context) {
         Peer peer;
+        Certificate shown;
         try {
-            peer = tls.peerOf(ssl);
+            peer = links.tls().peerOf(ssl);
+            shown = ssl.engine().getSession().getPeerCertificates()[0];
         } catch (IOException | CertificateException e) {
             failed.accept(printable(String.valueOf(e.getMessage())));
             // A dialer finishes first. It waits, so that the other end can detect the failure too and tell its own
@@ -68,9 +76,31 @@ final class Handshake extends ChannelInboundHandlerAdapter {
                     .schedule(() -> Link.abort(context.channel()), lingerMillis, TimeUnit.MILLISECONDS);
             return;
         }
-        context.pipeline().remove(UnprovenInputLimit.class);
-        context.channel().config().setAutoRead(true);
-        proved.accept(peer);
+        Channel channel = context.channel();
+        Runnable admit = () -> {
+            channel.pipeline().remove(UnprovenInputLimit.class);
+            channel.config().setAutoRead(true);
+            proved.accept(peer);
+        };
+        ChallengeAnswerer answerer = links.answerer();
+        if (peer instanceof ClientId client) {
+            context.pipeline().addBefore(context.name(), null, challenge(client, shown, admit));
+        } else if (answerer != null) {
+            context.pipeline().addBefore(context.name(), null, answerer.awaitChallenge(peer, channel, admit));
+        } else {
+            admit.run();
+        }
+    }
+
+    private MemberChallenge challenge(ClientId client, Certificate shown, Runnable admit) {
+        Genesis genesis = links.genesis();
+        PublicKey key = genesis.members().get(client.member()).clientKey();
+        List<Hash> accepted = links.challenges().at(System.currentTimeMillis());
+        return new MemberChallenge(
+                accepted.getFirst(),
+                proof -> proof.answersAny(accepted, genesis, key, shown),
+                admit,
+                () -> failed.accept("it has a certificate of " + client + ", whose key did not answer the challenge"));
     }
 
     private void fail(ChannelHandlerContext context, Throwable cause) {

@@ -7,8 +7,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /**
  * One connection to an authenticated peer. Once the peer has used its time slice on the event loop, its remaining input
@@ -40,6 +43,13 @@ final class Link extends ChannelInboundHandlerAdapter {
     static void abort(Channel channel) {
         ChannelHandlerContext tls = channel.pipeline().firstContext();
         var _ = tls == null ? channel.close() : tls.close();
+    }
+
+    /** Returns what calls this off. */
+    static Runnable abortAfter(Channel channel, Duration delay) {
+        Future<?> due = channel.eventLoop().schedule(() -> abort(channel), delay.toMillis(), TimeUnit.MILLISECONDS);
+        channel.closeFuture().addListener(_ -> due.cancel(false));
+        return () -> due.cancel(false);
     }
 
     Peer peer() {

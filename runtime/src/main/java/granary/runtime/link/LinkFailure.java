@@ -6,6 +6,7 @@ import java.util.Locale;
 enum LinkFailure {
     REFUSED_CONNECTIONS("If it is not a member's, shut it out with the firewall"),
     FAILED_DIALS("Check that address in genesis, and ask its owner which key runs there"),
+    UNANSWERED_CHALLENGES("Unless the member's key signs again, its links will end within two days or so"),
     DROPPED_LINKS("It may connect again; if this goes on, tell its owner"),
     EVICTED_LINKS("It may connect again; if this goes on, tell its owner that it is too slow"),
     REFUSED_CLIENTS("That member should share one client among its programs"),

@@ -3,6 +3,7 @@ package granary.runtime.link;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.Signer;
@@ -27,8 +28,8 @@ import javax.security.auth.x500.X500Principal;
  * A process's TLS key, with the certificate in which its genesis key vouches for that key. The native TLS library takes
  * no Ed25519 key, and this way it never sees the one that signs for the ledger.
  *
- * <p>The certificate holds only what an X.509 parser requires. Its issuer's name is the genesis key, and nothing else
- * in it is read. What is signed starts with DER's sequence tag, as none of the ledger's own signable values does.
+ * <p>The certificate holds only what an X.509 parser requires. Its issuer's name is the genesis key, its subject's is
+ * the network, and nothing else in it is read. It has no dates, since a member must give a {@link LinkProof} too. What is signed starts with DER's sequence tag, as none of the ledger's own signable values does.
  */
 record LinkKey(PrivateKey secret, X509Certificate certificate) {
     private static final int SEQUENCE = 0x30;
@@ -42,20 +43,17 @@ record LinkKey(PrivateKey secret, X509Certificate certificate) {
 
     private static final Map<Signer, LinkKey> VOUCHED = Collections.synchronizedMap(new WeakHashMap<>());
 
-    /**
-     * The signer is asked only once, so a process whose key is in an HSM can make new links while the HSM is
-     * unavailable.
-     */
-    static LinkKey vouchedForBy(Signer signer) throws GeneralSecurityException {
+    /** The signer is asked only once, so a process can replace its client while its HSM is unavailable. */
+    static LinkKey vouchedForBy(Signer signer, Hash network) throws GeneralSecurityException {
         LinkKey key = VOUCHED.get(signer);
-        if (key == null) {
-            key = make(signer);
+        if (key == null || !isFor(network, key.certificate)) {
+            key = make(signer, network);
             VOUCHED.put(signer, key);
         }
         return key;
     }
 
-    private static LinkKey make(Signer signer) throws GeneralSecurityException {
+    private static LinkKey make(Signer signer, Hash network) throws GeneralSecurityException {
         var generator = KeyPairGenerator.getInstance("EC");
         generator.initialize(new ECGenParameterSpec("secp256r1"));
         KeyPair pair = generator.generateKeyPair();
@@ -65,7 +63,7 @@ record LinkKey(PrivateKey secret, X509Certificate certificate) {
                 ED25519,
                 name(HexFormat.of().formatHex(signer.publicKey().bytes())),
                 der(SEQUENCE, time(UTC_TIME, "700101000000Z"), time(GENERALIZED_TIME, "99991231235959Z")),
-                name("granary link"),
+                name(network.toString()),
                 pair.getPublic().getEncoded());
         byte[] whole = der(
                 SEQUENCE,
@@ -84,6 +82,10 @@ record LinkKey(PrivateKey secret, X509Certificate certificate) {
         } catch (IllegalArgumentException | MalformedException e) {
             throw new CertificateException("a stranger: its certificate names no key", e);
         }
+    }
+
+    static boolean isFor(Hash network, X509Certificate certificate) {
+        return Arrays.equals(certificate.getSubjectX500Principal().getEncoded(), name(network.toString()));
     }
 
     static boolean isSignedBy(PublicKey issuer, X509Certificate certificate) throws CertificateException {

@@ -1,5 +1,6 @@
 package granary.runtime.link;
 
+import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Genesis;
@@ -16,8 +17,8 @@ import javax.net.ssl.X509ExtendedTrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A TLS trust manager that accepts only certificates signed by a key in genesis, and ignores authorities, names and
- * dates.
+ * A TLS trust manager that accepts only certificates that a key in genesis has signed for this network, and ignores
+ * authorities and dates.
  */
 final class PinnedKeys extends X509ExtendedTrustManager {
     /**
@@ -26,15 +27,18 @@ final class PinnedKeys extends X509ExtendedTrustManager {
      */
     static final int MAX_CERTIFICATE_BYTES = 1024;
 
+    private final Hash network;
     private final Map<PublicKey, Peer> owners;
     private final @Nullable NodeId dialed;
 
-    private PinnedKeys(Map<PublicKey, Peer> owners, NodeId dialed) {
+    private PinnedKeys(Hash network, Map<PublicKey, Peer> owners, NodeId dialed) {
+        this.network = network;
         this.owners = owners;
         this.dialed = dialed;
     }
 
     PinnedKeys(Genesis genesis) {
+        network = genesis.network();
         owners = new HashMap<>();
         dialed = null;
         genesis.nodes().forEach(node -> owners.put(genesis.seat(node).key(), node));
@@ -48,11 +52,22 @@ final class PinnedKeys extends X509ExtendedTrustManager {
      * node could relay the handshake, and hold a link in the dialer's name at an honest one.
      */
     PinnedKeys only(NodeId node) {
-        return new PinnedKeys(owners, node);
+        return new PinnedKeys(network, owners, node);
     }
 
-    /** Returns the peer that signed the certificate. For a client, the connection number is not yet assigned. */
+    /**
+     * Returns the peer that signed the certificate for this network. For a client, the connection number is not yet
+     * assigned. The network is checked only once TLS has finished, so that both ends can tell their operators.
+     */
     Peer ownerOf(Certificate[] chain) throws CertificateException {
+        Peer owner = signerOf(chain);
+        if (!LinkKey.isFor(network, (X509Certificate) chain[0])) {
+            throw new CertificateException("its certificate does not name this network");
+        }
+        return owner;
+    }
+
+    private Peer signerOf(Certificate[] chain) throws CertificateException {
         var certificate = (X509Certificate) chain[0];
         if (certificate.getEncoded().length > MAX_CERTIFICATE_BYTES) {
             throw new CertificateException("a stranger: its certificate is too long");
@@ -73,32 +88,32 @@ final class PinnedKeys extends X509ExtendedTrustManager {
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String type, SSLEngine engine) throws CertificateException {
-        ownerOf(chain);
+        signerOf(chain);
     }
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String type, Socket socket) throws CertificateException {
-        ownerOf(chain);
+        signerOf(chain);
     }
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String type) throws CertificateException {
-        ownerOf(chain);
+        signerOf(chain);
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type, SSLEngine engine) throws CertificateException {
-        ownerOf(chain);
+        signerOf(chain);
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type, Socket socket) throws CertificateException {
-        ownerOf(chain);
+        signerOf(chain);
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
-        ownerOf(chain);
+        signerOf(chain);
     }
 
     @Override

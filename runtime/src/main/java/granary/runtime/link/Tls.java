@@ -33,6 +33,7 @@ final class Tls {
     private static final long HANDSHAKE_MILLIS = 20_000;
 
     private final Map<NodeId, SslContext> dialing = new HashMap<>();
+    private final LinkKey own;
     private final KeyManagerFactory keys;
     private final SslContext listening;
     private final PinnedKeys pinned;
@@ -44,7 +45,8 @@ final class Tls {
         pinned = new PinnedKeys(genesis);
         protocol = "granary/" + Genesis.PROTOCOL_VERSION + "/" + genesis.network();
         try {
-            keys = managerOf(LinkKey.vouchedForBy(signer));
+            own = LinkKey.vouchedForBy(signer, genesis.network());
+            keys = managerOf(own);
         } catch (GeneralSecurityException | IOException e) {
             throw new IllegalStateException("this Java cannot make a key for TLS", e);
         }
@@ -60,6 +62,10 @@ final class Tls {
         var manager = new OpenSslCachingX509KeyManagerFactory(KeyManagerFactory.getInstance("SunX509"));
         manager.init(store, noPassword);
         return manager;
+    }
+
+    Certificate certificate() {
+        return own.certificate();
     }
 
     /** Returns a handler that completes a handshake with this node and no other. */

@@ -28,12 +28,14 @@ import jdk.net.ExtendedSocketOptions;
 /** Creates Netty's event loops and TCP sockets, with epoll where it is available and NIO elsewhere. */
 public final class Transport {
     private static final boolean EPOLL = Epoll.isAvailable();
-    private static final int CONNECT_MILLIS = 2_000;
+    /** A message may take four seconds, so this and the probes must allow eight for an answer. */
+    private static final int CONNECT_MILLIS = 10_000;
+
     private static final int BACKLOG = 1024;
     private static final int READS_PER_TURN = 4;
-    private static final int PROBE_AFTER_SECONDS = 5;
+    private static final int PROBE_AFTER_SECONDS = 1;
     private static final int PROBE_EVERY_SECONDS = 1;
-    private static final int PROBES = 5;
+    private static final int PROBES = 9;
     private static final int DEAD_AFTER_MILLIS = 1000 * (PROBE_AFTER_SECONDS + PROBES * PROBE_EVERY_SECONDS);
 
     private Transport() {}

@@ -1,6 +1,8 @@
 package granary.runtime.link;
 
 import granary.protocol.codec.Bytes;
+import granary.protocol.codec.LayoutReader;
+import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
@@ -9,7 +11,9 @@ import granary.runtime.Loopback;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Random;
 import javax.net.ssl.SSLContext;
@@ -43,10 +47,28 @@ abstract class LinksFixture {
     }
 
     SSLSocket bareLink(Signer key) throws Exception {
-        return bareLink(LinkKey.vouchedForBy(key));
+        LinkKey link = linkKeyOf(key);
+        SSLSocket socket = bareTls(link);
+        if (net.genesis.members().stream().anyMatch(member -> member.clientKey().equals(key.publicKey()))) {
+            socket.getOutputStream().write(proof(key, link, challengeOn(socket)));
+        }
+        return socket;
     }
 
-    SSLSocket bareLink(LinkKey key) throws Exception {
+    LinkKey linkKeyOf(Signer key) throws GeneralSecurityException {
+        return LinkKey.vouchedForBy(key, net.genesis.network());
+    }
+
+    static Hash challengeOn(SSLSocket socket) throws IOException {
+        return LayoutReader.decode(socket.getInputStream().readNBytes(Hash.BYTES), Hash::read);
+    }
+
+    byte[] proof(Signer key, LinkKey link, Hash challenge) {
+        return LinkProof.sign(net.genesis, key, link.certificate(), List.of(challenge))
+                .encode();
+    }
+
+    SSLSocket bareTls(LinkKey key) throws Exception {
         var built = SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
                 .keyManager(key.secret(), key.certificate())

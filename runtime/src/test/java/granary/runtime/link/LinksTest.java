@@ -143,11 +143,11 @@ class LinksTest extends LinksFixture {
     void replayingTheCertificateThatAMemberShowedIsRefused() throws Exception {
         Probe store = net.start(STORE).nextIncarnation();
         var replay = new LinkKey(
-                LinkKey.vouchedForBy(Loopback.key("thief")).secret(),
-                LinkKey.vouchedForBy(Loopback.member(0)).certificate());
+                linkKeyOf(Loopback.key("thief")).secret(),
+                linkKeyOf(Loopback.member(0)).certificate());
 
         assertThatIOException().isThrownBy(() -> {
-            try (SSLSocket socket = bareLink(replay)) {
+            try (SSLSocket socket = bareTls(replay)) {
                 var _ = new DataInputStream(socket.getInputStream()).readByte();
             }
         });

@@ -4,6 +4,7 @@ import static granary.runtime.Loopback.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.codec.LayoutWriter;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.protocol.wire.Wire;
@@ -74,9 +75,9 @@ class UnprovenInputTest extends LinksFixture implements LinkListener {
 
     /** A dialer finishes its handshake first, and sends at once. */
     @Test
-    void whatAMemberSendsBeforeItsProofIsCheckedArrivesAfterwards() throws Exception {
+    void whatANodeSendsBeforeItsProofIsCheckedArrivesAfterwards() throws Exception {
         stepsAllowed.set(1);
-        try (Socket socket = bareLink()) {
+        try (Socket socket = bareLink(Loopback.key(NodeId.storage(1)))) {
             Runnable check = Probe.next(waitingSteps);
             byte[] frame =
                     new LayoutWriter().sized(Wire.encode(submit(1 << 20))).toArray();

@@ -1,0 +1,32 @@
+# B48. One signature from an HSM connected for ever, and to any network
+
+## How it showed
+
+By reading, and then in `LinkCredentialTest`. Whoever had a member's key sign one TLS certificate could connect as that member, and read the whole ledger, for ever.
+
+## Cause
+
+The certificate was the whole credential. It named no network, and nothing in it was fresh.
+
+## Fix
+
+A certificate names its network. After TLS, a node sends a member its challenge of the day, and the member's key must sign that together with its TLS key.
+The challenge is a hash of the node's own signature on the day's number, so nobody can answer tomorrow's today. The node takes yesterday's answer too, and ends each link after 6 to 12 hours.
+So a moment at the HSM is good for at most two and a half days, by the node's clock.
+
+| Considered | Why not |
+|---|---|
+| Dates in the certificate | An intruder can have one signed for each period to come |
+| A random challenge for each link | It was built first. `HsmGatewayIT` then failed, since a gateway must reach a restarted node while its HSM is away |
+| Challenging nodes too | Their keys are files, so whoever can have one sign has the key itself |
+
+## Cost
+
+- One more message each way before a member's link is up, and a new kind of signature. Earlier clients and nodes cannot connect.
+- A client asks its key for one signature at a time, which answers all the challenges that are waiting. Faulty nodes that set ever new ones can keep that one going.
+- **An HSM that is away for over 12 hours can now cost a client its links,** and so its reads. Meanwhile it reaches only the nodes that it has answered lately.
+- Each of a member's links breaks once in 6 to 12 hours, at a time of its own.
+
+## Tests
+
+`LinkCredentialTest` has a certificate for another network, proofs of one and two days ago, an answer that a faulty node relayed, an HSM that goes and one that returns, and the two deadlines.
