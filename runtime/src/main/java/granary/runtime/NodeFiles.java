@@ -1,6 +1,7 @@
 package granary.runtime;
 
 import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
@@ -39,14 +40,14 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir) {
     }
 
     /** Refuses a mark inside the data folder, where a restore would take it back together with the data. */
-    public VoteMarkFile voteMark(NodeId orderer) {
+    public VoteMarkFile voteMark(Hash network, NodeId orderer) {
         Path file = voteMarkFile(orderer);
         if (withoutLinks(file).startsWith(withoutLinks(dataDir))) {
             throw new SetupException(
                     "the vote mark %s is inside the data folder %s. Keep the key, and the folder 'mark' beside it, outside"
                             .formatted(file, dataDir));
         }
-        return new VoteMarkFile(file);
+        return new VoteMarkFile(file, network);
     }
 
     /** Creates the data, and an orderer's vote mark, of a node that has never run. See {@link NodeHost#createData}. */
@@ -54,7 +55,7 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir) {
         NodeHost.createData(genesis, node, dataDir);
         if (node.layer() == Layer.ORDERING) {
             try {
-                voteMark(node).write(VoteMark.Stamp.FIRST);
+                voteMark(genesis.network(), node).write(VoteMark.Stamp.FIRST);
             } catch (DiskFailedException e) {
                 throw new SetupException("cannot create " + node + ": " + e.getMessage(), e);
             }

@@ -3,6 +3,7 @@ package granary.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.VoteMark;
 import granary.protocol.port.VoteMark.Stamp;
@@ -98,7 +99,7 @@ class VoteMarkFileTest {
     }
 
     private VoteMarkFile mark() {
-        return files().voteMark(ORDERER);
+        return files().voteMark(Hash.ZERO, ORDERER);
     }
 
     private static VoteMark open(VoteMarkFile mark) {

@@ -5,7 +5,6 @@ import granary.ordering.OrderingInventory;
 import granary.ordering.vote.StampRange;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.genesis.Layer;
-import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
@@ -130,21 +129,21 @@ final class DatabaseInspection {
                         : Instant.ofEpochMilli(inventory.timeMillis()).toString());
         inventory.items().forEach(item -> facts.put(item.name(), item.value()));
         if (layer == Layer.ORDERING) {
-            facts.put("vote_mark", voteMarkBeside(disk, owner.node()));
+            facts.put("vote_mark", voteMarkBeside(disk, owner));
         }
         readEvidence(new EvidenceStore(disk));
         return inventory.tables();
     }
 
     /** Returns null for data that is not in a node's folder, such as a backup, since its mark is elsewhere. */
-    private @Nullable String voteMarkBeside(Disk disk, NodeId orderer) {
-        Path file = NodeFiles.voteMarkIn(database.resolve("../..").normalize(), orderer);
+    private @Nullable String voteMarkBeside(Disk disk, DiskHeader.Owner owner) {
+        Path file = NodeFiles.voteMarkIn(database.resolve("../..").normalize(), owner.node());
         if (!Files.isDirectory(file.resolveSibling(""))) {
             return null;
         }
-        VoteMark.Stamp stamp = new VoteMarkFile(file).read();
+        VoteMark.Stamp stamp = new VoteMarkFile(file, owner.network()).read();
         if (stamp == null) {
-            return "missing or damaged";
+            return "missing, damaged or old";
         }
         return StampRange.on(disk).admits(stamp) ? "matches" : "does not match";
     }

@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
             NodeRunCommand.class,
             NodeFenceCommand.class,
             NodeRecoveryCommands.Report.class,
-            NodeRecoveryCommands.Recover.class
+            NodeRecoveryCommands.Recover.class,
+            NodeRecoveryCommands.Vouch.class
         })
 public final class NodeCommand extends BaseCommand {}

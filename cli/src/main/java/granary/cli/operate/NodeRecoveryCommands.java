@@ -4,6 +4,7 @@ import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
 import granary.member.ceremony.RecoveryReportFile;
 import granary.member.node.NodeConfig;
+import granary.ordering.OrderingNode;
 import granary.ordering.vote.JointRecovery;
 import granary.ordering.vote.JointRecovery.Plan;
 import granary.protocol.genesis.Genesis;
@@ -30,7 +31,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The {@code node report} and {@code node recover} commands are the two steps of a {@link JointRecovery}. */
+/**
+ * The commands that bring halted ordering back. {@code node report} and {@code node recover} are the two steps of a
+ * {@link JointRecovery}, and {@code node vouch} is for a restarted machine that too few orderers can answer.
+ */
 final class NodeRecoveryCommands {
     private NodeRecoveryCommands() {}
 
@@ -107,6 +111,27 @@ final class NodeRecoveryCommands {
         }
     }
 
+    @Command(
+            name = "vouch",
+            description = {
+                "Tell a stopped orderer that its machine was only restarted, and did not go back to a snapshot or a copy.",
+                "It is needed only while fewer than a quorum of the other orderers answer it. If it is untrue, the orderer may vote twice."
+            })
+    static final class Vouch extends BaseCommand implements Callable<Integer> {
+        @Option(names = "--config", required = true, paramLabel = "FILE", description = "The orderer's TOML file.")
+        Path config;
+
+        @Override
+        public Integer call() {
+            var orderer = StoppedOrderer.configuredIn(config);
+            orderer.vouch();
+            common.print(
+                    new TreeMap<>(Map.of("node", orderer.node().toString(), "vouched", true)),
+                    "%s will trust its disk, until its machine restarts again. Start it.".formatted(orderer.node()));
+            return ExitCode.DONE;
+        }
+    }
+
     private record StoppedOrderer(NodeFiles files, Genesis genesis, NodeId node) {
         static StoppedOrderer configuredIn(Path config) {
             NodeFiles files = NodeConfig.read(config).files();
@@ -129,9 +154,26 @@ final class NodeRecoveryCommands {
             }
         }
 
+        void vouch() {
+            try {
+                VoteMarkFile mark = files.voteMark(genesis.network(), node);
+                Stamp stamp = mark.read();
+                if (stamp == null) {
+                    throw new SetupException("cannot vouch for " + node + ": its vote mark is missing, damaged or old");
+                }
+                new StoppedNode(genesis, node, files.dataDir()).amend(OrderingNode.vouch());
+                if (!mark.remember(stamp)) {
+                    throw new SetupException(
+                            "cannot vouch for " + node + ": its vote mark cannot be noted in /dev/shm");
+                }
+            } catch (DiskFailedException e) {
+                throw new SetupException(String.valueOf(e.getMessage()), e);
+            }
+        }
+
         /** A missing mark is given a stamp of its own, or one report would fit every loss of the machine. */
         private Stamp stampInMark() {
-            VoteMarkFile mark = files.voteMark(node);
+            VoteMarkFile mark = files.voteMark(genesis.network(), node);
             Stamp stamp = mark.read();
             if (stamp == null) {
                 stamp = JointRecovery.freshStamp(new SecureRandom());
@@ -145,7 +187,7 @@ final class NodeRecoveryCommands {
             Stamp fresh = JointRecovery.freshStamp(new SecureRandom());
             new StoppedNode(genesis, node, files.dataDir()).amend(JointRecovery.writes(genesis, node, plan, fresh));
             try {
-                files.voteMark(node).write(fresh);
+                files.voteMark(genesis.network(), node).write(fresh);
             } catch (DiskFailedException e) {
                 throw new SetupException(String.valueOf(e.getMessage()), e);
             }

@@ -80,7 +80,7 @@ public final class ProductionNode {
             NodeIdentity identity, NodeConfig config, long heapBytes) {
         return switch (identity.self().layer()) {
             case ORDERING -> {
-                VoteMarkFile mark = config.files().voteMark(identity.self());
+                VoteMarkFile mark = config.files().voteMark(identity.genesis().network(), identity.self());
                 yield (host, disk) -> new OrderingNode(identity, host, mark.beside(disk, host.workers()));
             }
             case STORAGE -> {

@@ -8,6 +8,7 @@ import granary.ordering.proposal.ProposalValidator;
 import granary.ordering.sync.BackfillClient;
 import granary.ordering.view.DeadlineTimer;
 import granary.ordering.view.ViewState;
+import granary.ordering.vote.Abstentions;
 import granary.ordering.vote.VoteBroadcaster;
 import granary.ordering.vote.VoteSigner;
 import granary.protocol.chain.Block;
@@ -36,6 +37,7 @@ final class Voter {
     private final BackfillClient backfill;
     private final VoteBroadcaster broadcaster;
     private final BlockBuilder builder;
+    private final Abstentions abstentions;
 
     /** The view that was current on disk when this incarnation started. */
     private final long startView;
@@ -50,7 +52,8 @@ final class Voter {
             LeaderFailureDetector failureDetector,
             BackfillClient backfill,
             VoteBroadcaster broadcaster,
-            BlockBuilder builder) {
+            BlockBuilder builder,
+            Abstentions abstentions) {
         this.self = self;
         this.timer = timer;
         this.voteSigner = voteSigner;
@@ -61,6 +64,7 @@ final class Voter {
         this.backfill = backfill;
         this.broadcaster = broadcaster;
         this.builder = builder;
+        this.abstentions = abstentions;
         startView = tree.certificates().currentView();
     }
 
@@ -79,7 +83,25 @@ final class Voter {
             }
             nullifyIfLeaderFailed(viewState, tip);
             resendIfStuck(viewState);
+        } else if (voteSigner.isAbstaining()) {
+            abstain(viewState);
         }
+    }
+
+    private void abstain(ViewState viewState) {
+        if (!voteSigner.isInDoubt() || abstentions.ruleOutFinalizing(viewState.view)) {
+            voteSigner.release();
+            cast(Vote.toNullify(viewState.view));
+        }
+        boolean isFirst = viewState.stuckViewResendMillis == ViewState.NEVER;
+        if (isFirst || timer.hasCome(viewState.stuckViewResendMillis)) {
+            viewState.stuckViewResendMillis = timer.nowMillis() + RESEND_MILLIS;
+            abstentions.announce(viewState.view);
+            if (!isFirst) {
+                broadcaster.resendToAll();
+            }
+        }
+        timer.wakeBy(viewState.stuckViewResendMillis);
     }
 
     /**

@@ -11,7 +11,6 @@ import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
-import granary.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,7 +41,6 @@ class OldDiskTest {
 
     /** The vote mark goes back with the disk, so nothing that the node can read or ask for differs from a restart. */
     @Test
-    @KnownBug(value = "B75", failsWith = "in the west, where")
     void oneOrdererOnASnapshotOfItsWholeMachineBesideAThirdOfLiarsForksNothing() {
         assertNoFork(4, Return.REVERTED);
     }

@@ -2,6 +2,7 @@ package granary.runtime.disk;
 
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
+import granary.protocol.crypto.Hash;
 import granary.protocol.port.Disk;
 import granary.protocol.port.VoteMark;
 import granary.protocol.port.VoteMark.Stamp;
@@ -14,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /**
  * An orderer's {@link VoteMark}, as a file of one stamp and its checksum. It is overwritten in place, which takes one
  * sync and no new room. Like PostgreSQL's control file, it relies on a disk to write one sector whole or not at all. A
- * disk that tears it all the same leaves a damaged mark, which is safe.
+ * disk that tears it all the same leaves a damaged mark, which is safe. The machine also keeps the stamp in a {@link RememberedMark}.
  */
 public final class VoteMarkFile {
     private static final Logger LOG = LoggerFactory.getLogger(VoteMarkFile.class);
@@ -30,10 +32,16 @@ public final class VoteMarkFile {
     private static final int FILE_BYTES = STAMP_BYTES + Integer.BYTES;
 
     private final Path path;
+    private final RememberedMark memory;
     private @Nullable VoteMark current;
 
-    public VoteMarkFile(Path path) {
+    public VoteMarkFile(Path path, Hash network) {
+        this(path, network, RememberedMark.SHARED_MEMORY);
+    }
+
+    VoteMarkFile(Path path, Hash network, Path memoryFolder) {
         this.path = path.toAbsolutePath();
+        memory = new RememberedMark(memoryFolder, network, this.path);
     }
 
     /** Returns the disk of a new incarnation, with this mark beside it. */
@@ -49,20 +57,26 @@ public final class VoteMarkFile {
         Stamp found = read();
         if (found == null) {
             LOG.warn(
-                    "the vote mark {} is missing or damaged, so this orderer cannot tell that its data is current, and will"
+                    "the vote mark {} is missing, damaged or old, so this orderer cannot tell that its data is current, and will"
                             + " take a fence. If the mark is merely not mounted, stop the node",
                     path);
         } else {
             // An incarnation that crashed may have written it and not synced it.
-            write(found);
+            writeFile(found);
         }
-        var opened = new Opened(found, workers);
+        var opened = new Opened(found, found != null && memory.recall().contains(found), workers);
         current = opened;
         return opened;
     }
 
-    /** Returns null if the mark is missing or damaged. */
+    /** Returns null if the mark is missing or damaged, or if the machine remembers that it has since held another stamp. */
     public @Nullable Stamp read() {
+        Stamp stamp = readFile();
+        List<Stamp> remembered = memory.recall();
+        return stamp != null && (remembered.isEmpty() || remembered.contains(stamp)) ? stamp : null;
+    }
+
+    private @Nullable Stamp readFile() {
         try (var file = Files.newInputStream(path)) {
             byte[] stored = file.readNBytes(FILE_BYTES);
             Stamp stamp = stored.length < FILE_BYTES ? null : Stamp.read(new LayoutReader(stored));
@@ -74,8 +88,27 @@ public final class VoteMarkFile {
         }
     }
 
-    /** Returns once the stamp will survive a loss of power. The file is opened each time, in case it was replaced. */
+    /**
+     * Returns once the stamp will survive a loss of power. Wherever the process is killed meanwhile, a machine that
+     * remembered the mark still does.
+     */
     public synchronized void write(Stamp stamp) {
+        Stamp before = readFile();
+        if (before != null && memory.recall().contains(before)) {
+            memory.note(before, stamp);
+        }
+        writeFile(stamp);
+        memory.note(stamp, stamp);
+    }
+
+    /** Makes the machine remember a stamp that was {@link #read}, on an operator's word. Returns whether it could. */
+    public boolean remember(Stamp stamp) {
+        memory.note(stamp, stamp);
+        return memory.recall().contains(stamp);
+    }
+
+    /** The file is opened each time, in case it was replaced. */
+    private void writeFile(Stamp stamp) {
         try {
             Path folder = path.resolveSibling("");
             boolean isNew = Files.notExists(path);
@@ -118,16 +151,23 @@ public final class VoteMarkFile {
 
     private final class Opened implements VoteMark {
         private final @Nullable Stamp found;
+        private final boolean remembered;
         private final Workers workers;
 
-        Opened(@Nullable Stamp found, Workers workers) {
+        Opened(@Nullable Stamp found, boolean remembered, Workers workers) {
             this.found = found;
+            this.remembered = remembered;
             this.workers = workers;
         }
 
         @Override
         public @Nullable Stamp found() {
             return found;
+        }
+
+        @Override
+        public boolean isRemembered() {
+            return remembered;
         }
 
         @Override

@@ -107,7 +107,11 @@ public final class SimNode extends SimProcess {
     /** Starts a second process with the same key and a copy of the disk. Peers take both for this node. */
     public SimNode startTwin() {
         SimNode twin = world.create(id(), program);
-        twin.rollBack(snapshot());
+        Snapshot now = snapshot();
+        twin.replaceDisk(now.disk());
+        twin.voteMark.replace(now.voteMark());
+        twin.voteMark.setRemembered(true);
+        twin.start();
         return twin;
     }
 
@@ -128,10 +132,11 @@ public final class SimNode extends SimProcess {
         }
     }
 
-    /** A crash in which everything that was not synced is lost. */
+    /** A crash in which everything that was not synced is lost, and so is the machine's memory. */
     public void cutPower() {
         disk.loseTail();
         crash();
+        voteMark.setRemembered(false);
     }
 
     /** As {@link #cutPower}, and its connections are not closed either. */
