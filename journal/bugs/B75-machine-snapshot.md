@@ -17,26 +17,41 @@ The orderers cannot fix it among themselves, on machines whose every byte can be
 In both runs x starts from the same bytes, at the same time, and receives the same messages. So it votes in the second run too, in a view in which
 it has voted before. Waiting for one more answer, or taking a fence at every start, only chooses to halt in the first run.
 
+The other layers cannot help. Ordering must be safe even if one of them is wholly Byzantine (P12), and go on while one is down. Such a layer says in the second run what
+it said in the first.
+
 ## Fix
 
-None. The mark would have to live where a snapshot does not reach: in a counter of a TPM or an HSM, in another layer (see below), or on a volume that is left out
-of snapshots. `mark/` may be such a volume today. Otherwise such a node is one of the f faults, unless
-the operator runs `node fence` after restoring a whole machine.
+**In part.** The running machine remembers the mark, in `/dev/shm`. A mark that contradicts that memory is old, and the node takes a fence. So a restore of the whole
+folder, or a rollback of its file system, is noticed unless the machine has restarted since. The memory admits both stamps while the file is written, so a kill is no restore.
+
+**The rest was built, and undone.** It chose to halt in the first run (commit "Try to have an orderer abstain after its machine restarts…"):
+
+1. A node whose machine remembered nothing waited for 21 *other* orderers, and not 20. One of them then knows how far it can have come.
+2. Up to there it voted neither to notarize nor to finalize. It voted to nullify once 21 others had said that they would never finalize that view.
+3. An operator could vouch for the disk, to end the wait.
+
+`OldDiskTest` then passed, with no cost to a running node. But a bare quorum that lost power stayed down: `SimplexPitfallsTest.bareQuorumThatCrashes…` and 18 seeds of `SweepTest`
+ordered nothing, and nine other tests failed, which were not looked into. So ten silent orderers, or one lost site, and a single reboot halted the ledger until an operator acted, and the two runs show that no
+variant avoids it.
+
+A fork is the greater harm. But it takes eleven faults, a partition and a restore that the manual forbids, while the halt takes only what the ledger promises to survive (P18). Keeping the
+change would have meant taking that out of the fault tests. Nor would it have covered a snapshot of the machine's memory, which looks like a pause.
+
+What is left is hardware that does not go back: a counter in a TPM or an HSM, or a volume that is left out of snapshots, as `mark/` may be today.
+Otherwise such a node is one of the f faults, unless the operator runs `node fence`.
 
 ## Cost
 
-None.
+- Two small writes to memory for each vote, and one page of `/dev/shm` for each orderer's folder until the next reboot. The systemd unit no longer has `RemoveIPC`.
+- If the folders of 21 or more orderers are put back from a copy, a whole local network for one, ordering now halts, and does not go on from the old state.
 
 ## Tests
 
 `OldDiskTest.oneOrdererOnASnapshotOfItsWholeMachineBesideAThirdOfLiarsForksNothing` is expected to fail. Its control, with a forced fence,
-passes. `spec/check machine-snapshot` prints the shortest such run.
+passes. `spec/check machine-snapshot` prints the shortest such run. `VoteMarkFileTest.markThatWasRestoredWhileTheMachineRanIsOld` has the part that is fixed.
 
 ## Attempts to break it
 
-A second reader found the two runs sound, for any rule that uses only the orderers. But this record first said that no fix is possible in software, and **that is not shown**.
-The runs leave out the other layers, whose faults are counted apart. An orderer could have 9 of the 13 executors store each stamp before its vote leaves, and ask 9 at
-each start. Any two such sets share an honest executor, so the second run would differ from the first.
-
-That was not built or tried. Every vote would wait for a round trip and a sync in another layer. Ordering would stop whenever 5 executors were down, and its safety after a restore
-would rest on executors' disks, which today may all be wiped and recomputed.
+A second reader found the two runs sound for any rule that uses only the orderers, and asked about the other layers. An orderer could have 9 of the 13 executors store each stamp before
+its vote leaves. That was not built: ordering would stop whenever 5 executors were down, and its safety would rest on executors' disks, which may all be wiped.

@@ -62,11 +62,6 @@ public final class OrderingNode implements NodeMachine {
         return VoteSigner.loss(genesis, node);
     }
 
-    /** Returns writes that end a stopped node's doubt about its disk. See {@link VoteSigner#vouching}. */
-    public static Writes vouch() {
-        return VoteSigner.vouching();
-    }
-
     /** Adds a final block to a synthetic chain, in the form in which an orderer stores it. Nothing is checked. */
     public static void putFinal(Writes writes, Block block, VoteCertificate finalization) {
         writes.put(OrderingTable.FINAL_BLOCKS.key(block.height()), block.encode());

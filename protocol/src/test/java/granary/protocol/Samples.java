@@ -171,7 +171,6 @@ public final class Samples {
                 new OrderingMessage.BlockBody(BLOCK_1),
                 new OrderingMessage.HistoryRequest(1, 2),
                 new OrderingMessage.History(SEGMENT),
-                new OrderingMessage.Abstention(9),
                 new OrderingMessage.StartRequest(0),
                 new OrderingMessage.StartAnswer(-7, true, List.of(FINALIZATION), List.of(vote)),
                 new ChainMessage.BlocksRequest(1),

@@ -36,6 +36,33 @@ class VoteMarkFileTest {
     }
 
     @Test
+    void markThatWasRestoredWhileTheMachineRanIsOld() throws IOException {
+        mark().write(new Stamp(-77, 4));
+        byte[] backup = Files.readAllBytes(file());
+        open(mark()).write(STAMP, () -> {});
+        byte[] current = Files.readAllBytes(file());
+
+        Files.delete(file());
+        Files.write(file(), backup);
+        assertThat(open(mark()).found()).isNull();
+        assertThat(open(mark()).found()).as("at a second start").isNull();
+
+        Files.write(file(), current);
+        assertThat(open(mark()).found()).as("with the right one put back").isEqualTo(STAMP);
+    }
+
+    @Test
+    void anotherNetworkInTheSameFolderIsNoRestore() throws IOException {
+        mark().write(STAMP);
+        byte[] others = Files.readAllBytes(file());
+        mark().write(new Stamp(5, 1));
+
+        Files.write(file(), others);
+
+        assertThat(files().voteMark(new Hash(1, 2, 3, 4), ORDERER).read()).isEqualTo(STAMP);
+    }
+
+    @Test
     void everyFlippedBitAndEveryCutIsDamageThatTheNextWriteMends() throws IOException {
         mark().write(STAMP);
         byte[] whole = Files.readAllBytes(file());

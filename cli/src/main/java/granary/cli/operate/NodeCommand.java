@@ -16,7 +16,6 @@ import picocli.CommandLine.Command;
             NodeRunCommand.class,
             NodeFenceCommand.class,
             NodeRecoveryCommands.Report.class,
-            NodeRecoveryCommands.Recover.class,
-            NodeRecoveryCommands.Vouch.class
+            NodeRecoveryCommands.Recover.class
         })
 public final class NodeCommand extends BaseCommand {}

@@ -4,7 +4,6 @@ import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
 import granary.member.ceremony.RecoveryReportFile;
 import granary.member.node.NodeConfig;
-import granary.ordering.OrderingNode;
 import granary.ordering.vote.JointRecovery;
 import granary.ordering.vote.JointRecovery.Plan;
 import granary.protocol.genesis.Genesis;
@@ -31,10 +30,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/**
- * The commands that bring halted ordering back. {@code node report} and {@code node recover} are the two steps of a
- * {@link JointRecovery}, and {@code node vouch} is for a restarted machine that too few orderers can answer.
- */
+/** The {@code node report} and {@code node recover} commands are the two steps of a {@link JointRecovery}. */
 final class NodeRecoveryCommands {
     private NodeRecoveryCommands() {}
 
@@ -111,27 +107,6 @@ final class NodeRecoveryCommands {
         }
     }
 
-    @Command(
-            name = "vouch",
-            description = {
-                "Tell a stopped orderer that its machine was only restarted, and did not go back to a snapshot or a copy.",
-                "It is needed only while fewer than a quorum of the other orderers answer it. If it is untrue, the orderer may vote twice."
-            })
-    static final class Vouch extends BaseCommand implements Callable<Integer> {
-        @Option(names = "--config", required = true, paramLabel = "FILE", description = "The orderer's TOML file.")
-        Path config;
-
-        @Override
-        public Integer call() {
-            var orderer = StoppedOrderer.configuredIn(config);
-            orderer.vouch();
-            common.print(
-                    new TreeMap<>(Map.of("node", orderer.node().toString(), "vouched", true)),
-                    "%s will trust its disk, until its machine restarts again. Start it.".formatted(orderer.node()));
-            return ExitCode.DONE;
-        }
-    }
-
     private record StoppedOrderer(NodeFiles files, Genesis genesis, NodeId node) {
         static StoppedOrderer configuredIn(Path config) {
             NodeFiles files = NodeConfig.read(config).files();
@@ -151,23 +126,6 @@ final class NodeRecoveryCommands {
                 return JointRecovery.Report.of(genesis, node, disk, stampInMark());
             } catch (DiskFailedException | DiskDamagedException | UnreadableDataException | IllegalStateException e) {
                 throw new SetupException("cannot read the data of " + node + ": " + e.getMessage(), e);
-            }
-        }
-
-        void vouch() {
-            try {
-                VoteMarkFile mark = files.voteMark(genesis.network(), node);
-                Stamp stamp = mark.read();
-                if (stamp == null) {
-                    throw new SetupException("cannot vouch for " + node + ": its vote mark is missing, damaged or old");
-                }
-                new StoppedNode(genesis, node, files.dataDir()).amend(OrderingNode.vouch());
-                if (!mark.remember(stamp)) {
-                    throw new SetupException(
-                            "cannot vouch for " + node + ": its vote mark cannot be noted in /dev/shm");
-                }
-            } catch (DiskFailedException e) {
-                throw new SetupException(String.valueOf(e.getMessage()), e);
             }
         }
 

@@ -28,11 +28,7 @@ public enum OrderingTable {
     /** The height that the scrubber's current pass has reached. */
     SCRUBBED(10),
     /** The stamps that the vote mark may hold, if this disk is the one that it vouches for. */
-    STAMPS(20),
-    /** The view through which this node abstains, because its machine restarted and may have gone back to a snapshot. */
-    ABSTAINS(21),
-    /** This record exists until an operator vouches that the machine did not go back. */
-    DOUBT(22);
+    STAMPS(20);
 
     private static final int ENTRIES_PER_SCAN = 64;
 

@@ -126,15 +126,10 @@ final class OrderingReadiness {
                     + " more orderers that have lost nothing");
         }
         if (rollbackCheck.stage() != RollbackCheck.Stage.PASSED) {
-            return Optional.of((rollbackCheck.isAfterReboot() ? "its machine has restarted" : "checking its disk")
-                    + "; it needs answers from " + Math.max(0, missing) + " more orderers");
+            return Optional.of("checking its disk; it needs answers from " + Math.max(0, missing) + " more orderers");
         }
         if (!voteSigner.isOpen() || !chain.knowsLiveBatches() || nowMillis - BEHIND_MILLIS > behindSinceMillis) {
             return Optional.of("fetching the recent blocks, up to view " + certificates.finalizedView());
-        }
-        if (voteSigner.isAbstaining()) {
-            return Optional.of(
-                    "its machine has restarted: in view " + view + ", and abstains through view " + voteSigner.fence());
         }
         if (view <= voteSigner.fence()) {
             return Optional.of("fenced: in view " + view + ", and signs nothing through view " + voteSigner.fence());

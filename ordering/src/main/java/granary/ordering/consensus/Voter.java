@@ -8,7 +8,6 @@ import granary.ordering.proposal.ProposalValidator;
 import granary.ordering.sync.BackfillClient;
 import granary.ordering.view.DeadlineTimer;
 import granary.ordering.view.ViewState;
-import granary.ordering.vote.Abstentions;
 import granary.ordering.vote.VoteBroadcaster;
 import granary.ordering.vote.VoteSigner;
 import granary.protocol.chain.Block;
@@ -37,7 +36,6 @@ final class Voter {
     private final BackfillClient backfill;
     private final VoteBroadcaster broadcaster;
     private final BlockBuilder builder;
-    private final Abstentions abstentions;
 
     /** The view that was current on disk when this incarnation started. */
     private final long startView;
@@ -52,8 +50,7 @@ final class Voter {
             LeaderFailureDetector failureDetector,
             BackfillClient backfill,
             VoteBroadcaster broadcaster,
-            BlockBuilder builder,
-            Abstentions abstentions) {
+            BlockBuilder builder) {
         this.self = self;
         this.timer = timer;
         this.voteSigner = voteSigner;
@@ -64,7 +61,6 @@ final class Voter {
         this.backfill = backfill;
         this.broadcaster = broadcaster;
         this.builder = builder;
-        this.abstentions = abstentions;
         startView = tree.certificates().currentView();
     }
 
@@ -83,25 +79,7 @@ final class Voter {
             }
             nullifyIfLeaderFailed(viewState, tip);
             resendIfStuck(viewState);
-        } else if (voteSigner.isAbstaining()) {
-            abstain(viewState);
         }
-    }
-
-    private void abstain(ViewState viewState) {
-        if (!voteSigner.isInDoubt() || abstentions.ruleOutFinalizing(viewState.view)) {
-            voteSigner.release();
-            cast(Vote.toNullify(viewState.view));
-        }
-        boolean isFirst = viewState.stuckViewResendMillis == ViewState.NEVER;
-        if (isFirst || timer.hasCome(viewState.stuckViewResendMillis)) {
-            viewState.stuckViewResendMillis = timer.nowMillis() + RESEND_MILLIS;
-            abstentions.announce(viewState.view);
-            if (!isFirst) {
-                broadcaster.resendToAll();
-            }
-        }
-        timer.wakeBy(viewState.stuckViewResendMillis);
     }
 
     /**

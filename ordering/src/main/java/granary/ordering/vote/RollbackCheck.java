@@ -47,8 +47,7 @@ public final class RollbackCheck {
      * How far the check has come. It begins in {@code ASKING}.
      *
      * <ul>
-     *   <li>{@code ASKING} to {@code PASSING}, once enough peers have answered to make a quorum with this node. If
-     *       its machine has restarted, they must be a quorum without it, and the node abstains wherever it may have voted.
+     *   <li>{@code ASKING} to {@code PASSING}, once enough peers have answered to make a quorum with this node.
      *   <li>Any stage to {@code LOST}, when the disk is empty or records a loss, when the vote mark does not vouch for
      *       it, or when a peer shows a vote of this node's, above its fence, that the disk lacks.
      *   <li>{@code LOST} to {@code PASSING}, once a quorum of peers that have lost nothing have answered.
@@ -101,15 +100,9 @@ public final class RollbackCheck {
     }
 
     public int answersMissing() {
-        if (stage == Stage.LOST) {
-            return orderers.quorum() - answeredIntact.cardinality();
-        }
-        return orderers.quorum() - (isAfterReboot() ? 0 : 1) - answered.cardinality();
-    }
-
-    /** Whether nothing on the machine can show that it has not gone back to a snapshot. */
-    public boolean isAfterReboot() {
-        return !voteSigner.machineRemembersMark();
+        return stage == Stage.LOST
+                ? orderers.quorum() - answeredIntact.cardinality()
+                : orderers.quorum() - 1 - answered.cardinality();
     }
 
     /** A node that knows its fence but has not reached it could answer too low, and let a peer vote twice. */
@@ -192,24 +185,18 @@ public final class RollbackCheck {
 
     private void passIfAnswered() {
         if (isWaiting() && answersMissing() <= 0) {
-            long lastView = certificates.highestView() + FENCE_MARGIN_VIEWS;
-            boolean lost = stage == Stage.LOST;
+            long fence = stage == Stage.LOST
+                    ? Math.max(certificates.highestView() + FENCE_MARGIN_VIEWS, highestLostView)
+                    : 0;
             stage = Stage.PASSING;
-            if (lost) {
-                voteSigner.raiseFence(Math.max(lastView, highestLostView), this::pass);
-            } else if (isAfterReboot()) {
-                voteSigner.abstainThrough(lastView, this::pass);
-            } else {
-                voteSigner.raiseFence(0, this::pass);
-            }
-        }
-    }
 
-    private void pass() {
-        if (stage == Stage.PASSING) {
-            stage = Stage.PASSED;
-            host.monitor().gauge("fence", voteSigner.fence());
-            passed.run();
+            voteSigner.raiseFence(fence, () -> {
+                if (stage == Stage.PASSING) {
+                    stage = Stage.PASSED;
+                    host.monitor().gauge("fence", voteSigner.fence());
+                    passed.run();
+                }
+            });
         }
     }
 

@@ -38,10 +38,6 @@ final class VoteMarker {
         return vouchesForDisk;
     }
 
-    boolean isRemembered() {
-        return mark.isRemembered();
-    }
-
     /** This makes the mark vouch for the disk. So unless it does already, the writes must hold a new fence. */
     void sync(Writes writes, Runnable durable) {
         var stamp = new Stamp(incarnation, ++issuedCount);

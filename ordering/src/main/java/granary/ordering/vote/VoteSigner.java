@@ -26,9 +26,6 @@ import java.util.random.RandomGenerator;
  * vote is on disk and covered by the vote mark before it leaves, never conflicts with one that is, and is never cast in
  * a view whose votes may be gone: at or below the fence, or the watermark.
  *
- * <p>After its machine has restarted, a node cannot tell whether it has lost votes. It then <i>abstains</i> up to a view, which
- * acts as a fence, except that {@link Abstentions} may allow a vote to nullify.
- *
  * <p>The block that a vote is for and the certificate that opened its view were written earlier, so the vote's sync
  * covers them too.
  */
@@ -39,10 +36,7 @@ public final class VoteSigner {
     private final CertificateStore certificates;
     private final NavigableMap<Long, List<Signed<Vote>>> votesByView = new TreeMap<>();
     private final Set<Vote> syncing = new HashSet<>();
-    private long lostThrough;
-    private long abstainsThrough;
-    private boolean inDoubt;
-    private long releasedView;
+    private long fence;
     private long watermark;
     private boolean open;
 
@@ -51,9 +45,7 @@ public final class VoteSigner {
         this.disk = disk;
         this.certificates = certificates;
         marker = new VoteMarker(disk, random.nextLong());
-        lostThrough = OrderingTable.FENCE.number(disk);
-        abstainsThrough = OrderingTable.ABSTAINS.number(disk);
-        inDoubt = OrderingTable.DOUBT.number(disk) != 0;
+        fence = OrderingTable.FENCE.number(disk);
         watermark = OrderingTable.WATERMARK.number(disk);
         OrderingTable.VOTES.all(disk, Vote::readSigned).forEach(this::remember);
     }
@@ -63,11 +55,6 @@ public final class VoteSigner {
         return OrderingTable.LOSS.putNumber(DiskHeader.of(genesis, node), 1);
     }
 
-    /** Returns an operator's word that the disk lacks no vote, so that the node may nullify the views in which it abstains. */
-    public static Writes vouching() {
-        return new Writes().delete(OrderingTable.DOUBT.key());
-    }
-
     /** An empty disk counts as a loss too, because creating a node writes its disk header. */
     boolean findsLossOnDisk() {
         return !DiskHeader.isOn(disk, identity.genesis(), identity.self()) || OrderingTable.LOSS.number(disk) != 0;
@@ -75,10 +62,6 @@ public final class VoteSigner {
 
     boolean markVouchesForDisk() {
         return marker.vouchesForDisk();
-    }
-
-    boolean machineRemembersMark() {
-        return marker.isRemembered();
     }
 
     void recordLoss() {
@@ -91,33 +74,8 @@ public final class VoteSigner {
      * the mark, also cover votes that the last incarnation wrote and did not sync, which are about to be sent.
      */
     void raiseFence(long view, Runnable durable) {
-        lostThrough = Math.max(lostThrough, view);
-        marker.sync(OrderingTable.FENCE.putNumber(new Writes(), lostThrough).delete(OrderingTable.LOSS.key()), durable);
-    }
-
-    /** As {@link #raiseFence}, for a disk that shows no loss and may have one. */
-    void abstainThrough(long view, Runnable durable) {
-        abstainsThrough = Math.max(abstainsThrough, view);
-        inDoubt = true;
-        Writes writes = OrderingTable.ABSTAINS.putNumber(new Writes(), abstainsThrough);
-        marker.sync(OrderingTable.DOUBT.putNumber(writes, 1), durable);
-    }
-
-    /** Whether this node may tell its peers that it has not voted to finalize the current view, and never will. */
-    public boolean isAbstaining() {
-        long view = certificates.currentView();
-        return open && view > Math.max(lostThrough, watermark) && view <= abstainsThrough;
-    }
-
-    public boolean isInDoubt() {
-        return inDoubt;
-    }
-
-    /** Allows a vote to nullify the current view, in which this node abstains, and which can no longer be finalized. */
-    public void release() {
-        if (isAbstaining()) {
-            releasedView = certificates.currentView();
-        }
+        fence = Math.max(fence, view);
+        marker.sync(OrderingTable.FENCE.putNumber(new Writes(), fence).delete(OrderingTable.LOSS.key()), durable);
     }
 
     public void open() {
@@ -128,9 +86,8 @@ public final class VoteSigner {
         return open;
     }
 
-    /** The highest view in which this node has lost votes, or abstains. */
     public long fence() {
-        return Math.max(lostThrough, abstainsThrough);
+        return fence;
     }
 
     /** A node never signs in a view that its certificates have not opened. A peer's fence depends on that. */
@@ -140,7 +97,7 @@ public final class VoteSigner {
 
     /** Whether the vote is new, and safe to sign. */
     public boolean allows(Vote vote) {
-        return (maySignIn(vote.view()) || isReleased(vote))
+        return maySignIn(vote.view())
                 && votesIn(vote.view()).stream()
                         .map(Signed::statement)
                         .noneMatch(cast -> cast.equals(vote) || cast.conflictsWith(vote));
@@ -168,9 +125,8 @@ public final class VoteSigner {
      * stays, since it may never have left, and the node may have voted otherwise on another copy of its disk.
      */
     List<Signed<Vote>> storedFrom(long view) {
-        return votesByView.tailMap(view, true).values().stream()
+        return votesByView.tailMap(Math.max(view, fence + 1), true).values().stream()
                 .flatMap(List::stream)
-                .filter(vote -> vote.statement().view() > fence() || isReleased(vote.statement()))
                 .filter(vote -> open && !syncing.contains(vote.statement()))
                 .toList();
     }
@@ -197,15 +153,8 @@ public final class VoteSigner {
         }
     }
 
-    private boolean isReleased(Vote vote) {
-        return isAbstaining()
-                && vote.view() == releasedView
-                && vote.view() == certificates.currentView()
-                && vote.choice() == Choice.NULLIFY;
-    }
-
     private long floor() {
-        return Math.max(fence(), watermark);
+        return Math.max(fence, watermark);
     }
 
     private List<Signed<Vote>> votesIn(long view) {

@@ -11,6 +11,7 @@ import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
+import granary.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,7 @@ class OldDiskTest {
 
     /** The vote mark goes back with the disk, so nothing that the node can read or ask for differs from a restart. */
     @Test
+    @KnownBug(value = "B75", failsWith = "in the west, where")
     void oneOrdererOnASnapshotOfItsWholeMachineBesideAThirdOfLiarsForksNothing() {
         assertNoFork(4, Return.REVERTED);
     }

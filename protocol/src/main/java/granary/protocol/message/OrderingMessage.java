@@ -35,9 +35,6 @@ public sealed interface OrderingMessage extends Message {
 
     record History(ChainSegment segment) implements OrderingMessage {}
 
-    /** Says that the sender, whose machine has restarted, has no vote to finalize this view, and will cast none. */
-    record Abstention(long view) implements OrderingMessage {}
-
     /** Begins the rollback check of a node that has just started. The nonce is new in each incarnation. */
     record StartRequest(long nonce) implements OrderingMessage {}
 

@@ -35,12 +35,6 @@ public interface VoteMark {
     Stamp found();
 
     /**
-     * Whether the machine has run ever since that stamp was written, and remembers it. If not, the mark and the disk may have
-     * gone back to a snapshot together. Writing a stamp makes the machine remember it.
-     */
-    boolean isRemembered();
-
-    /**
      * Calls back once the stamp will survive a loss of power. A crash before then leaves either stamp, the old or the
      * new. Only one write may be under way at a time.
      */

@@ -11,7 +11,6 @@ import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Hash;
 import granary.protocol.message.OrderingMessage;
-import granary.protocol.message.OrderingMessage.Abstention;
 import granary.protocol.message.OrderingMessage.BlockBody;
 import granary.protocol.message.OrderingMessage.BlockRequest;
 import granary.protocol.message.OrderingMessage.Cast;
@@ -47,7 +46,6 @@ final class OrderingWire {
                         .setFromHeight(fromHeight)
                         .setThroughHeight(throughHeight));
             case History(var segment) -> out.setHistory(pack(segment));
-            case Abstention(long view) -> out.setAbstention(view);
             case StartRequest(long nonce) -> out.setStartRequest(nonce);
             case StartAnswer(long nonce, boolean intact, var certificates, var yourVotes) ->
                 out.setStartAnswer(Ordering.StartAnswer.newBuilder()
@@ -77,7 +75,6 @@ final class OrderingWire {
                         in.getHistoryRequest().getFromHeight(),
                         in.getHistoryRequest().getThroughHeight());
             case HISTORY -> new History(unpack(in.getHistory(), ChainSegment::read));
-            case ABSTENTION -> new Abstention(in.getAbstention());
             case START_REQUEST -> new StartRequest(in.getStartRequest());
             case START_ANSWER -> decode(in.getStartAnswer());
             case KIND_NOT_SET -> throw ProtobufFields.unknownKind();

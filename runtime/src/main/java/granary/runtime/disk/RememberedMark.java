@@ -19,19 +19,16 @@ import java.util.List;
 
 /**
  * What the running machine remembers of a vote mark. It is kept in a folder in memory, so it outlasts the process, and no
- * snapshot of a disk takes it back. A machine that has restarted, or cannot write there, remembers nothing, which is safe.
+ * restored copy of the node's folder takes it back. A machine that has restarted, or cannot write there, remembers nothing.
  */
 final class RememberedMark {
-    static final Path SHARED_MEMORY = Path.of("/dev/shm");
-
+    private static final Path SHARED_MEMORY = Path.of("/dev/shm");
     private static final int FILE_BYTES = 4 * Long.BYTES;
 
-    private final Path folder;
     private final Hash network;
     private final Path mark;
 
-    RememberedMark(Path folder, Hash network, Path mark) {
-        this.folder = folder;
+    RememberedMark(Hash network, Path mark) {
         this.network = network;
         this.mark = mark;
     }
@@ -83,7 +80,7 @@ final class RememberedMark {
         Path real = mark.toRealPath();
         byte[] name =
                 new LayoutWriter().put(network).text(ownerOf(real) + ":" + real).toArray();
-        return folder.resolve("granary-vote-mark-" + HashDomain.LEAF.hash(name));
+        return SHARED_MEMORY.resolve("granary-vote-mark-" + HashDomain.LEAF.hash(name));
     }
 
     private static Object ownerOf(Path file) throws IOException {

@@ -36,12 +36,8 @@ public final class VoteMarkFile {
     private @Nullable VoteMark current;
 
     public VoteMarkFile(Path path, Hash network) {
-        this(path, network, RememberedMark.SHARED_MEMORY);
-    }
-
-    VoteMarkFile(Path path, Hash network, Path memoryFolder) {
         this.path = path.toAbsolutePath();
-        memory = new RememberedMark(memoryFolder, network, this.path);
+        memory = new RememberedMark(network, this.path);
     }
 
     /** Returns the disk of a new incarnation, with this mark beside it. */
@@ -64,7 +60,7 @@ public final class VoteMarkFile {
             // An incarnation that crashed may have written it and not synced it.
             writeFile(found);
         }
-        var opened = new Opened(found, found != null && memory.recall().contains(found), workers);
+        var opened = new Opened(found, workers);
         current = opened;
         return opened;
     }
@@ -89,8 +85,8 @@ public final class VoteMarkFile {
     }
 
     /**
-     * Returns once the stamp will survive a loss of power. Wherever the process is killed meanwhile, a machine that
-     * remembered the mark still does.
+     * Returns once the stamp will survive a loss of power. Wherever the process is killed meanwhile, the machine's
+     * memory does not contradict the file.
      */
     public synchronized void write(Stamp stamp) {
         Stamp before = readFile();
@@ -99,12 +95,6 @@ public final class VoteMarkFile {
         }
         writeFile(stamp);
         memory.note(stamp, stamp);
-    }
-
-    /** Makes the machine remember a stamp that was {@link #read}, on an operator's word. Returns whether it could. */
-    public boolean remember(Stamp stamp) {
-        memory.note(stamp, stamp);
-        return memory.recall().contains(stamp);
     }
 
     /** The file is opened each time, in case it was replaced. */
@@ -151,23 +141,16 @@ public final class VoteMarkFile {
 
     private final class Opened implements VoteMark {
         private final @Nullable Stamp found;
-        private final boolean remembered;
         private final Workers workers;
 
-        Opened(@Nullable Stamp found, boolean remembered, Workers workers) {
+        Opened(@Nullable Stamp found, Workers workers) {
             this.found = found;
-            this.remembered = remembered;
             this.workers = workers;
         }
 
         @Override
         public @Nullable Stamp found() {
             return found;
-        }
-
-        @Override
-        public boolean isRemembered() {
-            return remembered;
         }
 
         @Override

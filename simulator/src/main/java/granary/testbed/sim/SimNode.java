@@ -107,11 +107,7 @@ public final class SimNode extends SimProcess {
     /** Starts a second process with the same key and a copy of the disk. Peers take both for this node. */
     public SimNode startTwin() {
         SimNode twin = world.create(id(), program);
-        Snapshot now = snapshot();
-        twin.replaceDisk(now.disk());
-        twin.voteMark.replace(now.voteMark());
-        twin.voteMark.setRemembered(true);
-        twin.start();
+        twin.rollBack(snapshot());
         return twin;
     }
 
@@ -132,11 +128,10 @@ public final class SimNode extends SimProcess {
         }
     }
 
-    /** A crash in which everything that was not synced is lost, and so is the machine's memory. */
+    /** A crash in which everything that was not synced is lost. */
     public void cutPower() {
         disk.loseTail();
         crash();
-        voteMark.setRemembered(false);
     }
 
     /** As {@link #cutPower}, and its connections are not closed either. */

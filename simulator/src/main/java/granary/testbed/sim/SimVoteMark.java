@@ -12,7 +12,6 @@ public final class SimVoteMark {
     private final SimNode node;
     private @Nullable Stamp durable = Stamp.FIRST;
     private @Nullable Stamp underWay;
-    private boolean remembered = true;
     private boolean broken;
     private boolean instant;
 
@@ -24,15 +23,9 @@ public final class SimVoteMark {
         return durable;
     }
 
-    /** Changes the mark of a node that is down. Null stands for a mark that is missing or damaged. The machine restarts too. */
+    /** Changes the mark of a node that is down. Null stands for a mark that is missing or damaged. */
     public void replace(@Nullable Stamp stamp) {
         durable = stamp;
-        remembered = false;
-    }
-
-    /** The machine remembers its mark across a crash of the process, but not across a restart of its own. */
-    public void setRemembered(boolean isRemembered) {
-        remembered = isRemembered;
     }
 
     public boolean isBeingWritten() {
@@ -63,16 +56,10 @@ public final class SimVoteMark {
 
     VoteMark openFor(SimIncarnation incarnation) {
         Stamp found = durable;
-        boolean wasRemembered = remembered;
         return new VoteMark() {
             @Override
             public @Nullable Stamp found() {
                 return found;
-            }
-
-            @Override
-            public boolean isRemembered() {
-                return wasRemembered;
             }
 
             @Override
@@ -95,7 +82,6 @@ public final class SimVoteMark {
         } else {
             durable = underWay;
             underWay = null;
-            remembered = true;
             written.run();
         }
     }
