@@ -725,3 +725,10 @@ These changes to `scripts/nemesis` have not yet had a second reader.
 | `LinkCredentialTest.aCertificateIsGoodForOneNetwork` | The other network has another name | It differed only in its addresses, which are not hashed, so it was the same network and no fix could pass |
 | `LinksFixture.bareLink` | It answers the challenge, for a member | The handshake changed |
 | `UnprovenInputTest.whatANodeSendsBeforeItsProofIsChecked…` | The dialer is a node, where it was a member | A member can no longer send before its certificate is checked. `whatFollowsTheProofInTheSameWriteArrives` has its case |
+
+## Frames of the wrong kind, and starved reads
+
+| Test | Change |
+|---|---|
+| `InboundPolicyTest` | For B45 the policy judges a frame, and no longer a decoded message. The test said that forwarded pieces get in everywhere but at an orderer. It now says that they get in only at an executor |
+| `StarvedReadsTest` | With B35 fixed, its case of two liars is back, and it has one of four |

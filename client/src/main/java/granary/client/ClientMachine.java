@@ -76,15 +76,13 @@ public final class ClientMachine implements Machine {
     /** @param memberKey the key that genesis names for the member. It signs the headers of the member's own batches */
     public ClientMachine(Verifier verifier, int member, Signer memberKey, Host host) {
         Genesis genesis = verifier.genesis();
-        long now = host.clock().steadyMillis();
         this.host = host;
         networkTag = TransactionBody.networkTag(genesis);
         peerHealth = new PeerHealth(host);
         ledger = new LedgerClock(host.clock());
         var responseVerifier = new ResponseVerifier(verifier, host, peerHealth, ledger);
         sender = new RetryingSender(verifier, member, memberKey, host, peerHealth, ledger, this::onInvalid);
-        receiptWatcher =
-                new ReceiptWatcher(host, genesis.timing(), new ExecutorSelector(genesis, member, peerHealth, now));
+        receiptWatcher = new ReceiptWatcher(host, genesis, member, new ExecutorSelector(genesis, member, peerHealth));
         var window = new SendWindow(genesis, member, host.clock());
         outbox = new TransactionOutbox(genesis.timing(), host.clock(), window, sender, receiptWatcher);
         resolver = new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, outbox);
@@ -92,17 +90,12 @@ public final class ClientMachine implements Machine {
         transactionWatcher = new TransactionWatcher(
                 host,
                 genesis.timing(),
-                new ExecutorSelector(genesis, member, peerHealth, now),
+                new ExecutorSelector(genesis, member, peerHealth),
                 earlyTransactions::nowMillis);
         watcherResolver =
                 new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, transactionWatcher);
         reads = new VerifiedReader(
-                verifier,
-                host,
-                responseVerifier,
-                peerHealth,
-                floor,
-                new ExecutorSelector(genesis, member, peerHealth, now));
+                verifier, host, responseVerifier, peerHealth, floor, new ExecutorSelector(genesis, member, peerHealth));
         lookups = new RecordReader(reads);
         indexers = new IndexerClient(genesis, member, host, peerHealth);
         feeds = new FeedPageReader(verifier, host, responseVerifier, floor, indexers);
@@ -193,7 +186,7 @@ public final class ClientMachine implements Machine {
         if (peer instanceof NodeId node && node.layer() == Layer.STORAGE) {
             sender.connected(node, outbox.launched());
         } else if (peer instanceof NodeId node && node.layer() == Layer.EXECUTION) {
-            outbox.launched().forEach(parcel -> receiptWatcher.connected(parcel, node));
+            receiptWatcher.connected(node, outbox.launched());
             transactionWatcher.connected(node);
             reads.connected(node);
             indexers.connected(node);
@@ -228,17 +221,19 @@ public final class ClientMachine implements Machine {
 
     private void fromExecutor(NodeId executor, Message message) {
         switch (message) {
-            case ClientMessage.Outcomes outcomes -> eachResolver(one -> one.outcomes(executor, outcomes));
-            case ClientMessage.Absent(var absence) -> eachResolver(one -> one.absent(executor, absence));
+            case ClientMessage.Outcomes outcomes ->
+                resolve(executor, outcomes.resultCount(), one -> one.outcomes(executor, outcomes));
+            case ClientMessage.Absent(var absence) -> resolve(executor, 1, one -> one.absent(executor, absence));
             case ClientMessage.Displaced(var displacement) ->
-                eachResolver(one -> one.displaced(executor, displacement));
+                resolve(executor, 1, one -> one.displaced(executor, displacement));
             case ClientMessage.Reply reply -> reads.reply(executor, reply);
             case ClientMessage.IndexReply reply -> indexers.reply(executor, reply);
             default -> peerHealth.ban(executor, Fault.UNEXPECTED_MESSAGE);
         }
     }
 
-    private void eachResolver(Consumer<OutcomeResolver<?>> action) {
+    private void resolve(NodeId executor, int answers, Consumer<OutcomeResolver<?>> action) {
+        receiptWatcher.answered(executor, answers);
         action.accept(resolver);
         if (!transactionWatcher.isIdle()) {
             action.accept(watcherResolver);

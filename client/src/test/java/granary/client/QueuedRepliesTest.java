@@ -16,7 +16,6 @@ import granary.protocol.register.RegisterLeaf;
 import granary.protocol.state.StateSummary;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.wire.Wire;
-import granary.testkit.KnownBug;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,7 +40,6 @@ class QueuedRepliesTest {
     private long held;
 
     @Test
-    @KnownBug(value = "B45", failsWith = "replies that the client held")
     void repliesThatWaitForTheirCheckAreBoundedInBytes() {
         int frameBytes = Wire.encode(reply(0)).length;
         assertThat(frameBytes).isLessThan(Network.MAX_MESSAGE_BYTES);

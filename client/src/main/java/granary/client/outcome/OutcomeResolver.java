@@ -1,6 +1,7 @@
 package granary.client.outcome;
 
 import granary.client.answer.Answer;
+import granary.client.peer.DecodedSize;
 import granary.client.peer.Floor;
 import granary.client.peer.LedgerClock;
 import granary.client.peer.PeerHealth;
@@ -58,22 +59,17 @@ public final class OutcomeResolver<I extends OutcomeQuery> {
     public void outcomes(NodeId executor, ClientMessage.Outcomes outcomes) {
         Seal claimed = outcomes.seal();
         var blocks = new ArrayList<BlockResults>();
-        int hashes = 0;
         for (BlockResults block : outcomes.blocks()) {
             List<ProvenResult> wanted =
                     block.results().stream().filter(this::isWanted).toList();
             if (!wanted.isEmpty()) {
                 blocks.add(new BlockResults(block.block(), wanted));
-                hashes += 4 + block.block().path().siblings().size();
-                hashes += wanted.stream()
-                        .mapToInt(proven -> 4 + proven.path().siblings().size())
-                        .sum();
             }
         }
         responseVerifier.underSeal(
                 executor,
                 claimed,
-                hashes,
+                DecodedSize.ofResults(blocks),
                 () -> claimed.height() > ledger.height()
                         || blocks.stream()
                                 .anyMatch(block -> block.results().stream().anyMatch(this::isWanted)),
@@ -114,7 +110,7 @@ public final class OutcomeResolver<I extends OutcomeQuery> {
             return;
         }
         responseVerifier.run(
-                executor, () -> query.isOpen() && !collected.has(executor), () -> check.apply(signed), verdict -> {
+                executor, 0, () -> query.isOpen() && !collected.has(executor), () -> check.apply(signed), verdict -> {
                     switch (verdict) {
                         case Verified<Signed<S>> verified -> {
                             collected.add(verified);

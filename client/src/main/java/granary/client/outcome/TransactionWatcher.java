@@ -1,7 +1,7 @@
 package granary.client.outcome;
 
 import granary.client.answer.Answer;
-import granary.client.peer.AdaptiveTimeout;
+import granary.client.peer.Backoff;
 import granary.client.peer.ExecutorSelector;
 import granary.client.peer.LedgerClock;
 import granary.protocol.genesis.NodeId;
@@ -177,7 +177,7 @@ public final class TransactionWatcher implements OpenOutcomeQueries<TransactionW
     private List<NodeId> nextRound(Watched watched, long nowMillis) {
         int few = watched.round == 0 ? 1 : executors.quorum();
         watched.asked = executors.first(watched.closing || watched.round > 1 ? executors.size() : few);
-        watched.dueMillis = nowMillis + AdaptiveTimeout.backedOff(FIRST_TIMEOUT_MILLIS, watched.round++);
+        watched.dueMillis = nowMillis + Backoff.millisAfter(FIRST_TIMEOUT_MILLIS, watched.round++);
         return watched.asked;
     }
 

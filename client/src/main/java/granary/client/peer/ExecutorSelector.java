@@ -10,23 +10,20 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Chooses which executors a client asks. Members start spread over all the executors. After that, whichever executor
- * answered first is asked next, which moves the client off crashed, lagging and censoring ones alike.
+ * Chooses which executors a client asks. Members start spread over all the executors. After that, the client moves off
+ * crashed, lagging and censoring ones alike: for outcomes to the one that answered first, and for reads to the next in
+ * its order.
  */
 public final class ExecutorSelector {
-    private static final long RACE_EVERY_MILLIS = 5000;
-
     private final PeerHealth peerHealth;
     private final List<NodeId> order;
     private final int quorum;
     private int current;
-    private long racedMillis;
 
-    public ExecutorSelector(Genesis genesis, int member, PeerHealth peerHealth, long nowMillis) {
+    public ExecutorSelector(Genesis genesis, int member, PeerHealth peerHealth) {
         this.peerHealth = peerHealth;
         order = order(genesis, member);
         quorum = genesis.execution().quorum();
-        racedMillis = nowMillis;
     }
 
     /**
@@ -74,21 +71,13 @@ public final class ExecutorSelector {
                 .toList();
     }
 
-    /**
-     * Returns the preferred executor, and now and then a second to race it: the member's own if the client has left it,
-     * or else the next one if answers are slow.
-     */
-    public List<NodeId> toAskFirst(long nowMillis, boolean slow) {
-        List<NodeId> best = first(1);
-        if (best.isEmpty() || nowMillis - racedMillis < RACE_EVERY_MILLIS) {
-            return best;
+    /** If this is the preferred executor, the next in the order takes its place. Returns whether that happened. */
+    public boolean passOver(NodeId executor) {
+        boolean preferred = first(1).contains(executor);
+        if (preferred) {
+            current = (order.indexOf(executor) + 1) % order.size();
         }
-        racedMillis = nowMillis;
-        NodeId own = order.getFirst();
-        if (!best.contains(own) && peerHealth.isUsable(own)) {
-            return List.of(own, best.getFirst());
-        }
-        return slow ? first(2) : best;
+        return preferred;
     }
 
     public void won(NodeId winner, Collection<NodeId> asked) {

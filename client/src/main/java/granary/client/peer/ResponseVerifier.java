@@ -26,18 +26,22 @@ import org.jspecify.annotations.Nullable;
  * no seal is verified twice. Peers take turns, so a Byzantine peer delays an honest reply by only one check.
  */
 public final class ResponseVerifier {
-    /** Weight is roughly the number of hashes that a waiting check holds on to. */
-    private static final int MAX_WEIGHT_PER_PEER = 1 << 20;
+    /** The {@link DecodedSize} of the replies that may wait, from one peer and from all. Four peers cannot fill it. */
+    private static final long MAX_BYTES_PER_PEER = 20 << 20;
 
-    private static final int BASE_WEIGHT = 32;
+    private static final long MAX_BYTES = 100 << 20;
+
+    /** This covers a waiting check itself, and a reply as small as one signature. */
+    private static final long BASE_BYTES = 512;
+
     private static final int SEALS_KEPT = 32;
 
     /** Starts a check when its turn has come, or returns false if it is no longer wanted. */
-    private record Check(int weight, BooleanSupplier start) {}
+    private record Check(long bytes, BooleanSupplier start) {}
 
     private static final class Inbox {
         final Deque<Check> checks = new ArrayDeque<>();
-        int weight;
+        long bytes;
     }
 
     private record UnderSeal<T>(Verdict<Seal> seal, Optional<T> proof) {}
@@ -48,6 +52,7 @@ public final class ResponseVerifier {
     private final LedgerClock ledger;
     private final LinkedHashMap<NodeId, Inbox> turns = new LinkedHashMap<>();
     private final LinkedHashMap<Attestation, Verified<Seal>> seals = new LinkedHashMap<>();
+    private long waitingBytes;
     private boolean running;
 
     public ResponseVerifier(Verifier verifier, Host host, PeerHealth peerHealth, LedgerClock ledger) {
@@ -58,8 +63,8 @@ public final class ResponseVerifier {
     }
 
     /** Queues a check. If the sender has too much queued, the check is dropped as if its message had been lost. */
-    public <T> void run(NodeId sender, BooleanSupplier wanted, Supplier<T> task, Consumer<T> done) {
-        enqueue(sender, new Check(BASE_WEIGHT, () -> wanted.getAsBoolean() && start(task, done)));
+    public <T> void run(NodeId sender, long bytes, BooleanSupplier wanted, Supplier<T> task, Consumer<T> done) {
+        enqueue(sender, new Check(BASE_BYTES + bytes, () -> wanted.getAsBoolean() && start(task, done)));
     }
 
     /**
@@ -69,12 +74,11 @@ public final class ResponseVerifier {
     public <T> void underSeal(
             NodeId sender,
             Seal seal,
-            int hashes,
+            long proofBytes,
             BooleanSupplier wanted,
             Function<Verified<Seal>, T> proof,
             BiConsumer<Seal, T> done) {
-        int signatures = seal.executors().count() + seal.finalization().voters().count();
-        enqueue(sender, new Check(BASE_WEIGHT + 4 * signatures + hashes, () -> {
+        enqueue(sender, new Check(BASE_BYTES + DecodedSize.of(seal) + proofBytes, () -> {
             Verified<Seal> known = seals.get(seal.attestation());
             return wanted.getAsBoolean()
                     && start(() -> verify(seal, known, proof), checked -> conclude(sender, checked, done));
@@ -108,25 +112,31 @@ public final class ResponseVerifier {
         }
     }
 
+    /** A check of any size may start at once, so that no true reply is too large ever to be checked. */
     private void enqueue(NodeId sender, Check check) {
         Inbox inbox = turns.getOrDefault(sender, new Inbox());
-        if (check.weight() <= MAX_WEIGHT_PER_PEER - inbox.weight) {
+        if (!running || check.bytes() <= Math.min(MAX_BYTES_PER_PEER - inbox.bytes, MAX_BYTES - waitingBytes)) {
+            waitingBytes += check.bytes();
             inbox.checks.add(check);
-            inbox.weight += check.weight();
+            inbox.bytes += check.bytes();
             turns.putIfAbsent(sender, inbox);
             startNext();
+        } else {
+            host.monitor().count("client.replies_dropped", 1);
         }
     }
 
     private void startNext() {
         while (!running && !turns.isEmpty()) {
             Map.Entry<NodeId, Inbox> turn = turns.pollFirstEntry();
+            Inbox inbox = turn.getValue();
             if (peerHealth.isBanned(turn.getKey())) {
+                waitingBytes -= inbox.bytes;
                 continue;
             }
-            Inbox inbox = turn.getValue();
             Check check = inbox.checks.removeFirst();
-            inbox.weight -= check.weight();
+            inbox.bytes -= check.bytes();
+            waitingBytes -= check.bytes();
             if (!inbox.checks.isEmpty()) {
                 turns.put(turn.getKey(), inbox);
             }

@@ -1,11 +1,11 @@
 package granary.client.read;
 
+import granary.client.peer.DecodedSize;
 import granary.client.peer.Floor;
 import granary.client.peer.ResponseVerifier;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Host;
-import granary.protocol.statement.BlockEntries;
 import granary.protocol.statement.FeedPage;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
@@ -82,22 +82,11 @@ public final class FeedPageReader {
                 responseVerifier.underSeal(
                         indexer,
                         page.seal(),
-                        hashesIn(page),
+                        DecodedSize.of(page),
                         wanted,
                         seal -> verifier.statements().feed(seal, page),
                         (_, checked) -> verdict.accept(checked));
             }
         }
-    }
-
-    private static int hashesIn(FeedPage page) {
-        int hashes = page.book().proven().hashes();
-        for (BlockEntries block : page.blocks()) {
-            hashes += 4 + block.block().path().siblings().size();
-            hashes += block.entries().stream()
-                    .mapToInt(proven -> 6 + proven.path().siblings().size())
-                    .sum();
-        }
-        return hashes;
     }
 }

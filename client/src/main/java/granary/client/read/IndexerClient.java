@@ -1,6 +1,6 @@
 package granary.client.read;
 
-import granary.client.peer.AdaptiveTimeout;
+import granary.client.peer.Backoff;
 import granary.client.peer.PeerHealth;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
@@ -144,8 +144,7 @@ public final class IndexerClient {
         open.latest = indexer;
         if (indexer == null) {
             open.tried.clear();
-            open.next = host.clock()
-                    .after(AdaptiveTimeout.backedOff(BETWEEN_LAPS_MILLIS, open.laps++), () -> askNext(open));
+            open.next = host.clock().after(Backoff.millisAfter(BETWEEN_LAPS_MILLIS, open.laps++), () -> askNext(open));
             return;
         }
         open.tried.add(indexer);

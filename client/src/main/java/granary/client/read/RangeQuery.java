@@ -1,6 +1,7 @@
 package granary.client.read;
 
 import granary.client.answer.RangeReading;
+import granary.client.peer.DecodedSize;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.ProvenRecords;
@@ -22,15 +23,24 @@ public record RangeQuery(LeafRange range) implements ReadQuery<ClientMessage.Fou
     }
 
     @Override
-    public int hashes(ClientMessage.Found reply) {
-        return reply.records().hashes();
+    public int leaves() {
+        return 1 << range.level();
+    }
+
+    @Override
+    public boolean fits(ClientMessage.Found reply) {
+        return reply.records().range().equals(range) && reply.records().leaves().size() <= leaves();
+    }
+
+    @Override
+    public long bytes(ClientMessage.Found reply) {
+        return DecodedSize.of(reply.records());
     }
 
     @Override
     public Optional<RangeReading> check(Verifier verifier, Verified<Seal> seal, ClientMessage.Found reply) {
         ProvenRecords proven = reply.records();
-        return proven.range().equals(range)
-                        && verifier.register().records(seal, proven).holds()
+        return verifier.register().records(seal, proven).holds()
                 ? Optional.of(new RangeReading(seal.value(), proven.records()))
                 : Optional.empty();
     }

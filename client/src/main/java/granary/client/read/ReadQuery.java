@@ -18,9 +18,15 @@ interface ReadQuery<R extends ClientMessage.Reply, T> {
 
     Class<R> replyType();
 
-    /** Returns roughly how many hashes the reply holds, apart from its seal. */
-    int hashes(R reply);
+    /** Returns the most leaves that a true reply holds. */
+    int leaves();
 
-    /** Runs on a worker. The result is empty unless the reply is proven under this seal, and answers this query. */
+    /** Whether the reply has the form of an answer to this query. Only then does it wait for its check. */
+    boolean fits(R reply);
+
+    /** Returns the bytes of heap that the reply holds, apart from its seal. */
+    long bytes(R reply);
+
+    /** Runs on a worker, for a reply that fits. The result is empty unless the reply is proven under this seal. */
     Optional<T> check(Verifier verifier, Verified<Seal> seal, R reply);
 }

@@ -1,5 +1,6 @@
 package granary.client.read;
 
+import granary.client.peer.DecodedSize;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.register.ProvenRecords;
 import granary.protocol.register.RecordKey;
@@ -22,14 +23,24 @@ record RecordQuery(RecordKey key) implements ReadQuery<ClientMessage.Found, Reco
     }
 
     @Override
-    public int hashes(ClientMessage.Found reply) {
-        return reply.records().hashes();
+    public int leaves() {
+        return 1;
+    }
+
+    @Override
+    public boolean fits(ClientMessage.Found reply) {
+        return reply.records().answers(key);
+    }
+
+    @Override
+    public long bytes(ClientMessage.Found reply) {
+        return DecodedSize.of(reply.records());
     }
 
     @Override
     public Optional<RecordProof> check(Verifier verifier, Verified<Seal> seal, ClientMessage.Found reply) {
         ProvenRecords proven = reply.records();
-        return proven.answers(key) && verifier.register().records(seal, proven).holds()
+        return verifier.register().records(seal, proven).holds()
                 ? Optional.of(new RecordProof(key, proven, seal.value()))
                 : Optional.empty();
     }

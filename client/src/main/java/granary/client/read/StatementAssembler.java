@@ -1,6 +1,7 @@
 package granary.client.read;
 
 import granary.client.answer.StatementAnswer;
+import granary.client.peer.DecodedSize;
 import granary.client.peer.ResponseVerifier;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.NodeId;
@@ -184,7 +185,11 @@ public final class StatementAssembler {
             if (reply instanceof ClientMessage.Chain(var _, EntryChainPage page)
                     && page.entries().size() <= EntryChainPage.FULL) {
                 responseVerifier.run(
-                        indexer, wanted, () -> verifier.statements().page(query, page), verdict);
+                        indexer,
+                        DecodedSize.of(page),
+                        wanted,
+                        () -> verifier.statements().page(query, page),
+                        verdict);
             } else {
                 verdict.accept(new Rejected<>(Fault.FALSE_ENTRIES));
             }

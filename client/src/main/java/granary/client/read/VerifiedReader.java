@@ -1,8 +1,9 @@
 package granary.client.read;
 
-import granary.client.peer.AdaptiveTimeout;
+import granary.client.peer.Backoff;
 import granary.client.peer.ExecutorSelector;
 import granary.client.peer.Floor;
+import granary.client.peer.LedgerClock;
 import granary.client.peer.PeerHealth;
 import granary.client.peer.ResponseVerifier;
 import granary.protocol.genesis.NodeId;
@@ -13,7 +14,6 @@ import granary.protocol.state.Seal;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -23,15 +23,25 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * Sends read queries to executors and verifies their proofs. Each query goes to one executor, and is hedged to more for
- * as long as it has no answer that is proven and fresh.
+ * Sends read queries to executors and verifies their proofs. Each query goes to one executor. While it has no answer that
+ * is proven and fresh, it is hedged to a quorum, and then to all.
+ *
+ * <p>No executor's pace decides how long the client waits, or whom it asks. The wait is fixed unless most executors are
+ * slow, and an executor that is late loses its place to the next in the order, never to the one that answered first.
  */
 public final class VerifiedReader {
     /** This age allows for a clock that is somewhat off. The floor, not this limit, guarantees read-your-writes. */
     static final long MAX_SEAL_AGE_MILLIS = 30_000;
 
     private static final int MAX_ASKED_AT_ONCE = 64;
-    private static final long SLOW_MILLIS = 200;
+
+    /** An executor is late with a read after this long, and a millisecond more for every few leaves. */
+    private static final long LATE_MILLIS = 200;
+
+    private static final int LEAVES_PER_MILLI = 4;
+
+    /** The client returns to its own executor when no other has been late for this long. */
+    private static final long RETURN_MILLIS = 30_000;
 
     private static final class Open<R extends ClientMessage.Reply, T> {
         final ReadQuery<R, T> query;
@@ -39,9 +49,13 @@ public final class VerifiedReader {
         final long floorHeight;
         final Consumer<Optional<T>> answer;
         final Set<NodeId> asked = new TreeSet<>();
+
+        /** The executors that may still reply, once for each request, however late. */
+        final Set<NodeId> awaited = new TreeSet<>();
+
         Clock.Timer deadline = Clock.Timer.NONE;
+        Clock.Timer late = Clock.Timer.NONE;
         Clock.Timer hedge = Clock.Timer.NONE;
-        long askedMillis;
         int round;
 
         Open(ReadQuery<R, T> query, long request, long floorHeight, Consumer<Optional<T>> answer) {
@@ -54,6 +68,15 @@ public final class VerifiedReader {
         ClientMessage message() {
             return query.message(request, floorHeight);
         }
+
+        boolean fits(ClientMessage.Reply reply) {
+            return query.replyType().isInstance(reply)
+                    && query.fits(query.replyType().cast(reply));
+        }
+
+        long lateMillis() {
+            return LATE_MILLIS + query.leaves() / LEAVES_PER_MILLI;
+        }
     }
 
     private final Verifier verifier;
@@ -62,10 +85,11 @@ public final class VerifiedReader {
     private final PeerHealth peerHealth;
     private final Floor floor;
     private final ExecutorSelector executors;
-    private final AdaptiveTimeout reading = new AdaptiveTimeout(200, 500);
+    private final OwedReplies owed;
     private final SequencedSet<Open<?, ?>> queued = new LinkedHashSet<>();
     private final SortedMap<Long, Open<?, ?>> asked = new TreeMap<>();
     private long nextRequest;
+    private long passedOverMillis = LedgerClock.NEVER;
 
     public VerifiedReader(
             Verifier verifier,
@@ -80,6 +104,7 @@ public final class VerifiedReader {
         this.peerHealth = peerHealth;
         this.floor = floor;
         this.executors = executors;
+        owed = new OwedReplies(verifier.genesis().execution(), host.clock());
     }
 
     /** The answer is empty if no executor proved one in time. */
@@ -96,14 +121,36 @@ public final class VerifiedReader {
     }
 
     public void reply(NodeId executor, ClientMessage.Reply reply) {
+        owed.replied(executor, reply.request());
         Open<?, ?> read = asked.get(reply.request());
-        if (read == null || !read.asked.contains(executor)) {
-            return;
+        if (read != null && read.awaited.remove(executor)) {
+            take(read, executor, reply);
         }
-        if (!read.query.replyType().isInstance(reply)) {
-            reject(read, executor, Fault.BAD_PROOF);
+        asked.values().forEach(open -> offer(open, executor));
+    }
+
+    /** Resends the executor's requests, since any that were sent while the link was down are lost. */
+    public void connected(NodeId executor) {
+        owed.forget(executor);
+        for (Open<?, ?> read : asked.values()) {
+            if (read.asked.contains(executor)) {
+                send(read, executor);
+            } else {
+                offer(read, executor);
+            }
+        }
+    }
+
+    public void disconnected(NodeId executor) {
+        owed.forget(executor);
+        asked.values().forEach(read -> replace(read, executor));
+    }
+
+    private void take(Open<?, ?> read, NodeId executor, ClientMessage.Reply reply) {
+        if (!read.fits(reply)) {
+            reject(executor, Fault.BAD_PROOF);
         } else if (reply.seal().height() < read.floorHeight) {
-            reject(read, executor, Fault.STALE_READ);
+            reject(executor, Fault.STALE_READ);
         } else if (reply.seal().timeMillis() < host.clock().wallMillis() - MAX_SEAL_AGE_MILLIS) {
             // An old seal is not the executor's fault: the ledger may be stalled, or the local clock wrong.
             host.monitor().count("client.reads_too_old", 1);
@@ -112,48 +159,91 @@ public final class VerifiedReader {
         }
     }
 
-    public void connected(NodeId executor) {
-        for (Open<?, ?> read : asked.values()) {
-            if (read.asked.isEmpty() || read.asked.contains(executor)) {
-                read.asked.add(executor);
-                host.network().send(executor, read.message());
-            }
-        }
-    }
-
-    public void disconnected(NodeId executor) {
-        for (Open<?, ?> read : asked.values()) {
-            if (read.asked.remove(executor) && read.asked.isEmpty()) {
-                send(read, executors.first(1));
-            }
-        }
-    }
-
     private void askQueued() {
         while (asked.size() < MAX_ASKED_AT_ONCE && !queued.isEmpty()) {
             Open<?, ?> read = queued.removeFirst();
             asked.put(read.request, read);
-            read.askedMillis = host.clock().steadyMillis();
-            send(read, executors.toAskFirst(read.askedMillis, reading.usualMillis() > SLOW_MILLIS));
+            if (host.clock().steadyMillis() - RETURN_MILLIS >= passedOverMillis) {
+                executors.preferOwn();
+            }
+            for (NodeId first : executors.first(1)) {
+                send(read, first);
+                read.late = host.clock().after(read.lateMillis(), () -> passOver(first));
+            }
+            hedgeLater(read);
         }
     }
 
-    private void send(Open<?, ?> read, List<NodeId> whom) {
-        read.asked.addAll(whom);
-        host.network().sendToAll(whom, read.message());
-        read.hedge.cancel();
-        read.hedge = host.clock().after(reading.millisAfter(read.round), () -> {
-            read.round++;
+    private void passOver(NodeId executor) {
+        if (executors.passOver(executor)) {
+            passedOverMillis = host.clock().steadyMillis();
+        }
+    }
+
+    private void hedgeLater(Open<?, ?> read) {
+        long waitMillis = Math.clamp(2 * owed.usualMillis(), read.lateMillis(), Backoff.MAX_MILLIS);
+        read.hedge = host.clock().after(Backoff.millisAfter(waitMillis, read.round), () -> {
             host.monitor().count("client.reads_hedged", 1);
-            // After one hedge only the oldest read goes wider, and the others follow whoever answers it.
-            boolean widen = read.round == 1 || asked.firstKey() == read.request;
-            send(read, executors.first(widen ? 2 * read.asked.size() + 1 : 1));
+            if (width(read) == executors.size()) {
+                repeat(read);
+            }
+            read.round++;
+            widen(read);
+            hedgeLater(read);
         });
     }
 
-    private void reject(Open<?, ?> read, NodeId executor, Fault fault) {
+    /** Returns how many executors the read should be with by now. */
+    private int width(Open<?, ?> read) {
+        return switch (read.round) {
+            case 0 -> 1;
+            case 1 -> executors.quorum();
+            default -> executors.size();
+        };
+    }
+
+    private void widen(Open<?, ?> read) {
+        executors.first(executors.size()).forEach(executor -> offer(read, executor));
+    }
+
+    /** An executor that has no room for a hedge is offered it again when it next replies. */
+    private void offer(Open<?, ?> read, NodeId executor) {
+        if (read.asked.size() < width(read)
+                && !read.asked.contains(executor)
+                && peerHealth.isUsable(executor)
+                && (read.asked.isEmpty() || owed.hasRoom(executor))) {
+            send(read, executor);
+        }
+    }
+
+    /** Asks again where no reply is owed. A request may also have been lost, so the oldest read asks everywhere. */
+    private void repeat(Open<?, ?> read) {
+        boolean oldest = asked.firstKey() == read.request;
+        for (NodeId executor : executors.first(executors.size())) {
+            if (read.asked.contains(executor)
+                    && owed.hasRoom(executor)
+                    && (oldest || !owed.owes(executor, read.request))) {
+                send(read, executor);
+            }
+        }
+    }
+
+    private void send(Open<?, ?> read, NodeId executor) {
+        read.asked.add(executor);
+        read.awaited.add(executor);
+        owed.asked(executor, read.request, read.query.leaves());
+        host.network().send(executor, read.message());
+    }
+
+    private void replace(Open<?, ?> read, NodeId executor) {
+        if (read.asked.remove(executor)) {
+            widen(read);
+        }
+    }
+
+    private void reject(NodeId executor, Fault fault) {
         peerHealth.ban(executor, fault);
-        send(read, executors.first(read.asked.size()));
+        asked.values().forEach(read -> replace(read, executor));
     }
 
     private <R extends ClientMessage.Reply, T> void check(Open<R, T> read, NodeId executor, ClientMessage.Reply any) {
@@ -161,7 +251,7 @@ public final class VerifiedReader {
         responseVerifier.underSeal(
                 executor,
                 reply.seal(),
-                read.query.hashes(reply),
+                read.query.bytes(reply),
                 () -> asked.containsKey(read.request),
                 seal -> read.query.check(verifier, seal, reply),
                 (seal, proven) -> conclude(read, executor, seal, proven));
@@ -172,17 +262,16 @@ public final class VerifiedReader {
             return;
         }
         if (proven.isEmpty()) {
-            reject(read, executor, Fault.BAD_PROOF);
+            reject(executor, Fault.BAD_PROOF);
             return;
         }
-        reading.observe(host.clock().steadyMillis() - read.askedMillis);
-        executors.won(executor, read.asked);
         floor.raise(seal.height());
         finish(read, proven);
     }
 
     private <T> void finish(Open<?, T> read, Optional<T> answer) {
         read.deadline.cancel();
+        read.late.cancel();
         read.hedge.cancel();
         queued.remove(read);
         asked.remove(read.request);

@@ -1,6 +1,8 @@
 package granary.client.submit;
 
 import granary.client.peer.ExecutorSelector;
+import granary.protocol.chain.BlockBudget;
+import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
 import granary.protocol.limit.TokenBucket;
@@ -19,7 +21,7 @@ import java.util.List;
  *
  * <p>Each sample brings a quorum's answers. If results are late because of overload, more answers would make that worse
  * without end, so samples are rate limited. The newest parcel is sampled first, since its answer also covers the older
- * ones.
+ * ones. For the same reason, the rest of a parcel is asked about through {@link RepeatedWatches}.
  */
 public final class ReceiptWatcher {
     /** At this rate the token bucket is full again before the client returns to the shortcut. */
@@ -42,9 +44,11 @@ public final class ReceiptWatcher {
     private final long delayMillis;
     private final long deadlineMillis;
     private final TokenBucket samples;
+    private final RepeatedWatches repeats;
     private long newestSavedParcel = -1;
 
-    public ReceiptWatcher(Host host, Timing timing, ExecutorSelector executors) {
+    public ReceiptWatcher(Host host, Genesis genesis, int member, ExecutorSelector executors) {
+        Timing timing = genesis.timing();
         this.host = host;
         this.executors = executors;
         delayMillis = timing.delayMillis();
@@ -52,6 +56,9 @@ public final class ReceiptWatcher {
         // There is a sample for each parcel that can leave before the first one is found to be late.
         long burst = 2 + deadlineMillis / TransactionOutbox.LINGER_MILLIS;
         samples = new TokenBucket(SAMPLES_PER_SECOND, burst, host.clock().steadyMillis());
+        int perSecond = genesis.capacity().reservations().get(member);
+        repeats = new RepeatedWatches(
+                host, deadlineMillis, BlockBudget.depthOf(perSecond) + perSecond * deadlineMillis / 1000);
     }
 
     /** On the shortcut a parcel is watched at the member's own executor, which spreads the members evenly. */
@@ -65,9 +72,9 @@ public final class ReceiptWatcher {
     /** The parcel's deadline has just come. A watch or its answer may have been dropped, so each deadline asks anew. */
     void onOverdue(Parcel parcel) {
         if (parcel.watching.closing) {
-            watch(parcel, executors.first(executors.size()));
+            watchAgain(parcel, executors.first(executors.size()));
         } else if (parcel.watching.widened) {
-            watch(parcel, quorumInTurn());
+            watchAgain(parcel, quorumInTurn());
         } else {
             parcel.watching.sampleDue = true;
         }
@@ -91,6 +98,7 @@ public final class ReceiptWatcher {
         if (!keys.isEmpty()) {
             host.network().sendToAll(quorumInTurn(), new ClientMessage.Watch(keys));
         }
+        repeats.send();
     }
 
     /** Asks a quorum if results seem withheld. The first executor may just lag, so it is given one message delay. */
@@ -101,7 +109,9 @@ public final class ReceiptWatcher {
                 && host.clock().steadyMillis() - delayMillis >= progress.firstSavedMillis) {
             progress.widened = true;
             host.monitor().count("client.watches_widened", 1);
-            watch(parcel, executors.first(executors.quorum()));
+            List<NodeId> quorum = executors.first(executors.quorum());
+            addWatchers(parcel, quorum);
+            repeats.wantAtOnce(parcel, quorum);
         }
     }
 
@@ -120,13 +130,21 @@ public final class ReceiptWatcher {
     void askAll(Parcel parcel) {
         if (!parcel.watching.closing) {
             parcel.watching.closing = true;
-            var others = new ArrayList<>(executors.first(executors.size()));
-            others.removeAll(parcel.watching.watchers);
-            watch(parcel, others);
+            watchAgain(parcel, executors.first(executors.size()));
         }
     }
 
-    public void connected(Parcel parcel, NodeId executor) {
+    /** The executor has sent a message with this many results or signatures, which need not be true or new. */
+    public void answered(NodeId executor, int count) {
+        repeats.answered(executor, count);
+    }
+
+    public void connected(NodeId executor, List<Parcel> launched) {
+        repeats.reconnected(executor);
+        launched.forEach(parcel -> resume(parcel, executor));
+    }
+
+    private void resume(Parcel parcel, NodeId executor) {
         Progress progress = parcel.watching;
         if (progress.closing || progress.watchers.isEmpty() || progress.watchers.contains(executor)) {
             watch(parcel, List.of(executor));
@@ -146,8 +164,17 @@ public final class ReceiptWatcher {
     }
 
     private void watch(Parcel parcel, List<NodeId> at) {
+        addWatchers(parcel, at);
+        host.network().sendToAll(at, new ClientMessage.Watch(parcel.openKeys()));
+    }
+
+    private void watchAgain(Parcel parcel, List<NodeId> at) {
+        addWatchers(parcel, at);
+        repeats.want(parcel, at);
+    }
+
+    private static void addWatchers(Parcel parcel, List<NodeId> at) {
         List<NodeId> watchers = parcel.watching.watchers;
         at.stream().filter(executor -> !watchers.contains(executor)).forEach(watchers::add);
-        host.network().sendToAll(at, new ClientMessage.Watch(parcel.openKeys()));
     }
 }

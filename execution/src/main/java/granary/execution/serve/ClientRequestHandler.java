@@ -63,15 +63,15 @@ public final class ClientRequestHandler {
 
     public void sealed(SealedHead sealed) {
         readView.setSealed(sealed);
-        watches.sealed();
         reads.sealed(sealed);
+        watches.sealed();
         blockRecords.sealed();
     }
 
-    /** Tries again where a link had no room, or a member had to wait. */
+    /** Tries again where a link had no room, or a member had to wait. Reads go first, since results may fill the link. */
     public void tick() {
-        watches.tick();
         reads.advanceWaiting();
+        watches.tick();
         blockRecords.tick();
     }
 }

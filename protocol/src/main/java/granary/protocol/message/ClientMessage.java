@@ -41,7 +41,11 @@ public sealed interface ClientMessage extends Message {
      * Answers to watches: the body's own result or, if it has none and its window has closed, the result that used its
      * id. A client with open watches gets every new seal, even with no results, to show that the ledger advances.
      */
-    record Outcomes(Seal seal, List<BlockResults> blocks) implements ClientMessage {}
+    record Outcomes(Seal seal, List<BlockResults> blocks) implements ClientMessage {
+        public int resultCount() {
+            return blocks.stream().mapToInt(block -> block.results().size()).sum();
+        }
+    }
 
     record BlockResults(ProvenBlock block, List<ProvenResult> results) {}
 
@@ -88,7 +92,7 @@ public sealed interface ClientMessage extends Message {
 
     record Chain(long request, EntryChainPage page) implements IndexReply {}
 
-    /** The executor keeps no index, or lacks some of the entries that were asked for. */
+    /** The executor keeps no index, lacks some of the entries that were asked for, or has too many of the member's requests. */
     record NotIndexed(long request) implements IndexReply {}
 
     /** Reads a range of the register from an executor, which answers once it has a seal at or above the floor. */

@@ -26,11 +26,6 @@ public record ProvenRecords(LeafRange range, List<RegisterLeaf> leaves, MerklePa
         return leaves.stream().map(RegisterLeaf::record).toList();
     }
 
-    /** Roughly how many hashes it takes to check. */
-    public int hashes() {
-        return 4 * leaves.size() + path.siblings().size();
-    }
-
     /** Whether it has the form of the answer for one key: the single leaf that covers it. */
     public boolean answers(RecordKey key) {
         return range.level() == 0 && leaves.size() == 1 && leaves.getFirst().covers(key);

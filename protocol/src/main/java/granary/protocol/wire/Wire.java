@@ -12,6 +12,7 @@ import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.wire.generated.EnvelopeProto.Envelope;
 import java.io.IOException;
+import java.util.Optional;
 
 /** Encodes a message as the bytes of one frame, and decodes it again. */
 public final class Wire {
@@ -33,16 +34,27 @@ public final class Wire {
 
     /** Throws {@link MalformedException}, and nothing else, whatever the bytes. */
     public static Message decode(byte[] frame) {
-        Envelope envelope;
+        return unpack(parse(frame));
+    }
+
+    /** Decodes a peer's frame. If it is of a kind that does not travel that way, its layouts are never looked at. */
+    public static Optional<Message> decode(byte[] frame, Direction direction) {
+        return Optional.of(parse(frame)).filter(direction::carries).map(Wire::unpack);
+    }
+
+    private static Envelope parse(byte[] frame) {
         try {
             FieldLimit.check(frame, Envelope.getDescriptor());
             CodedInputStream in = UnsafeByteOperations.unsafeWrap(frame).newCodedInput();
             // Every field is copied as it is unpacked, so Protobuf need not copy it first.
             in.enableAliasing(true);
-            envelope = Envelope.parseFrom(in);
+            return Envelope.parseFrom(in);
         } catch (IOException e) {
             throw new MalformedException("the frame is not a message");
         }
+    }
+
+    private static Message unpack(Envelope envelope) {
         return switch (envelope.getFamilyCase()) {
             case STORAGE -> StorageWire.decode(envelope.getStorage());
             case ORDERING -> OrderingWire.decode(envelope.getOrdering());

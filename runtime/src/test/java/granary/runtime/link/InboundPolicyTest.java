@@ -2,16 +2,21 @@ package granary.runtime.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.genesis.NodeId;
 import granary.protocol.message.StorageMessage.Forwarded;
+import granary.protocol.wire.Direction.End;
+import granary.protocol.wire.Wire;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class InboundPolicyTest {
     @Test
-    void forwardedPiecesGetInEverywhereButAtAnOrderer() {
-        var forwarded = new Forwarded(List.of());
+    void forwardedPiecesGetInAtAnExecutorAndNowhereElse() {
+        byte[] frame = Wire.encode(new Forwarded(List.of()));
 
-        assertThat(InboundPolicy.ORDERER.admits(forwarded)).isFalse();
-        assertThat(InboundPolicy.ANYBODY_ELSE.admits(forwarded)).isTrue();
+        assertThat(End.values())
+                .filteredOn(self -> Wire.decode(frame, new InboundPolicy(self).from(NodeId.storage(0)))
+                        .isPresent())
+                .containsExactly(End.EXECUTOR);
     }
 }

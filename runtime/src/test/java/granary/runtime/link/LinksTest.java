@@ -16,6 +16,7 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Seat;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.ExecutionMessage.Progress;
+import granary.protocol.message.OperatorMessage.Roots;
 import granary.protocol.port.Network;
 import granary.runtime.Loopback;
 import granary.runtime.Probe;
@@ -98,6 +99,18 @@ class LinksTest extends LinksFixture {
 
         assertThat(orderer.nextReceived().message()).isEqualTo(new Progress(1));
         assertThat(net.metric(ORDERER, "blamed.unexpected-message")).isEqualTo(1);
+    }
+
+    @Test
+    void aMembersFrameOfAKindThatOnlyNodesSendIsDropped() {
+        Probe store = net.start(STORE).nextIncarnation();
+        Probe client = net.client(0, STORE);
+
+        client.send(STORE, new Roots(1, List.of()));
+        client.send(STORE, new Progress(1));
+
+        assertThat(store.nextReceived().message()).isEqualTo(new Progress(1));
+        assertThat(net.metric(STORE, "blamed.unexpected-message")).isEqualTo(1);
     }
 
     @Test

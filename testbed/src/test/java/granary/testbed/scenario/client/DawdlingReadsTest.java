@@ -8,7 +8,6 @@ import granary.protocol.message.ClientMessage.Found;
 import granary.protocol.message.ClientMessage.Read;
 import granary.protocol.register.LeafRange;
 import granary.testbed.sim.NetworkSize;
-import granary.testkit.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +35,6 @@ class DawdlingReadsTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 3})
-    @KnownBug(value = "B35", controls = 2, failsWith = "reads that timed out")
     void readsAreAnsweredAlthoughTheFirstExecutorsDawdle(int liars) {
         order.subList(0, liars).forEach(this::dawdle);
 

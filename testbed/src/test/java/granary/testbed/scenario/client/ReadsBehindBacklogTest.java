@@ -20,14 +20,11 @@ import granary.testbed.sim.cost.Costs;
 import granary.testbed.sim.cost.Hardware;
 import granary.testbed.sim.cost.WorkMeter;
 import granary.testbed.sim.ledger.Simulation;
-import granary.testkit.KnownBug;
-import granary.testkit.Slow;
 import java.util.Collections;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every node is honest and idle. One member has a slow link, reads once a second, and may have a backlog of transfers. */
-@Slow
 class ReadsBehindBacklogTest {
     private static final int MEGABITS = 2;
     private static final long READ_TIMEOUT_MILLIS = 30_000;
@@ -44,7 +41,6 @@ class ReadsBehindBacklogTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 8000})
-    @KnownBug(value = "B38", controls = 1, failsWith = "reads that timed out")
     void readsAreAnsweredWhileTransfersAreSaved(int backlog) {
         ExecutionTuning tuning = ExecutionTuning.STANDARD.with(IndexMode.OFF);
         keys.genesis()

@@ -12,7 +12,6 @@ import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
-import granary.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,10 +30,8 @@ class StarvedReadsTest {
             .awaitReady();
     private final SimWorld world = ledger.world();
 
-    /** Two liars starve a few reads or none, by chance. Their case belongs here once the bug is fixed. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 3})
-    @KnownBug(value = "B35", controls = 2, failsWith = "reads that timed out")
+    @ValueSource(ints = {0, 1, 2, 3, 4})
     void everyReadIsAnsweredInHalfAMinute(int liars) {
         sitOnReads(ExecutorSelector.order(world.genesis(), 0).subList(0, liars).stream()
                 .map(world::node)

@@ -1,0 +1,30 @@
+# B45: one executor's replies ran a client out of memory, and any member's frame stalled a node
+
+## How it showed
+
+An executor answered one read with forty frames of 4 MiB, each of which decodes to 80 MB, and a gateway ended with `OutOfMemoryError`. In a
+unit test the client held 274 such replies. The same frame from any member stopped a storage node's main thread for 218 to 542 ms.
+
+## Cause
+
+`ResponseVerifier` weighed a waiting reply by its hashes, so a leaf counted the same whatever its size, and a statement's page counted for nothing. There was no
+bound for all executors together. `VerifiedReader` queued any number of replies to one request. And the links decoded every frame before
+anybody looked at its kind.
+
+## Fix
+
+- `Direction` says between which kinds of peer each message of no fixed size travels. The links drop any other, and blame its sender, before its layouts are decoded.
+- `VerifiedReader` takes one reply for each request, and bans at once the sender of one that has not the form of an answer.
+- Replies that wait for their check count by their `DecodedSize`: 20 MiB for each executor and 100 MiB for all, so four cannot crowd out a fifth.
+  A reply of any size is checked if it need not wait.
+
+The TypeScript client already reads one reply of a bounded length for each request, and queues none.
+
+## Cost
+
+A client that checks more slowly than results come drops them sooner, and must ask again. A client still decodes each frame of an executor's
+`Found` or `Feed`, which takes it about 70 ms and 120 MB of garbage at worst. One such reply is held while it is checked.
+
+## Tests
+
+`QueuedRepliesTest`, `WaitingChecksTest`, `DirectionTest`, and `LinksTest.aMembersFrameOfAKindThatOnlyNodesSendIsDropped`.

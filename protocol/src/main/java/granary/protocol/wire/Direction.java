@@ -1,0 +1,92 @@
+package granary.protocol.wire;
+
+import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.wire.generated.EnvelopeProto.Envelope;
+
+/**
+ * The kinds of peer that a frame travels between. Decoded, some messages take twenty times their length, so a message of
+ * no fixed size is decoded only where an honest peer might have sent it. The small ones are left to the receiver to judge.
+ */
+public record Direction(End from, End to) {
+    public enum End {
+        MEMBER,
+        HOLDER,
+        ORDERER,
+        EXECUTOR;
+
+        public static End of(Peer peer) {
+            return switch (peer) {
+                case ClientId _ -> MEMBER;
+                case NodeId node ->
+                    switch (node.layer()) {
+                        case STORAGE -> HOLDER;
+                        case ORDERING -> ORDERER;
+                        case EXECUTION -> EXECUTOR;
+                    };
+            };
+        }
+    }
+
+    /** A kind that is not set is let through, to be found malformed. */
+    boolean carries(Envelope envelope) {
+        return switch (envelope.getFamilyCase()) {
+            case STORAGE -> carriesStorage(envelope);
+            case ORDERING -> is(End.ORDERER, End.ORDERER);
+            case CHAIN -> carriesChain(envelope);
+            case EXECUTION -> carriesExecution(envelope);
+            case CLIENT -> carriesClient(envelope);
+            case OPERATOR -> carriesOperator(envelope);
+            case FAMILY_NOT_SET -> true;
+        };
+    }
+
+    private boolean carriesStorage(Envelope envelope) {
+        return switch (envelope.getStorage().getKindCase()) {
+            case STORE, PIECES_OFFERED -> is(End.MEMBER, End.HOLDER) || is(End.HOLDER, End.HOLDER);
+            case PIECES_WANTED -> from == End.HOLDER;
+            case ACKNOWLEDGED -> is(End.HOLDER, End.ORDERER);
+            case FORWARDED -> is(End.HOLDER, End.EXECUTOR);
+            case PIECES -> (from == End.HOLDER && to != End.ORDERER) || is(End.EXECUTOR, End.HOLDER);
+            case PIECE_REQUEST, REPAIRING, LANE_SUSPENDED, KIND_NOT_SET -> true;
+        };
+    }
+
+    private boolean carriesChain(Envelope envelope) {
+        return switch (envelope.getChain().getKindCase()) {
+            case BLOCKS, HEADERS, TIP -> from == End.ORDERER;
+            case BLOCKS_REQUEST, HEADERS_REQUEST, TIP_REQUEST, KIND_NOT_SET -> true;
+        };
+    }
+
+    private boolean carriesExecution(Envelope envelope) {
+        return switch (envelope.getExecution().getKindCase()) {
+            case CHUNK_REQUEST, CHUNK -> is(End.EXECUTOR, End.EXECUTOR);
+            case ATTESTED, ATTESTATION_REQUEST, PROGRESS, VOIDED, KIND_NOT_SET -> true;
+        };
+    }
+
+    /** Submitted transactions are bare bytes, which cost only their length. But an orderer never sees transactions. */
+    private boolean carriesClient(Envelope envelope) {
+        return switch (envelope.getClient().getKindCase()) {
+            case SUBMIT -> to != End.ORDERER;
+            case WATCH -> is(End.MEMBER, End.EXECUTOR);
+            case OUTCOMES, FOUND, FEED, CHAIN -> is(End.EXECUTOR, End.MEMBER);
+            case READ, LOOKUP, FEED_REQUEST, CHAIN_REQUEST, ABSENT, DISPLACED, NOT_INDEXED, KIND_NOT_SET -> true;
+        };
+    }
+
+    private boolean carriesOperator(Envelope envelope) {
+        return switch (envelope.getOperator().getKindCase()) {
+            case STATUS, EVIDENCE_ITEM -> to == End.MEMBER;
+            case ROOTS, RECORDS -> is(End.EXECUTOR, End.MEMBER);
+            case STATUS_REQUEST, ROOTS_REQUEST, RECORDS_REQUEST, EVIDENCE_REQUEST -> true;
+            case STATE_REQUEST, OWN_STATE, KIND_NOT_SET -> true;
+        };
+    }
+
+    private boolean is(End sender, End receiver) {
+        return from == sender && to == receiver;
+    }
+}
