@@ -44,7 +44,11 @@ public final class IndexServer {
     /** A request is dropped after this long, because the reader has asked another node by then. */
     private static final long TIMEOUT_MILLIS = 10_000;
 
-    private record Pending(ClientId client, ClientMessage.IndexRequest request, long arrivedMillis) {}
+    private record Pending(ClientId client, ClientMessage.IndexRequest request, long arrivedMillis) {
+        boolean isFor(ClientId asker, ClientMessage.IndexRequest repeated) {
+            return client.equals(asker) && request.request() == repeated.request();
+        }
+    }
 
     private record View(SealedHead sealed, BookProofs books) {
         long entriesOf(int member) {
@@ -85,12 +89,28 @@ public final class IndexServer {
             return;
         }
         List<Pending> own = waiting.computeIfAbsent(client.member(), _ -> new ArrayList<>());
+        if (own.stream().anyMatch(pending -> pending.isFor(client, request))) {
+            return;
+        }
         if (own.size() >= REQUESTS_PER_MEMBER) {
-            host.monitor().blame(client, Fault.OVER_QUOTA);
+            refuse(client, request, own);
             return;
         }
         own.add(new Pending(client, request, host.clock().steadyMillis()));
         serve(client.member());
+    }
+
+    /**
+     * A member's honest processes do not know of each other, so together they may fill its quota. They are told to ask
+     * elsewhere. Only a connection that fills it alone has misbehaved.
+     */
+    private void refuse(ClientId client, ClientMessage.IndexRequest request, List<Pending> own) {
+        host.monitor().count("requests_refused", 1);
+        if (own.stream().allMatch(pending -> pending.client.equals(client))) {
+            host.monitor().blame(client, Fault.OVER_QUOTA);
+        } else if (host.network().hasRoom(client)) {
+            host.network().send(client, new ClientMessage.NotIndexed(request.request()));
+        }
     }
 
     public void ran(ExecutedBlock block) {

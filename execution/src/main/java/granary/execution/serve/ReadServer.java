@@ -13,6 +13,8 @@ import granary.protocol.register.ProvenRecords;
 import granary.protocol.verify.Fault;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Answers reads of the register with Merkle proofs. A read is answered at once under the latest seal, if that reaches
@@ -41,6 +43,7 @@ final class ReadServer {
     private final MemoryQuota reads;
     private final MemoryQuota heldLeaves;
     private final FairScheduler scheduler;
+    private final Map<ClientId, Integer> readsByConnection = new HashMap<>();
 
     /** These reads wait for the ledger, a seal or room on a link. The scheduler has those that wait for their turn. */
     private final Deque<Pending> waiting = new ArrayDeque<>();
@@ -60,15 +63,28 @@ final class ReadServer {
 
     void read(ClientId client, ReadTarget query) {
         if (!reads.admits(client.member(), 1)) {
-            host.monitor().blame(client, Fault.OVER_QUOTA);
+            refuse(client);
             return;
         }
-        reads.charge(client.member(), 1);
+        charge(client, 1);
         advance(new Pending(
                 client,
                 query,
                 query.weight(readView.ledger().register()),
                 host.clock().steadyMillis() + TIMEOUT_MILLIS));
+    }
+
+    /** A member's honest processes may together fill its quota. Only a connection that does so alone has misbehaved. */
+    private void refuse(ClientId client) {
+        host.monitor().count("requests_refused", 1);
+        if (readsByConnection.getOrDefault(client, 0) >= READS_PER_MEMBER) {
+            host.monitor().blame(client, Fault.OVER_QUOTA);
+        }
+    }
+
+    private void charge(ClientId client, int count) {
+        reads.charge(client.member(), count);
+        readsByConnection.merge(client, count, (before, more) -> before + more == 0 ? null : before + more);
     }
 
     void sealed(SealedHead sealed) {
@@ -93,7 +109,7 @@ final class ReadServer {
     private void advance(Pending pending) {
         if (host.clock().steadyMillis() > pending.deadlineMillis
                 || !host.network().isConnected(pending.client)) {
-            reads.charge(pending.client.member(), -1);
+            charge(pending.client, -1);
         } else if (reachesFloor(readView.ledger().head().height(), pending)) {
             scheduler.submit(pending.client, finished -> finished.accept(prove(pending) ? pending.weight : 0));
         } else {
@@ -143,7 +159,7 @@ final class ReadServer {
     }
 
     private void answer(Pending pending, SealedHead sealed, ProvenRecords proven) {
-        reads.charge(pending.client.member(), -1);
+        charge(pending.client, -1);
         host.network().send(pending.client, new ClientMessage.Found(pending.query.request(), sealed.seal(), proven));
     }
 }

@@ -49,7 +49,7 @@ final class WatchServer {
 
     void watch(ClientId client, List<TransactionKey> keys) {
         if (!quota.admits(client.member(), keys.size()) || !rate.allows(client)) {
-            host.monitor().blame(client, Fault.OVER_QUOTA);
+            refuse(client, keys.size());
             return;
         }
         rate.charge(client, keys.size());
@@ -58,6 +58,15 @@ final class WatchServer {
         boolean owesSeal = watcher.size() == 0;
         keys.forEach(key -> answerOrWatch(watcher, key));
         serve(watcher, owesSeal);
+    }
+
+    /** A member's honest processes may together exceed its limits. Only a connection that does so alone has misbehaved. */
+    private void refuse(ClientId client, int keys) {
+        host.monitor().count("requests_refused", 1);
+        ConnectionWatches watcher = watchers.get(client);
+        if (watcher != null && watcher.size() + keys > WATCHES_PER_MEMBER) {
+            host.monitor().blame(client, Fault.OVER_QUOTA);
+        }
     }
 
     void disconnected(ClientId client) {

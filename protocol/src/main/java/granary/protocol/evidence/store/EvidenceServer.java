@@ -4,7 +4,6 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.limit.FairScheduler;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
 import granary.protocol.port.Host;
-import granary.protocol.verify.Fault;
 
 /**
  * Serves a node's stored evidence of Byzantine behaviour to its peers. An item may be as large as a batch, so items are
@@ -30,7 +29,8 @@ public final class EvidenceServer {
 
     public void onRequest(Peer peer, EvidenceRequest request) {
         if (scheduler.waitingFor(peer) >= MAX_WAITING_EACH) {
-            host.monitor().blame(peer, Fault.OVER_QUOTA);
+            // That is no fault: honest processes of one member may ask together, and each repeats its request.
+            host.monitor().count("requests_refused", 1);
             return;
         }
         scheduler.submit(peer, finished -> {
