@@ -732,3 +732,9 @@ These changes to `scripts/nemesis` have not yet had a second reader.
 |---|---|
 | `InboundPolicyTest` | For B45 the policy judges a frame, and no longer a decoded message. The test said that forwarded pieces get in everywhere but at an orderer. It now says that they get in only at an executor |
 | `StarvedReadsTest` | With B35 fixed, its case of two liars is back, and it has one of four |
+
+## The windows of back-pressure
+
+For B62, `PaddedCertificateTest` also gives `LaneUsage` the prices of an orderer that has received no acknowledgement. Its assertions are the same.
+For B58, ten files in `scripts/faults` name `view:76-85` in place of ten orderers. In `searched-member-hoards.csv` those are the same ten. The others had been chosen to
+lead in a row under an earlier genesis. `HoardingMembersTest.theAttacksOrderersLeadTenViewsInARow` reads the targets and no longer the text, and does so for all ten files.

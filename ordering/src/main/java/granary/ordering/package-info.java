@@ -34,10 +34,12 @@
  * <h2>Whom it distrusts</h2>
  *
  * <ul>
- *   <li><b>Storage and the leader:</b> it checks the availability certificate and the reservations itself before it votes.
+ *   <li><b>Storage and the leader:</b> it checks the availability certificate, the reservations and the backpressure itself
+ *       before it votes. It bills a lane by the acknowledgements that it has itself received ({@code CertificatePrices}).
  *   <li><b>Other orderers:</b> a vote counts only from the voter's own link and once its signature is checked. A fetched
  *       block counts only under a checked certificate. Conflicting votes are kept as evidence.
- *   <li><b>Executors:</b> their progress reports can hold back a reservation only if an honest one agrees.
+ *   <li><b>Executors:</b> their progress reports can hold back a reservation, or lift the backpressure, only if an honest
+ *       one agrees.
  *   <li><b>Followers and clients:</b> they get one pending request each, and a rate limit ({@code ChainServer}).
  *   <li><b>Its own clock:</b> it decides when to vote, never whether a block is valid.
  *   <li><b>Its own disk:</b> on every start it compares the disk with its vote mark ({@code VoteMarker}), and asks its

@@ -4,6 +4,7 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Principal;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Writes;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +27,8 @@ public final class PendingBlocks {
     /** This is more than the near views can have. */
     private static final int BLOCKS_IN_MEMORY = 64;
 
-    /** What the rules need to know of an ancestor. */
-    public record Outline(BlockHeader header, int weight, List<Hash> batches) {
+    /** What the rules need to know of an ancestor: its header, each lane's weight in it, and its batches. */
+    public record Outline(BlockHeader header, Map<Principal, Integer> weights, List<Hash> batches) {
         public long height() {
             return header.height();
         }
@@ -64,7 +66,12 @@ public final class PendingBlocks {
                     ? null
                     : new Outline(
                             block.header(),
-                            block.weight(),
+                            block.batches().stream()
+                                    .collect(Collectors.toMap(
+                                            BatchHeader::disperser,
+                                            BatchHeader::weight,
+                                            Integer::sum,
+                                            LinkedHashMap::new)),
                             block.batches().stream().map(BatchHeader::id).toList());
         });
     }

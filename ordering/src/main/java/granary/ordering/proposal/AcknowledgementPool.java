@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -214,6 +215,18 @@ public final class AcknowledgementPool {
         return oldest(vouched, inTip)
                 .filter(entry -> entry.parts.size() >= genesis.storage().quorum() && !chain.hasOrdered(entry.id))
                 .toList();
+    }
+
+    /** Returns the prices that follow from the acknowledgements that are here now. */
+    CertificatePrices prices() {
+        Set<Hash> certified = vouched.stream()
+                .filter(entry -> entry.parts.size() >= genesis.storage().quorum())
+                .map(entry -> entry.id)
+                .collect(Collectors.toSet());
+        return new CertificatePrices(
+                genesis.storage(),
+                signed -> entries.containsKey(signed) ? entries.get(signed).parts : List.of(),
+                id -> certified.contains(id) || chain.hasOrdered(id));
     }
 
     /**

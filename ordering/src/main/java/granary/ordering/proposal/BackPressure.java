@@ -1,90 +1,76 @@
 package granary.ordering.proposal;
 
 import granary.ordering.chain.Ancestry;
+import granary.ordering.chain.FinalizedChain;
+import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
-import granary.protocol.genesis.Committee;
+import granary.protocol.chain.BlockBudget;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ExecutionMessage.Progress;
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Deque;
-import java.util.stream.Stream;
+import granary.protocol.port.Clock;
 
 /**
  * Applies backpressure from execution to ordering, by limiting the weight of the batches that are ordered and have not
- * run. Every transaction waits behind those. The weight is computed from the executors' progress reports. The spare
- * capacity is given up first, and reservations only when execution cannot run even those.
+ * run. Every transaction waits behind those. Leaders and voters apply the same windows, those of {@link UnexecutedWeight},
+ * and a leader assumes less of execution's progress than its voters will.
  */
 public final class BackPressure {
-    /** Batches that draw on the spare may be ordered until execution's queue has this weight. */
-    private static final int SPARE_WINDOW = Block.MAX_WEIGHT;
+    private final ExecutorProgress progress;
+    private final OrderedWeights ordered;
 
-    private static final int RESERVED_WINDOW = 2 * SPARE_WINDOW;
-
-    private record Ordered(long height, int weight) {}
-
-    private final Committee executors;
-    private final long[] heights;
-
-    /** The latest final blocks that have batches, back to where their weight fills every window. */
-    private final Deque<Ordered> ordered = new ArrayDeque<>();
-
-    private int orderedWeight;
-
-    public BackPressure(Genesis genesis) {
-        executors = genesis.execution();
-        heights = new long[executors.size()];
+    public BackPressure(Genesis genesis, Clock clock, FinalizedChain chain) {
+        progress = new ExecutorProgress(genesis.execution(), clock);
+        ordered = new OrderedWeights(genesis.capacity(), chain);
     }
 
-    /** The latest report counts, not the highest, because an executor that lost its disk really is further back. */
-    public void report(NodeId executor, Progress progress) {
-        heights[executor.index()] = progress.height();
+    public void report(NodeId executor, Progress report) {
+        progress.report(executor, report.height());
     }
 
     public void onFinal(Block block) {
-        if (!block.isEmpty()) {
-            ordered.add(new Ordered(block.height(), block.weight()));
-            orderedWeight += block.weight();
-            while (orderedWeight - ordered.getFirst().weight() >= RESERVED_WINDOW) {
-                orderedWeight -= ordered.remove().weight();
-            }
+        ordered.onFinal(block);
+    }
+
+    /**
+     * Returns the queue to which a leader adds reserved batches. It goes by nine executors of 13, so that every voter
+     * agrees. But five make a seal, so it also believes what five have said for a second. Four of those may tell the
+     * voters otherwise, and so after a failed view only nine will do.
+     */
+    UnexecutedWeight queueForLeader(Ancestry.Known tip, long view) {
+        boolean lastViewSucceeded = tip.parent().view() == view - 1;
+        long knownHeight = progress.heightKnownToAll();
+        return queueAbove(lastViewSucceeded ? Math.max(knownHeight, progress.steadyHeight()) : knownHeight, tip);
+    }
+
+    /** Returns the weight that a leader may add if it draws on the spare. */
+    long spareRoom(Ancestry.Known tip) {
+        return queueAbove(progress.heightKnownToAll(), tip).spareRoom();
+    }
+
+    /**
+     * Whether a voter lets the block be ordered now. The answer is never final, since the next report may change it, and
+     * an empty block always passes.
+     */
+    boolean allows(Block block, BlockBudget charged, Ancestry.Known ancestry) {
+        UnexecutedWeight queue = queueAbove(progress.vouchedHeight(), ancestry);
+        if (charged.spareWeight() > Math.max(0, queue.spareRoom())) {
+            return false;
         }
+        for (BatchHeader batch : block.batches()) {
+            if (!queue.admits(batch)) {
+                return false;
+            }
+            queue.add(batch.disperser(), batch.weight());
+        }
+        return true;
     }
 
-    /**
-     * Returns the weight that a leader may add within reservations. It follows the 5th fastest executor of 13, because
-     * no block is sealed before five have run it.
-     */
-    int reservedRoom(Ancestry.Known tip) {
-        return RESERVED_WINDOW - queuedFor(executors.quorum(), tip);
-    }
-
-    /**
-     * Returns the weight that a leader may add if it draws on the spare. It follows the 9th fastest executor of 13, so
-     * five honest ones have come as far.
-     */
-    int spareRoom(Ancestry.Known tip) {
-        return SPARE_WINDOW - queuedFor(executors.size() - executors.faults(), tip);
-    }
-
-    /**
-     * Whether a voter lets a block draw on the spare. Once the voter has the reports of the five honest executors
-     * behind {@link #spareRoom}, every honest leader's block passes, whatever the Byzantine executors told either node.
-     */
-    boolean allowsSpare(int spareWeight, Ancestry.Known ancestry) {
-        return spareWeight == 0 || spareWeight <= SPARE_WINDOW - queuedFor(executors.quorum(), ancestry);
-    }
-
-    private int queuedFor(int rank, Ancestry.Known tip) {
-        long[] rising = heights.clone();
-        Arrays.sort(rising);
-        long ranHeight = rising[rising.length - rank];
-        return Stream.concat(
-                        ordered.stream(),
-                        tip.unfinalized().stream().map(block -> new Ordered(block.height(), block.weight())))
+    private UnexecutedWeight queueAbove(long ranHeight, Ancestry.Known tip) {
+        UnexecutedWeight queue = ordered.above(ranHeight);
+        tip.unfinalized().stream()
                 .filter(block -> block.height() > ranHeight)
-                .mapToInt(Ordered::weight)
-                .sum();
+                .forEach(block -> block.weights().forEach(queue::add));
+        return queue;
     }
 }

@@ -22,8 +22,9 @@ import java.util.function.ToLongFunction;
  * those that wait for it.
  *
  * <p>Room in the certificate is scarce too, since Byzantine nodes can make a batch need acknowledgements that are full
- * of junk. So the reserved pass counts the room that a lane has had as well as its weight. Both passes are made in
- * rounds. In the first a lane may take only what an honest batch can need, and each round doubles that.
+ * of junk. So the reserved pass counts, as well as a lane's weight, the room that it has had and that its oldest batch
+ * needs. The latter tells even if liars showed this leader dearer acknowledgements than the others. Both passes are made
+ * in rounds. In the first a lane may take only what an honest batch can need, and each round doubles that.
  */
 final class BatchSelection {
     /** A batch that adds at most this many bytes to the certificate has most of its acknowledgements in it already. */
@@ -35,16 +36,22 @@ final class BatchSelection {
      */
     private static final int FIRST_SHARE_DIVISOR = 3;
 
+    /**
+     * A price supposes that a batch shares its signatures with all that they name. In a backlog it takes about this many
+     * times as much. Without the factor, thin junk would go before a heavy honest lane for as long as room is scarce.
+     */
+    private static final int ROOM_PER_PRICE = 4;
+
     /** A lane's certified batches that are not in the block yet, oldest first. */
     private static final class Waiting {
         final Deque<AcknowledgementPool.Entry> batches = new ArrayDeque<>();
         long weight;
-        long earlierCertificateBytes;
+        long pricedBytes;
         int certificateBytes;
 
         /** A block holds about two bytes of certificate for each unit of weight. */
         long weightAndRoom() {
-            return weight + (earlierCertificateBytes + certificateBytes) / 2;
+            return weight + (ROOM_PER_PRICE * pricedBytes + certificateBytes) / 2;
         }
     }
 
@@ -53,19 +60,20 @@ final class BatchSelection {
     private final int maxBytes;
     private final int firstShareBytes;
     private final List<Waiting> lanes;
-    private final int reservedRoom;
-    private final int spareRoom;
+    private final UnexecutedWeight queue;
+    private final long spareRoom;
 
-    /** The reserved room and the spare room are the weights that {@link BackPressure} allows. */
+    /** The queue and the spare room come from {@link BackPressure}. */
     BatchSelection(
             Committee storage,
             int maxBytes,
             BlockBudget budget,
             List<AcknowledgementPool.Entry> certified,
             LaneUsage usage,
-            int reservedRoom,
-            int spareRoom) {
-        this.reservedRoom = reservedRoom;
+            CertificatePrices prices,
+            UnexecutedWeight queue,
+            long spareRoom) {
+        this.queue = queue;
         this.spareRoom = spareRoom;
         this.budget = budget;
         certificate = new CertificateBuilder(storage);
@@ -77,7 +85,7 @@ final class BatchSelection {
                 .add(entry));
         byLane.forEach((lane, waiting) -> {
             waiting.weight = usage.weightOf(lane);
-            waiting.earlierCertificateBytes = usage.certificateBytesOf(lane);
+            waiting.pricedBytes = usage.certificateBytesOf(lane) + prices.bytesFor(waiting.batches.getFirst().signed);
         });
         lanes = byLane.values().stream()
                 .sorted(Comparator.comparingLong(Waiting::weightAndRoom))
@@ -94,7 +102,7 @@ final class BatchSelection {
     }
 
     private boolean fitsReservation(BatchHeader batch) {
-        return budget.reserves(batch) && budget.weight() + batch.weight() <= reservedRoom;
+        return budget.reserves(batch) && queue.admits(batch);
     }
 
     private boolean fitsSpare(BatchHeader batch) {
@@ -144,6 +152,7 @@ final class BatchSelection {
                 certificate.add(entry.signed, entry.id, entry.parts, Math.min(allowedBytes, maxBytes - bytesBefore));
         if (added) {
             budget.charge(entry.header());
+            queue.add(entry.header().disperser(), entry.header().weight());
             lane.certificateBytes += certificate.bytes() - bytesBefore;
             lane.weight += entry.header().weight();
         }

@@ -35,8 +35,9 @@ public final class BlockBuilder {
         this.pressure = pressure;
     }
 
+    /** The pool must still have the block's batches. */
     public void onFinal(Block block) {
-        usage.onFinal(block);
+        usage.onFinal(block, pool.prices());
         block.batches().forEach(batch -> host.monitor().count(metricOf(batch.disperser()), 1));
     }
 
@@ -70,7 +71,8 @@ public final class BlockBuilder {
                             budget,
                             certified,
                             usage,
-                            pressure.reservedRoom(tip),
+                            pool.prices(),
+                            pressure.queueForLeader(tip, view),
                             pressure.spareRoom(tip))
                     .select();
             if (allSignaturesAreValid(certificate.parts())) {

@@ -1,13 +1,9 @@
 package granary.ordering.proposal;
 
-import granary.protocol.certificate.AvailabilityCertificate;
-import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
-import granary.protocol.crypto.Hash;
-import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.Principal;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -18,32 +14,17 @@ final class LaneUsage {
     private final Map<Principal, Long> weight = new LinkedHashMap<>();
     private final Map<Principal, Long> certificateBytes = new LinkedHashMap<>();
 
-    /** The batches that share a group of acknowledgements share its cost. */
-    void onFinal(Block block) {
+    /** A lane is billed for the room that its batches needed, and not for what the block's leader gave them. */
+    void onFinal(Block block, CertificatePrices prices) {
         if (block.isEmpty()) {
             return;
         }
         weight.replaceAll((_, used) -> used * 7 / 8);
         certificateBytes.replaceAll((_, used) -> used * 7 / 8);
-        List<BatchHeader> batches = block.batches();
-        var bytes = new long[batches.size()];
-        for (AvailabilityCertificate.Group group : block.certificate().groups()) {
-            int ordered = 0;
-            for (int name : group.names()) {
-                ordered += name < bytes.length ? 1 : 0;
-            }
-            long cost = (long) group.holders().count() * Signature.BYTES
-                    + (long) (group.names().size() - ordered) * Hash.BYTES;
-            for (int name : group.names()) {
-                if (name < bytes.length) {
-                    bytes[name] += cost / ordered;
-                }
-            }
-        }
-        for (int i = 0; i < bytes.length; i++) {
-            BatchHeader batch = batches.get(i);
-            weight.merge(batch.disperser(), (long) batch.weight(), Long::sum);
-            certificateBytes.merge(batch.disperser(), bytes[i], Long::sum);
+        for (SignedHeader signed : block.certificate().batches()) {
+            Principal lane = signed.header().disperser();
+            weight.merge(lane, (long) signed.header().weight(), Long::sum);
+            certificateBytes.merge(lane, prices.bytesFor(signed), Long::sum);
         }
     }
 

@@ -117,7 +117,7 @@ public final class ProposalValidator {
             reject(viewState, Fault.OVERDRAWN);
             return false;
         }
-        return pressure.allowsSpare(budget.spareWeight(), ancestry)
+        return pressure.allows(block, budget, ancestry)
                 && timeHasCome(block.header().timeMillis());
     }
 

@@ -11,6 +11,8 @@ import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.SimWorld;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,99 @@ class BackPressureTest {
 
         assertThat(cluster.weightOf(SHARED)).isBetween(100_000L, 200_000L);
         assertThat(cluster.orderers()).allMatch(node -> node.monitor().metric("views.timed_out") == 0);
+    }
+
+    @Test
+    void aMemberKeepsItsOwnWindowWhenOthersHaveFilledTheSharedOne() {
+        cluster.stallExecutionAt(0);
+        cluster.saturate(new MemberId(0), 1000);
+        cluster.world.runFor(5000);
+        assertThat(cluster.weightOf(new MemberId(0))).isEqualTo(32_000);
+
+        assertThat(cluster.awaitOrdered(cluster.offer(cluster.batches.next(new MemberId(1), 1000))))
+                .isLessThan(125);
+        cluster.saturate(new MemberId(1), 1000);
+        cluster.world.runFor(5000);
+
+        assertThat(cluster.weightOf(new MemberId(1))).isEqualTo(16_000);
+        assertThat(cluster.failedViews()).isZero();
+    }
+
+    @Test
+    void restartedOrderersStillCountWhatHasNotRun() {
+        cluster.stallExecutionAt(0);
+        cluster.every(100, () -> cluster.offer(cluster.batches.next(new MemberId(0), 1000)));
+        cluster.world.runFor(5000);
+
+        for (SimNode orderer : cluster.orderers()) {
+            orderer.crash();
+            orderer.start();
+            cluster.awaitReady(cluster.orderers());
+        }
+        int height = cluster.chain().size();
+        cluster.world.runFor(5000);
+
+        assertThat(cluster.weightOf(new MemberId(0))).isEqualTo(32_000);
+        assertThat(cluster.chain().size()).isGreaterThan(height + 45);
+    }
+
+    @Test
+    void fiveExecutorsAloneCarryAWholeReservation() {
+        cluster.world
+                .links()
+                .rewrite(envelope -> envelope.carries(Progress.class) && isAmongTheFirstEight(envelope.from())
+                        ? null
+                        : envelope.message());
+        cluster.every(100, () -> cluster.offer(cluster.batches.next(new MemberId(0), 1000)));
+
+        assertThat(cluster.waitsOver(10_000).getLast()).isLessThan(125);
+        assertThat(cluster.failedViews()).isZero();
+    }
+
+    /** The liars and the one honest executor that is ahead make five for the flattered leader alone. */
+    @Test
+    void executorsThatFlatterALeaderCannotMakeItsReservedBatchesFail() {
+        SimNode flattered = cluster.orderer(0);
+        lie(orderer -> orderer == flattered ? Long.MAX_VALUE : 0);
+        holdBackEightExecutors(height -> Math.max(0, height - 5));
+        IntStream.range(0, 5).forEach(member -> cluster.saturate(new MemberId(member), 1000));
+
+        cluster.world.runFor(10_000);
+
+        assertThat(cluster.chain().stream().mapToLong(Block::weight).sum()).isGreaterThan(600_000);
+        assertThat(cluster.failedViews()).isZero();
+    }
+
+    /** Two of the four orderers are flattered, which is no quorum. */
+    @Test
+    void orderingGoesOnWhenExecutionIsOutAndLiarsFlatterSomeLeaders() {
+        lie(orderer -> orderer == cluster.orderer(0) || orderer == cluster.orderer(1) ? Long.MAX_VALUE : 0);
+        holdBackEightExecutors(_ -> 0);
+        cluster.saturate(new MemberId(0), 1000);
+        cluster.world.runFor(5000);
+        int height = cluster.chain().size();
+
+        cluster.world.runFor(10_000);
+
+        assertThat(cluster.weightOf(new MemberId(0))).isEqualTo(32_000);
+        assertThat(cluster.chain().subList(height, cluster.chain().size()))
+                .hasSizeGreaterThan(30)
+                .as("a flattered leader succeeds after a failed view")
+                .anyMatch(block -> List.of(cluster.orderer(0), cluster.orderer(1))
+                        .contains(cluster.leaderOf(block.header().view())));
+    }
+
+    private void holdBackEightExecutors(LongUnaryOperator reported) {
+        cluster.world
+                .links()
+                .rewrite(envelope ->
+                        envelope.message() instanceof Progress(long height) && isAmongTheFirstEight(envelope.from())
+                                ? new Progress(reported.applyAsLong(height))
+                                : envelope.message());
+    }
+
+    private static boolean isAmongTheFirstEight(SimProcess process) {
+        return IntStream.range(0, 8).anyMatch(executor -> process.is(NodeId.execution(executor)));
     }
 
     /** The last four tell each orderer the height that the function gives for it. */

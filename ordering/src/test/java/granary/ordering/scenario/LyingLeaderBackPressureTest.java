@@ -9,7 +9,6 @@ import granary.protocol.genesis.Principal;
 import granary.protocol.message.ExecutionMessage.Progress;
 import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.testbed.sim.SimNode;
-import granary.testkit.KnownBug;
 import java.util.ArrayList;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,7 +27,6 @@ class LyingLeaderBackPressureTest {
 
     @ParameterizedTest(name = "a leader lies: {0}")
     @ValueSource(booleans = {false, true})
-    @KnownBug(value = "B59", controls = 1, failsWith = "to be less than or equal to")
     void whatIsOrderedAheadOfExecutionStaysUnderTheWindow(boolean leaderLies) {
         begin(leaderLies);
 
@@ -39,7 +37,6 @@ class LyingLeaderBackPressureTest {
 
     @ParameterizedTest(name = "a leader lies: {0}")
     @ValueSource(booleans = {false, true})
-    @KnownBug(value = "B59", controls = 1, failsWith = "ordered before they expired")
     void lightMemberIsServedInTurnWhenTheExecutorsCannotCarryWhatIsReserved(boolean leaderLies) {
         begin(leaderLies);
         cluster.every(100, () -> execute(800));

@@ -76,7 +76,8 @@ final class FaultInjector {
 
     List<NodeId> aim(FaultTarget target) {
         return switch (target) {
-            case FaultTarget.Range _, FaultTarget.MemberRange _ -> target.candidates(network.genesis());
+            case FaultTarget.Range _, FaultTarget.MemberRange _, FaultTarget.Views _ ->
+                target.candidates(network.genesis());
             case FaultTarget.Leader leading -> leading.from(leader(), network.genesis());
         };
     }

@@ -29,6 +29,8 @@ public final class FaultFile {
     /** Some thirty years: for ever, yet small enough to count in nanoseconds. */
     private static final long MAX_MILLIS = 1_000_000_000_000L;
 
+    private static final int MAX_VIEWS = 1_000_000;
+
     private FaultFile() {}
 
     public static List<PlannedFault> read(Path file, ToIntFunction<Layer> sizeOf) {
@@ -65,6 +67,9 @@ public final class FaultFile {
         if (kind.equals("member")) {
             return within(NetworkPlan.MEMBERS, line, range, FaultTarget.MemberRange::new);
         }
+        if (kind.equals("view")) {
+            return within(MAX_VIEWS, line, range, FaultTarget.Views::new);
+        }
         TargetRole role = Arrays.stream(TargetRole.values())
                 .filter(candidate -> candidate.toString().equals(kind))
                 .findFirst()
@@ -96,7 +101,7 @@ public final class FaultFile {
         }
         List<FaultAction> possible = switch (target) {
             case FaultTarget.Range range -> actionsOn(range.role());
-            case FaultTarget.Leader _ -> actionsOn(TargetRole.ORDERING);
+            case FaultTarget.Leader _, FaultTarget.Views _ -> actionsOn(TargetRole.ORDERING);
             case FaultTarget.MemberRange _ ->
                 lies().filter(lying -> Lie.OF_MEMBERS.contains(lying.lie()))
                         .<FaultAction>map(lie -> lie)

@@ -136,6 +136,7 @@ public final class FaultSchedule {
 
     private static String describe(FaultTarget target, List<NodeId> nodes) {
         return target instanceof FaultTarget.Leader
+                        || target instanceof FaultTarget.Views
                         || (target instanceof FaultTarget.Range range && range.role() == TargetRole.DISPERSER)
                 ? target + " " + nodes
                 : target.toString();

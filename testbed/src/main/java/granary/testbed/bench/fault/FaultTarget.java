@@ -45,6 +45,23 @@ public sealed interface FaultTarget {
         }
     }
 
+    /** The orderers that lead these views. They follow from genesis, so a file that names views suits any network. */
+    record Views(int first, int last) implements FaultTarget {
+        @Override
+        public List<NodeId> candidates(Genesis genesis) {
+            int size = genesis.ordering().size();
+            return IntStream.rangeClosed(first, last)
+                    .mapToObj(view -> genesis.leadersOfLap(view / size).get(view % size))
+                    .distinct()
+                    .toList();
+        }
+
+        @Override
+        public String toString() {
+            return "view:" + first + (last == first ? "" : "-" + last);
+        }
+    }
+
     /** Whichever orderer leads when the fault begins, and the {@code others} that follow it in number. */
     record Leader(int others) implements FaultTarget {
         public Leader() {

@@ -85,6 +85,11 @@ public final class LoadRun {
         return members.get(member).process();
     }
 
+    /** Has one member send this many transfers a second, in place of its equal share of the plan's rate. */
+    public void setRate(int member, int perSecond) {
+        members.get(member).setRate(perSecond);
+    }
+
     /** Takes the step this long after time 0. */
     public void at(long millis, Runnable step) {
         world.after(ZERO_AT_MILLIS + millis - world.elapsedMillis(), step);

@@ -32,6 +32,7 @@ final class MemberLoad {
     private final RandomGenerator random;
     private final Queue<WaitLog.Row> waiting = new ArrayDeque<>();
     private final int memoBytes;
+    private double meanGapMicros;
     private long zeroMicros;
     private int underWay;
 
@@ -47,11 +48,16 @@ final class MemberLoad {
         this.log = log;
         random = new SplittableRandom(world.random().nextLong());
         this.process = process;
+        meanGapMicros = 1e6 * LoadRun.MEMBERS * plan.weight() / plan.rate();
         memoBytes = plan.transactionBytes() - transaction(0).bytes().length();
     }
 
     SimClient<ByzantineInterceptor<ClientMachine>> process() {
         return process;
+    }
+
+    void setRate(int perSecond) {
+        meanGapMicros = 1e6 * plan.weight() / perSecond;
     }
 
     /** The load begins now, and ends the plan's duration after time 0. */
@@ -65,8 +71,7 @@ final class MemberLoad {
     }
 
     private void awaitArrival(long lastDueMicros) {
-        double meanMicros = 1e6 * LoadRun.MEMBERS * plan.weight() / plan.rate();
-        long dueMicros = lastDueMicros + Math.round(-meanMicros * StrictMath.log(1 - random.nextDouble()));
+        long dueMicros = lastDueMicros + Math.round(-meanGapMicros * StrictMath.log(1 - random.nextDouble()));
         if (dueMicros < plan.seconds() * 1_000_000L) {
             world.after(Math.ceilDiv(zeroMicros + dueMicros - world.elapsedMicros(), 1000), () -> {
                 waiting.add(log.due(process.member(), dueMicros));

@@ -1,7 +1,6 @@
 package granary.testbed.sim.search;
 
 import granary.protocol.genesis.Genesis;
-import granary.protocol.genesis.NodeId;
 import granary.testbed.bench.fault.FaultAction;
 import granary.testbed.bench.fault.LieFault;
 import granary.testbed.bench.fault.LinkFault;
@@ -11,7 +10,6 @@ import granary.testbed.byzantine.plan.Tactic;
 import granary.testbed.sim.cost.Hardware;
 import granary.testbed.sim.load.LoadPlan;
 import granary.testbed.sim.load.LoadRun;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -81,7 +79,7 @@ final class AttackMutator {
         int size = party.size(genesis);
         int count = party.mostFaulty(genesis);
         if (party == ParticipantKind.ORDERING) {
-            return leadersInARow(count);
+            return viewsInARow(count);
         }
         // Sparing a disperser keeps its members on the shortcut, where they meet other lies than in their own lanes.
         int first = party == ParticipantKind.STORAGE && random.nextBoolean() ? 0 : random.nextInt(size);
@@ -90,17 +88,11 @@ final class AttackMutator {
                 .toList();
     }
 
-    /** The leaders of consecutive views, at about a time when the load is on. A view then takes a tick or more. */
-    private List<Integer> leadersInARow(int count) {
-        int size = genesis.ordering().size();
-        long view = (LoadRun.ZERO_AT_MILLIS - LoadRun.LOAD_AT_MILLIS + random.nextLong(loadMillis))
-                / genesis.timing().tickMillis();
-        var leaders = new ArrayList<Integer>();
-        for (; leaders.size() < count; view++) {
-            NodeId leader = genesis.leadersOfLap(view / size).get((int) (view % size));
-            leaders.add(leader.index());
-        }
-        return leaders;
+    /** Consecutive views, at about a time when the load is on. A view then takes a tick or more. */
+    private List<Integer> viewsInARow(int count) {
+        int first = Math.toIntExact((LoadRun.ZERO_AT_MILLIS - LoadRun.LOAD_AT_MILLIS + random.nextLong(loadMillis))
+                / genesis.timing().tickMillis());
+        return IntStream.range(first, first + count).boxed().toList();
     }
 
     private AttackMove move(ParticipantKind party) {

@@ -11,6 +11,7 @@ import java.util.List;
 enum ParticipantKind {
     /** Numbered as {@link TargetRole#DISPERSER} numbers them, so the first seats are the ones that clients depend on. */
     STORAGE,
+    /** Numbered by the views that they lead. */
     ORDERING,
     EXECUTION,
     MEMBERS;
@@ -28,7 +29,11 @@ enum ParticipantKind {
     }
 
     FaultTarget target(int first, int last) {
-        return this == MEMBERS ? new FaultTarget.MemberRange(first, last) : new FaultTarget.Range(role(), first, last);
+        return switch (this) {
+            case MEMBERS -> new FaultTarget.MemberRange(first, last);
+            case ORDERING -> new FaultTarget.Views(first, last);
+            case STORAGE, EXECUTION -> new FaultTarget.Range(role(), first, last);
+        };
     }
 
     /**

@@ -3,19 +3,17 @@ package granary.testbed.sim.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.genesis.Genesis;
-import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Layer;
 import granary.testbed.bench.fault.FaultFile;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.cost.Hardware;
-import granary.testkit.KnownBug;
-import granary.testkit.Slow;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Replays the worst attack that the search has found, in which members hoard while ten slow orderers lead in a row. */
+/** Replays an attack that the search found, in which members hoard while ten slow orderers lead in a row. */
 class HoardingMembersTest {
     private static final Path ATTACK = Path.of("..", "scripts", "faults", "searched-member-hoards.csv");
     private static final int FIRST_SLOW_VIEW = 76;
@@ -30,22 +28,35 @@ class HoardingMembersTest {
                     .withDrainSeconds(8)
                     .withFaults(FaultFile.read(ATTACK, NetworkSize.FULL::of)));
 
-    /** The order of leaders follows from genesis, so a change to that calls for other orderers in the file. */
-    @Test
-    void theAttacksOrderersLeadTenViewsInARow() throws IOException {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "searched-member-hoards",
+                "searched-hoard-and-stall",
+                "searched-bare-quorum-and-flood",
+                "searched-void-and-hoard",
+                "searched-narrow-links",
+                "searched-one-machine",
+                "ten-leaders-in-a-row",
+                "flood-and-stall",
+                "forged-void-and-stall",
+                "bare-quorum-and-burst"
+            })
+    void theAttacksOrderersLeadTenViewsInARow(String attack) {
         Genesis genesis = run.world().genesis();
         int size = genesis.ordering().size();
-        String attack = Files.readString(ATTACK);
 
-        assertThat(IntStream.range(FIRST_SLOW_VIEW, FIRST_SLOW_VIEW + 10)
-                        .<NodeId>mapToObj(
-                                view -> genesis.leadersOfLap(view / size).get(view % size)))
-                .allMatch(leader -> attack.contains("lie:slow-leader," + leader + ","));
+        assertThat(FaultFile.read(ATTACK.resolveSibling(attack + ".csv"), NetworkSize.FULL::of).stream()
+                        .flatMap(fault -> fault.target().candidates(genesis).stream())
+                        .filter(node -> node.layer() == Layer.ORDERING)
+                        .distinct())
+                .hasSize(10)
+                .containsExactlyInAnyOrderElementsOf(IntStream.range(FIRST_SLOW_VIEW, FIRST_SLOW_VIEW + 10)
+                        .mapToObj(view -> genesis.leadersOfLap(view / size).get(view % size))
+                        .toList());
     }
 
     @Test
-    @Slow
-    @KnownBug(value = "B58", failsWith = "the worst p99 of an honest member")
     void honestMembersWaitNoLongerThanTheBound() {
         assertThat(run.run().worst().p99Millis())
                 .as("the worst p99 of an honest member, in ms")

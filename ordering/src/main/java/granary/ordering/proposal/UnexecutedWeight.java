@@ -1,0 +1,61 @@
+package granary.ordering.proposal;
+
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockBudget;
+import granary.protocol.genesis.Capacity;
+import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.Principal;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The weight that is ordered and has not run, lane by lane, and the windows that limit it. The spare is given up first.
+ * Reserved batches then share a wider window. When that is full too, each member still has a window of its own, which
+ * no other lane can fill.
+ */
+final class UnexecutedWeight {
+    /** Batches that draw on the spare may be ordered until the queue has this weight. */
+    private static final int SPARE_WINDOW = Block.MAX_WEIGHT;
+
+    /** Any reserved batch may be ordered until the queue has this weight. No other window is wider. */
+    static final int SHARED_WINDOW = 2 * SPARE_WINDOW;
+
+    private final Capacity capacity;
+    private final Map<Principal, Long> laneWeights = new HashMap<>();
+    private long weight;
+
+    UnexecutedWeight(Capacity capacity) {
+        this.capacity = capacity;
+    }
+
+    /** Returns the most that the windows let the queue weigh. */
+    static long maxWeight(Capacity capacity) {
+        return SHARED_WINDOW
+                + capacity.reservations().stream()
+                        .mapToLong(UnexecutedWeight::ownWindow)
+                        .sum();
+    }
+
+    void add(Principal lane, long added) {
+        laneWeights.merge(lane, added, Long::sum);
+        weight += added;
+    }
+
+    long spareRoom() {
+        return SPARE_WINDOW - weight;
+    }
+
+    /** A shorter queue admits whatever a longer one does. A storage node's lane has no window of its own. */
+    boolean admits(BatchHeader batch) {
+        return weight + batch.weight() <= SHARED_WINDOW
+                || (batch.disperser() instanceof MemberId member
+                        && laneWeights.getOrDefault(member, 0L) + batch.weight()
+                                <= ownWindow(capacity.reservations().get(member.index())));
+    }
+
+    /** A member's own window is as deep as its reservation, which is what its client keeps under way. */
+    private static long ownWindow(int reservedPerSecond) {
+        return Math.min(Block.MAX_WEIGHT, BlockBudget.depthOf(reservedPerSecond));
+    }
+}
