@@ -713,7 +713,7 @@ These changes to `scripts/nemesis` have not yet had a second reader.
 |---|---|
 | The end of a run waited 240 s for callers on journals that were restored at least 200 s before. It now waits longer only while every unfinished story is within 135 s of the time that its own journal first named | The five minutes begin when a journal first reaches the ledger, which an outage puts off. 135 s is what the old rule left after the shortest wait. A journal that names no time gets no more than before, and naming a later one gains nothing. It is new that the named time must be at most 307 s away |
 | Nodes' ports are guarded before `down` frees them. Gateways and PostgreSQL get ports from guarded blocks, and not from the range of outgoing connections | Another network or connection could take a port before its process had started. No check changed |
-| `/ready` must answer within 5 s, where 7 s passed | Stricter. The slack hid [B200](bugs/B200-ready-misses-its-five-seconds.md) |
+| `/ready` must answer within 5 s, where 7 s passed. A process of its own takes the time, from connecting to the status | Stricter. The slack hid [B200](bugs/B200-ready-misses-its-five-seconds.md) |
 | Half of the lies keep to one variant, and some are later than usual | More faults, with the same checks |
 
 ## Clocks and links' credentials

@@ -5,6 +5,7 @@ import shutil
 import socket
 import ssl
 import subprocess
+import sys
 import time
 
 from forms import pain_001
@@ -15,6 +16,22 @@ STREAM_END_SECONDS = 15
 READY_SECONDS = 5
 # For the answer's way to us, on a busy machine.
 SLACK_SECONDS = 2
+PROBE = """
+import http.client, sys, time
+connection, began = http.client.HTTPConnection("127.0.0.1", int(sys.argv[1]), timeout=int(sys.argv[3])), time.monotonic()
+try:
+    connection.request(sys.argv[2], "/ready")
+    status = connection.getresponse().status
+except (OSError, http.client.HTTPException):
+    status = 0
+print([status, round(time.monotonic() - began, 3)])
+"""
+
+
+def probe_readiness(port, method):
+    """Gives the status and the seconds. A process of its own takes the time, since this one's threads hold each other up."""
+    command = [sys.executable, "-c", PROBE, str(port), method, str(READY_SECONDS + SLACK_SECONDS)]
+    return json.loads(subprocess.run(command, capture_output=True, check=True, start_new_session=True).stdout)
 
 
 def use_tls(story, office):
@@ -122,9 +139,8 @@ def unreachable_ledger(story):
             hoarder.sendall(b"GET /openapi.json HTTP/1.1\r\nHost: localhost\r\n\r\n" * 60)
         time.sleep(2 * bool(crowd))
         for method in ("GET", "HEAD"):
-            began = time.monotonic()
-            status = office.http("/ready", token=None, method=method, timeout=READY_SECONDS + SLACK_SECONDS)[0]
-            story.bound("ready-in-time", f"seconds for {method} /ready beside {len(crowd)} strangers", round(time.monotonic() - began, 3), READY_SECONDS)
+            status, seconds = probe_readiness(office.port, method)
+            story.bound("ready-in-time", f"seconds for {method} /ready beside {len(crowd)} strangers", seconds, READY_SECONDS)
             story.step("ready-is-true", f"{method} /ready beside {len(crowd)} strangers that do not read", status, 503, *[405] * (method == "HEAD"))
     for hoarder in hoarders:
         hoarder.close()
