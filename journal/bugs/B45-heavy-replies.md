@@ -28,3 +28,5 @@ A client that checks more slowly than results come drops them sooner, and must a
 ## Tests
 
 `QueuedRepliesTest`, `WaitingChecksTest`, `DirectionTest`, and `LinksTest.aMembersFrameOfAKindThatOnlyNodesSendIsDropped`.
+
+Both original cases were run again on real processes. The gateway lived and banned the liar. The member's frame paused the storage node for 11 to 25 ms, which is less than a `Submit` of that size.
