@@ -184,6 +184,19 @@ class RestoredJournalsIT extends GatewayFixture {
         assertThat(gateway.balance(payee)).isEqualTo("7.00");
     }
 
+    @Test
+    void aFolderThatWasRestoredElsewhereReadsOnlyUnderASealFromAfterTheRestore(@TempDir Path elsewhere)
+            throws IOException {
+        Terminal restored = Terminal.ofMember(elsewhere.resolve("member"), network, 3);
+        Files.writeString(restored.dir().resolve("floor"), "1\n");
+        long restoredMillis = System.currentTimeMillis();
+
+        long height = restored.run("balance 3").done().get("height").asLong();
+
+        assertThat(System.currentTimeMillis() - restoredMillis).isGreaterThan(TIMING.idSkewMillis());
+        assertThat(Files.readString(restored.dir().resolve("floor")).strip()).isEqualTo(Long.toString(height));
+    }
+
     private static String from32(String messageId) {
         return paying(messageId, 32, List.of(new Payment("I", 39, "10"))).replace("USD", "XXX");
     }

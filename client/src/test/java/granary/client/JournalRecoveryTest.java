@@ -241,13 +241,83 @@ class JournalRecoveryTest {
         assertRefuses("key");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"emptied", "full", "missing"})
+    void aSnapshotOfTheDiskIsNoticedThoughTheCountIsGone(String memory) throws IOException {
+        TransactionKey underWay = signAfterASnapshot("key");
+        Path count = count();
+        switch (memory) {
+            case "emptied" -> Files.delete(count);
+            case "full" -> Files.write(count, new byte[0]);
+            default -> Folders.delete(machine.folder());
+        }
+
+        assertRefuses("key");
+        ledger.run(underWay);
+        Files.createDirectories(machine.folder());
+        assertRefuses("key");
+        ledger.nowMillis += 2 * WINDOW_MILLIS;
+
+        assertThat(sign("key")).isEqualTo(underWay);
+    }
+
     @Test
-    void aMachineThatCanRememberNothingGoesOnPaying() throws IOException {
+    void aLaterSnapshotDoesNotPassOnceTheCountHasBegunAgain() throws IOException {
+        copy(folder, copy);
+        for (int key = 0; key < 10; key++) {
+            sign("before " + key);
+        }
+        Path later = Files.move(folder, folder.resolveSibling("later"));
+        copy(copy, folder);
+        Files.delete(count());
+        assertRefuses("key");
+        ledger.nowMillis += 2 * WINDOW_MILLIS;
+        sign("key");
+
+        Folders.delete(folder);
+        Files.move(later, folder);
+
+        assertRefuses("key");
+    }
+
+    @Test
+    void aKillBeforeTheCountWasNotedCostsNoWait() throws IOException {
+        try (PaymentJournal journal = open()) {
+            byte[] before = Files.readAllBytes(count());
+            sign(journal, "first");
+            Files.write(count(), before);
+        }
+
+        assertThat(sign("second").id().timeMillis()).isEqualTo(ledger.nowMillis);
+    }
+
+    @Test
+    void onAMachineThatCanRememberNothingAJournalSaysSoAndPaysOnceItHasStayedOpenForTheWindow() throws IOException {
         sign("first");
         Folders.delete(machine.folder());
-        sign("second");
 
-        assertThat(sign("third").id().timeMillis()).isEqualTo(ledger.nowMillis);
+        try (PaymentJournal journal = open()) {
+            assertThatThrownBy(() -> sign(journal, "second"))
+                    .hasMessageContaining("cannot keep its count in " + machine.folder());
+            ledger.nowMillis += 2 * WINDOW_MILLIS;
+
+            assertThat(sign(journal, "second").id().timeMillis()).isEqualTo(ledger.nowMillis);
+        }
+    }
+
+    @Test
+    void aSnapshotThatLacksNoSigningDoesNotLowerTheFloor() throws IOException {
+        try (PaymentJournal journal = open()) {
+            copy(folder.resolve("db"), copy);
+            journal.raiseFloor(5);
+        }
+        Folders.delete(folder.resolve("db"));
+        copy(copy, folder.resolve("db"));
+
+        try (PaymentJournal journal = open()) {
+            assertThat(recoveryOf(journal).secureFloor(TIMEOUT)).isTrue();
+            assertThat(journal.floor()).isEqualTo(5);
+        }
     }
 
     @Test
@@ -377,6 +447,12 @@ class JournalRecoveryTest {
         Folders.delete(folder);
         Files.move(copy, folder);
         return signed;
+    }
+
+    private Path count() throws IOException {
+        try (Stream<Path> files = Files.list(machine.folder())) {
+            return files.findFirst().orElseThrow();
+        }
     }
 
     private void assertRefuses(String key) {

@@ -17,11 +17,14 @@ import granary.runtime.SetupException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientSession implements AutoCloseable {
     private static final Duration FIRST_TRY = Duration.ofMillis(2500);
+    private static final Duration PAUSE = Duration.ofMillis(200);
 
     private final LedgerAccess ledger;
     private final Verifier verifier;
@@ -39,6 +43,7 @@ public final class ClientSession implements AutoCloseable {
     private final RememberedFloor floor;
     private final ClientRuntime runtime;
     private long floorHeight;
+    private volatile boolean floorIsSafe;
     private boolean warned;
     private @Nullable GranaryClient nearby;
     private @Nullable GranaryClient everywhere;
@@ -100,8 +105,7 @@ public final class ClientSession implements AutoCloseable {
      * Reads at or above the folder's floor, and then raises the floor. Returns empty if no answer was proven in time.
      */
     public <T> Optional<T> read(Duration timeout, Query<T> query) {
-        Optional<T> answer =
-                ask(timeout, (client, left) -> query.send(client, left).handle((read, _) -> Optional.ofNullable(read)));
+        Optional<T> answer = secureFloor(timeout).flatMap(left -> askOnce(left, query));
         answer.ifPresent(_ -> remember(highestSeen()));
         return answer;
     }
@@ -156,6 +160,41 @@ public final class ClientSession implements AutoCloseable {
     @Override
     public void close() {
         runtime.close();
+    }
+
+    /**
+     * A floor that may have been restored lies below a seal that was made since, which takes some seconds to come.
+     * Returns what is left of the timeout, or empty if that was not enough.
+     */
+    private Optional<Duration> secureFloor(Duration timeout) {
+        OptionalLong doubtedMillis = floorIsSafe ? OptionalLong.empty() : floor.doubtedMillis();
+        if (doubtedMillis.isEmpty()) {
+            if (!floorIsSafe) {
+                // Another command may have ended the doubt since this one read the floor.
+                remember(floor.height());
+            }
+            floorIsSafe = true;
+            return Optional.of(timeout);
+        }
+        long safeMillis = doubtedMillis.getAsLong() + ledger.genesis().timing().idSkewMillis();
+        long startNanos = System.nanoTime();
+        Supplier<Duration> left = () -> timeout.minusNanos(System.nanoTime() - startNanos);
+        for (Duration time = timeout; time.isPositive(); time = left.get()) {
+            var seal = askOnce(time, (client, wait) -> client.book(member, wait))
+                    .filter(book -> book.seal().timeMillis() > safeMillis);
+            if (seal.isPresent()) {
+                floor.secure(seal.get().height());
+                remember(seal.get().height());
+                floorIsSafe = true;
+                return Optional.of(left.get()).filter(Duration::isPositive);
+            }
+            LockSupport.parkNanos(PAUSE.toNanos());
+        }
+        return Optional.empty();
+    }
+
+    private <T> Optional<T> askOnce(Duration timeout, Query<T> query) {
+        return ask(timeout, (client, left) -> query.send(client, left).handle((read, _) -> Optional.ofNullable(read)));
     }
 
     private Answer answer(TransactionKey key, Duration timeout, Query<Answer> query) {

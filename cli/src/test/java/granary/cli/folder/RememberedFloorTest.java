@@ -3,12 +3,13 @@ package granary.cli.folder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import granary.client.journal.MachineMemory;
 import granary.runtime.SetupException;
-import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +28,6 @@ class RememberedFloorTest {
     }
 
     @Test
-    @KnownBug(value = "B197", failsWith = "the floor after a restore")
     void aRestoredFileDoesNotLowerTheFloor(@TempDir Path backup) throws IOException {
         new RememberedFloor(dir).raise(5);
         Files.copy(dir.resolve("floor"), backup.resolve("floor"));
@@ -38,6 +38,33 @@ class RememberedFloorTest {
         assertThat(new RememberedFloor(dir).height())
                 .as("the floor after a restore")
                 .isGreaterThanOrEqualTo(9);
+    }
+
+    @Test
+    void aFileOfWhichTheMachineKnowsNothingIsInDoubtUntilALaterSealIsSeen(@TempDir Path memory) {
+        var before = new RememberedFloor(dir, new MachineMemory(1, memory));
+        before.raise(5);
+        assertThat(before.doubtedMillis()).isEmpty();
+
+        var rebooted = new RememberedFloor(dir, new MachineMemory(2, memory));
+        OptionalLong since = rebooted.doubtedMillis();
+        rebooted.raise(6);
+
+        assertThat(rebooted.doubtedMillis()).isPresent().isEqualTo(since);
+        rebooted.secure(9);
+        assertThat(rebooted.doubtedMillis()).isEmpty();
+        assertThat(rebooted.height()).isEqualTo(9);
+    }
+
+    @Test
+    void anotherNetworkInTheSamePlaceHasAFloorOfItsOwn() throws IOException {
+        Files.writeString(dir.resolve("genesis.json"), "first");
+        new RememberedFloor(dir).raise(9);
+
+        Files.delete(dir.resolve("floor"));
+        Files.writeString(dir.resolve("genesis.json"), "second");
+
+        assertThat(new RememberedFloor(dir).height()).isZero();
     }
 
     @Test

@@ -26,8 +26,8 @@ import java.util.concurrent.TimeUnit;
  * changed, and a copied folder has files that are too new. The file that the database names is never written, so a kill
  * or a power cut at any moment leaves the two in agreement.
  *
- * <p>A snapshot of the disk keeps change times, so the database also names the machine's boot, and counts its signings
- * against the {@link MachineMemory}. A journal that was last written in another boot may be on a snapshot.
+ * <p>A snapshot of the disk keeps change times, so the database also names the machine's boot, and the generation
+ * that the {@link JournalCount} has reached. A journal that was last written in another boot may be on a snapshot.
  */
 final class JournalMarks {
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -57,27 +57,27 @@ final class JournalMarks {
     private final Path folder;
     private final JournalDisk disk;
     private final MachineMemory machine;
-    private final String name;
+    private final JournalCount count;
     private final boolean vouched;
     private final Queue<Writes> waiting = new ConcurrentLinkedQueue<>();
     private Mark spare;
-    private long generation;
 
     /** Within one boot, a journal has the same {@code name} as all its copies. */
     JournalMarks(Path folder, JournalDisk disk, MachineMemory machine, String name) {
         this.folder = folder;
         this.disk = disk;
         this.machine = machine;
-        this.name = name;
         Optional<Stamp> named = Optional.ofNullable(
                         disk.get(JournalTable.MARK.key().toArray()))
                 .map(bytes -> UnreadableDataException.decodeStored(bytes, Stamp::read));
         try {
             spare = rewrite(named.map(stamp -> 1 - stamp.mark().slot()).orElse(0));
-            long reached = machine.generationOf(name, file(spare.slot()));
-            long stored = named.map(Stamp::generation).orElse(0L);
-            generation = Math.max(stored, reached);
-            vouched = stored >= reached && (named.isEmpty() || isCurrent(named.get()));
+            count = new JournalCount(
+                    machine,
+                    name,
+                    file(spare.slot()),
+                    named.stream().mapToLong(Stamp::generation).findAny());
+            vouched = count.matches() && (named.isEmpty() || isCurrent(named.get()));
         } catch (IOException e) {
             throw failure(e);
         }
@@ -86,6 +86,21 @@ final class JournalMarks {
     /** Whether the journal was opened as it was last left. One that is being created has nothing to forget. */
     boolean vouched() {
         return vouched;
+    }
+
+    JournalCount count() {
+        return count;
+    }
+
+    /** Returns once no snapshot of the disk can take the floor below this height unnoticed. */
+    void raiseFloor(long height) {
+        try {
+            count.raiseFloor(height);
+        } catch (IOException e) {
+            DiskFailedException failure = failure(e);
+            disk.fail(failure);
+            throw failure;
+        }
     }
 
     /** Returns once the writes are durable, and no database without them can pass. Callers that wait share the syncs. */
@@ -112,9 +127,10 @@ final class JournalMarks {
         for (Writes next = waiting.poll(); next != null; next = waiting.poll()) {
             all.append(next);
         }
-        disk.sync(all.put(JournalTable.MARK.key().toArray(), new Stamp(spare, machine.boot(), ++generation).encode()));
+        disk.sync(all.put(
+                JournalTable.MARK.key().toArray(), new Stamp(spare, machine.boot(), count.generation() + 1).encode()));
         spare = rewrite(1 - spare.slot());
-        machine.note(name, file(spare.slot()), generation);
+        count.advance();
     }
 
     private boolean isCurrent(Stamp stamp) throws IOException {

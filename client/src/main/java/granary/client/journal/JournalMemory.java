@@ -53,8 +53,8 @@ public final class JournalMemory {
                     TradeException.Reason.UNANSWERED,
                     ("the journal %s was restored or copied, or its machine has started anew, so it may lack payments that"
                                     + " are still under way. Nothing new is signed until the ledger has shown what became of"
-                                    + " them. Try the same again %s")
-                            .formatted(folder, when));
+                                    + " them. %s")
+                            .formatted(folder, marks.count().problem().orElse("Try the same again " + when)));
         });
     }
 

@@ -4,17 +4,20 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
-import granary.protocol.codec.LayoutWriter;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.HashDomain;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * What the running machine knows, and no snapshot of a disk takes back: which boot this is, and how far each journal has
- * come during it. A machine that has no id of its boot, or no such folder, notices only copies of files.
+ * come during it. A note may be gone at any time, and whoever misses one must assume the worst.
  *
  * @param boot tells this boot from any other
  * @param folder is kept in memory, and may be open to all users
@@ -22,27 +25,39 @@ import java.nio.file.Path;
 public record MachineMemory(long boot, Path folder) {
     public static final MachineMemory LOCAL = new MachineMemory(localBoot(), Path.of("/dev/shm"));
 
-    /** Returns the last generation that was noted for the journal, or 0. */
-    long generationOf(String journal, Path ownedFile) {
+    /**
+     * Returns what was last noted under the name, unless that is gone.
+     *
+     * @param ownedFile belongs to the user whose notes count
+     */
+    public <T> Optional<T> recall(String name, Path ownedFile, Function<LayoutReader, T> read) {
         try {
-            byte[] noted = isOwn(place(journal), ownedFile) ? Files.readAllBytes(place(journal)) : new byte[0];
-            return noted.length == Long.BYTES ? LayoutReader.decode(noted, LayoutReader::i64) : 0;
-        } catch (IOException _) {
-            return 0;
+            return isOwn(place(name), ownedFile)
+                    ? Optional.of(LayoutReader.decode(Files.readAllBytes(place(name)), read))
+                    : Optional.empty();
+        } catch (IOException | MalformedException _) {
+            return Optional.empty();
         }
     }
 
-    /** Unlike a channel, this stream is not closed by an interrupt. */
-    void note(String journal, Path ownedFile, long generation) {
-        Path file = place(journal);
-        try {
-            if (Files.notExists(file, NOFOLLOW_LINKS) || isOwn(file, ownedFile)) {
-                try (OutputStream out = Files.newOutputStream(file, CREATE, WRITE, NOFOLLOW_LINKS)) {
-                    out.write(new LayoutWriter().i64(generation).toArray());
-                }
-            }
+    /**
+     * Returns whether the note was kept. If it was not, no earlier one can be recalled either, and if that cannot be
+     * ensured, this throws. All notes of one name must have the same length.
+     */
+    public boolean note(String name, Path ownedFile, Encodable note) throws IOException {
+        Path file = place(name);
+        if (Files.exists(file, NOFOLLOW_LINKS) && !isOwn(file, ownedFile)) {
+            return false;
+        }
+        // Unlike a channel, this stream is not closed by an interrupt.
+        try (OutputStream out = Files.newOutputStream(file, CREATE, WRITE, NOFOLLOW_LINKS)) {
+            out.write(note.encode());
+            return true;
         } catch (IOException _) {
-            // The marks and the boot still tell most copies, so a machine without the folder may go on paying.
+            if (Files.isRegularFile(file, NOFOLLOW_LINKS) && isOwn(file, ownedFile)) {
+                Files.delete(file);
+            }
+            return false;
         }
     }
 
@@ -51,8 +66,8 @@ public record MachineMemory(long boot, Path folder) {
         return Files.getAttribute(file, "unix:uid", NOFOLLOW_LINKS).equals(Files.getAttribute(ownedFile, "unix:uid"));
     }
 
-    private Path place(String journal) {
-        return folder.resolve("granary-journal-" + journal);
+    private Path place(String name) {
+        return folder.resolve("granary-" + name);
     }
 
     private static long localBoot() {

@@ -47,6 +47,7 @@ public final class PaymentJournal implements AutoCloseable {
     private static final int FORMAT = 2;
 
     private final JournalDisk disk;
+    private final JournalMarks marks;
     private final JournalMemory memory;
     private final TaggedIds secretIds;
     private final Map<String, CompletableFuture<Void>> signing = new ConcurrentHashMap<>();
@@ -90,7 +91,6 @@ public final class PaymentJournal implements AutoCloseable {
         }
         byte[] floor = disk.get(JournalTable.FLOOR.key().toArray());
         writtenFloor = floor == null ? 0 : UnreadableDataException.decodeStored(floor, LayoutReader::i64);
-        durableFloor.set(writtenFloor);
         byte[] salt = disk.get(JournalTable.SALT.key().toArray());
         if (salt == null) {
             throw new UnreadableDataException("the secret of its ids is missing");
@@ -99,7 +99,11 @@ public final class PaymentJournal implements AutoCloseable {
         // Every user can read this name. It is new in each boot, so that none can put a file there first.
         Hash secretInThisBoot = HashDomain.LEAF.hash(out -> out.raw(salt).i64(machine.boot()));
         String name = "%016x".formatted(secretInThisBoot.word0());
-        memory = new JournalMemory(folder, disk, new JournalMarks(folder, disk, machine, name), writtenFloor);
+        marks = new JournalMarks(folder, disk, machine, name);
+        memory = new JournalMemory(folder, disk, marks, writtenFloor);
+        durableFloor.set(writtenFloor);
+        // A copy that lacks no signing passes for the journal, but may lack its last floor.
+        raiseFloor(marks.count().floor());
     }
 
     /** Whether a journal was ever opened there. */
@@ -276,6 +280,7 @@ public final class PaymentJournal implements AutoCloseable {
 
     private void sync(Writes writes, long height) {
         disk.await(begin(writes, height));
+        marks.raiseFloor(height);
         durableFloor.accumulateAndGet(height, Math::max);
     }
 
