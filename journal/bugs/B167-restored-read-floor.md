@@ -25,6 +25,7 @@ No run has shown a stale read from a real executor.
 
 ## Attempts to break it
 
-- The commands' floor goes back ([B197](B197-restored-floor-file.md)).
-- By reading only: the marks and the count change at each opening and signing, and not when the floor rises. So a snapshot of a running gateway's disk is not noticed if
-  nothing was signed or opened after it, and its older floor is believed.
+- The commands' floor went back ([B197](B197-restored-floor-file.md)).
+- The marks and the count changed at each opening and signing, and not when the floor rose. So a copy that lacked no signing passed, and its older floor was believed.
+  `JournalRecoveryTest.aSnapshotThatLacksNoSigningDoesNotLowerTheFloor` showed that. The count in `/dev/shm` now holds the floor too, and the higher one counts.
+- With `secureFloor` believing a copy, `aCopyTrustsNoFloorUntilItHasSeenASealFromAfterTheRestore` failed.

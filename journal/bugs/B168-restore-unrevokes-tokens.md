@@ -22,4 +22,6 @@ Each request with a token looks for one more file, and `token revoke` must be ab
 
 ## Attempts to break it
 
-By reading only. A kill between the two writes confirms nothing. There is one second record for each name, so if a restore has freed a name, and a new token of that name is revoked, the older token's record is lost.
+By reading: a kill between the two writes confirms nothing. There is one second record for each name, so if a restore has freed a name, and a new token of that name is revoked, the older token's record was lost.
+`GatewayAccessTest.aRestoreOfTheGatewaysDataKeepsGoodTokensAndLetsInNoneWhoseNameWasUsedAgain` showed that, and the marks of B169 fix it.
+With the second record and the marks switched off, `aRestoreOfTheGatewaysDataLeavesATokenRevoked` failed.

@@ -1,6 +1,6 @@
 # B169: a restore of a member's whole folder makes revoked tokens valid again
 
-**Open.**
+**Fixed for a copy of the files. Open for a snapshot of the disk, and for the operator's own token.**
 
 ## How it showed
 
@@ -12,13 +12,25 @@ The ledger knows nothing of tokens, so only the operator knows what was revoked 
 
 ## Fix
 
-None is built. The gateway could refuse every token after a restore until the operator has confirmed it. That needs a new command, and since a snapshot of the disk looks
-like a reboot, it would lock out all callers after each reboot. `revoked-tokens` may be a volume that is left out of restores.
+A token now needs evidence that it has not been revoked. `TokenMarks` keeps an empty file for each in `revoked-tokens`, which revoking deletes, beside a stamp of the token's hash and that file's change time.
+No copy can reproduce the change time, so after a restore or a loss of that folder every token counts as revoked. A restore of `gateway/` alone keeps the good ones.
+
+What stays open:
+
+- **A snapshot of the disk,** which keeps change times. Take two histories. In one the power is cut. In the other a token is revoked, the power is cut, and the disk goes back to just before the revocation.
+  The gateway starts on the same bytes, and the ledger knows nothing of tokens, so it does the same in both. To refuse the token in the second, it must refuse every token after every reboot until a person
+  steps in. A restart would then cost more than time. Within one boot, the machine's memory could tell, which is not built.
+- **The operator's own token,** which comes back with `gateway/token`. The gateway cannot write outside its data, and no command sees that file change. This was not tried.
 
 ## Cost
 
-None.
+**A copy, a move to another disk, or a `chown` or `chmod` of the files in `revoked-tokens` ends all tokens,** and so does this release. They must be made again. Each request reads two more files.
 
 ## Tests
 
-`GatewayAccessTest.aRestoreOfTheWholeFolderLeavesATokenRevoked` is expected to fail.
+`GatewayAccessTest.aRestoreOfTheWholeFolderLeavesATokenRevoked` was expected to fail, and now passes. `aCopyOfTheMarksFromBeforeARevocationVouchesForNoToken` failed without the marks.
+`aSnapshotOfTheDiskLeavesATokenRevoked` is expected to fail.
+
+## Attempts to break it
+
+Nobody else has tried yet.

@@ -1,6 +1,4 @@
-# B170: a forgotten key whose caller chose the id can pay again under another id
-
-**Open.**
+# B170: a forgotten key whose caller chose the id could pay again under another id
 
 ## How it showed
 
@@ -13,12 +11,19 @@ The ledger knows a key only by the fingerprint in an id that the gateway made. T
 
 ## Fix
 
-None is possible while the caller may choose the whole transaction: the journal and the ledger are exactly as if it had been paid under any other key.
+None is possible once such a request has been paid under a key of free text: the journal and the ledger are exactly as if it had been paid under any other key. So that request is now refused.
+The key of a request with ids of its own must begin with `id:` and the latest of them, and no other request may have such a key (`ChosenIds`). The key thus bounds the time of all that can
+be signed under it. A restored journal signs nothing until every earlier id has expired, so whatever it then signs under such a key is the first transaction again, or cannot run.
 
 ## Cost
 
-None.
+**Callers that choose ids must change their keys,** or get `bad-idempotency-key`. A bulk has ids for all its transfers or for none. Keys that the journal already has are served as before.
 
 ## Tests
 
-`JournalRecoveryTest.aForgottenKeyWhoseCallerChoseTheIdPaysOnce` is expected to fail.
+`GatewayTest.aKeyNamesTheLatestIdThatItsCallerChose` has the rule, and five of its six cases failed without it. `RestoredJournalsIT` pays under such a key, restores all the folders, and sends the key with another id,
+with none, and with the same. These replace the test that was expected to fail, which signed through the journal alone what the gateway now refuses.
+
+## Attempts to break it
+
+Nobody else has tried yet. By reading: the same key and id with another payer is signed after a restore, and is answered `expired` where it would have been `key-reused`. It cannot run.

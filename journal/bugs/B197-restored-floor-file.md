@@ -1,6 +1,4 @@
-# B197: the commands' floor goes back with a restore
-
-**Open.**
+# B197: the commands' floor went back with a restore
 
 ## How it showed
 
@@ -9,16 +7,23 @@ By reading, and then in a test of the file alone. The floor was raised to 9, a c
 
 ## Cause
 
-`DIR/floor` is a bare number, and nothing tells it from a copy. [B167](B167-restored-read-floor.md) covers only the gateway.
+`DIR/floor` was a bare number, and nothing told it from a copy. [B167](B167-restored-read-floor.md) covers only the gateway.
 
 ## Fix
 
-None was tried. The file needs marks like a journal's, and a copy must then wait for a seal from after the restore. Reads that come more than 30 s after the last one before the restore are safe.
+The floor is also noted in the [machine's memory](B85-snapshot-of-a-payers-disk.md), under the folder's path and its genesis, and the higher of the two counts. If the machine has no note, the floor is in doubt:
+a read first waits for a seal that is later than the start of the doubt by the id skew, as in [B167](B167-restored-read-floor.md). A missing file is in doubt too, unless the folder is known to be new, as in B85.
 
 ## Cost
 
-None.
+The first read after a reboot, in a new container or in a moved folder waits about 5 s, and every read does where `/dev/shm` cannot be written. If a whole local network is put back to an older copy,
+its folder's reads wait until the ledger is as high again as they have seen it, or until the next boot.
 
 ## Tests
 
-`RememberedFloorTest.aRestoredFileDoesNotLowerTheFloor` is expected to fail.
+`RememberedFloorTest.aRestoredFileDoesNotLowerTheFloor` was expected to fail, and now passes. Two more cases there have the doubt, and
+`RestoredJournalsIT.aFolderThatWasRestoredElsewhereReadsOnlyUnderASealFromAfterTheRestore` has the wait, on real processes.
+
+## Attempts to break it
+
+Nobody else has tried yet. A snapshot of the machine's memory takes the note back too, which is B85.

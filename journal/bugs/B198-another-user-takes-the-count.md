@@ -11,7 +11,7 @@ Every user can list `/dev/shm`, and the [count](B85-snapshot-of-a-payers-disk.md
 ## Fix
 
 The name is a hash of the journal's secret and the boot's id. Another user can still fill `/dev/shm` before a journal's first use in a boot, or take the name once the count
-has been deleted. Those cases stay open under B85.
+has been deleted. Since a missing count is taken for a restore, that stops payments, and lets no snapshot pass.
 
 ## Cost
 
@@ -20,3 +20,8 @@ None.
 ## Tests
 
 `JournalRecoveryTest.nobodyWhoSawTheCountInAnEarlierBootCanTakeItsPlace` failed without the fix.
+
+## Attempts to break it
+
+- A second reader deleted the count, and emptied it, as the cases above would leave it. A snapshot passed in each, until B85's rule on a missing count.
+- By reading: a link in the count's place is not followed, and a file that another user makes between the check and the write is never believed. No second user was really used.

@@ -14,34 +14,43 @@ All that the journal was compared with lay on the same disk.
 
 ## Fix
 
-`MachineMemory` is what a snapshot of a disk cannot take back. Each signing stores the id of the machine's boot and a count in the database, and notes the count
-in `/dev/shm` before anything is sent. A journal from another boot, or with a lower count, recovers as a copy does. A kill changes neither.
+**A journal is believed only on evidence, and the lack of evidence counts as a restore.**
+
+- `MachineMemory` is what a snapshot of a disk cannot take back. Each signing stores the id of the machine's boot and a count in the database, and notes the count
+  in `/dev/shm` before anything is sent. A journal from another boot, or whose count differs or is gone, recovers as a copy does, and counts on from a random number. A kill changes neither.
+  If `/dev/shm` is full or cannot be written, every opening counts as a restore, and the refusal says why.
+- A folder with no journal may have gone back to before its first. So a first journal of `pay` or of files recovers from the first block, unless the ledger is less than an hour old, or the
+  operator has said within the hour that the folder is new (`NeverPaidFile`). The gateway's journal of keys is made with its tokens, so no earlier caller gets in until the operator hands out new ones.
 
 What stays open:
 
 - **A snapshot that includes the memory.** Take two histories. In one the machine is paused. In the other it signs a payment, the network delays that, and the machine is
   rolled back. In both it goes on with the same bytes and sees the same ledger, so it does the same. If it signs the retry before the id window has passed, the second
   history pays twice. Nor can the two signings share an id, since an id holds its time and a key has none. No fix is possible short of five minutes' wait before each payment.
-- **A snapshot of the disk within one boot, if the count is gone too.** That is so in a new container, after `systemd-logind` has cleaned up for a user who logged out, or
-  without `/dev/shm`. A missing count could be taken for a restore, but each restart of a container would then cost the wait. A system without `/proc` has no id of its boot either.
-- **A member's folder that goes back to before it had a journal of that kind.** It cannot be told from a new folder.
+- **A folder that pays, and goes back to before its first journal, all within that hour.** The brief check still finds what has settled. This could be closed by having every new folder wait,
+  which was not done. `up` makes its journals with the network, and is not affected.
 
-In these cases, delete the journal's `mark-0` and `mark-1`, as [the manual](../../docs/gateway.md#restoring-a-journal) says.
+After a snapshot of memory, delete the journal's `mark-0` and `mark-1`, as [the manual](../../docs/gateway.md#restoring-a-journal) says.
 
 ## Cost
 
 - **After every reboot or power cut, and in each move of a container to another machine, a journal signs nothing new for 5 minutes and 5 s from its first use. It then needs an indexer.**
   The gateway's reads wait about 5 s.
+- **So does each new container, and each logout where `systemd-logind` has `RemoveIPC`.** Without a usable `/dev/shm`, `pay` and bank files pay nothing, and another user who fills it can cause that.
+- A new folder on an older ledger needs `never-paid`, or else reads all the feeds from the first block.
 - Opening a copy of a journal on the same machine can cost the original that wait.
-- Each journal leaves a file of 8 bytes in `/dev/shm` until the next boot, and each group of signings writes it. The gateway's systemd unit no longer has `RemoveIPC`.
+- Each journal leaves a file of 16 bytes in `/dev/shm` until the next boot, and each group of signings and each rise of the floor writes it. The gateway's systemd unit no longer has `RemoveIPC`.
 
 ## Tests
 
 `JournalRecoveryTest.aSnapshotOfTheDiskDoesNotSignAgainWhatIsStillUnderWay` was the test that was expected to fail. It now passes, with and without a reboot. No real machine was rebooted.
 `aSnapshotOfTheMemoryTooDoesNotSignAgainWhatIsStillUnderWay` is expected to fail, and `aSnapshotOfTheMemoryTooIsRemindedOfWhatHasRun` is its control.
+`aSnapshotOfTheDiskIsNoticedThoughTheCountIsGone` has the count deleted, empty, and without its folder. It, `aLaterSnapshotDoesNotPassOnceTheCountHasBegunAgain` and `FirstJournalTest` failed with their rules switched off.
+`aKillBeforeTheCountWasNotedCostsNoWait` is a control. No file system was really filled.
 
 ## Attempts to break it
 
 - Another user could take the count's place ([B198](B198-another-user-takes-the-count.md)).
-- With a count of no bytes, as a full `/dev/shm` would leave it, a snapshot passed, and nothing warned of it. No file system was really filled. With another user's count, an honest journal did not wait.
+- With a count of no bytes, as a full `/dev/shm` would leave it, a snapshot passed, and nothing warned of it. That is fixed.
+- Once a lost count had begun again from an old copy's number, a later snapshot was ahead of it and passed. So the count must now match, and begins again at random.
 - By reading: a kill between the two writes leaves the database ahead, which passes, and nothing was sent. Two journals have different secrets, and so different counts.

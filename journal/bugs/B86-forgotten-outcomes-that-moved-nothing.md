@@ -14,8 +14,13 @@ Only what settles makes an entry. A transaction that expired has left no trace i
 
 ## Fix
 
-None is possible for an expiry: the journal and the ledger are exactly as if the key had never been sent. A refusal could be found by replaying every batch since the copy, which is not built.
-A caller that does not retry a key after its final answer never meets this.
+None is possible for an expiry while a key is free text. Take two histories. In one the key is signed, the network loses the transaction, the caller is told that it expired, and the whole folder is
+restored. In the other the key is never sent, and the folder is restored. The ledger never saw the transaction, so no node differs by a byte, and the gateway must treat the key alike in both. The same holds
+of any key that it does not have. To refuse the retry, it must therefore refuse every new key for ever, after every restore and every reboot. A `MsgId` or a row is no different.
+
+A refusal is in a batch, and could be found by fetching every batch since the copy. **That was not tried.**
+
+A caller that does not retry a key after its final answer never meets this. Nor does one that chooses its ids, since [its key names them](B170-forgotten-key-with-its-own-id.md).
 
 ## Cost
 
@@ -27,4 +32,4 @@ None.
 
 ## Attempts to break it
 
-A second reader found no way round the argument for an expiry, and did not build the replay for refusals.
+Two more readers found no way round the argument for an expiry, and neither built the replay for refusals.

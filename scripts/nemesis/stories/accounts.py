@@ -48,12 +48,12 @@ def wrong_keys(story):
     story.claim("only-its-keys-spend", [stale], "unpaid", outcome_of(first))
 
     body = {"from": payer, "to": payee, "amount": "500", "reference": fresh, "id": shared_id}
-    paid = story.final("/v1/transfers", body, story.ref())
+    paid = story.final("/v1/transfers", body, f"id:{shared_id}/first")
     story.step("only-its-keys-spend", "the owner uses the id that a stranger tried", outcome_of(paid), "settled", "expired")
     if outcome_of(paid) != "settled":
         raise Abandoned
     story.claim("only-its-keys-spend", [fresh], "paid", "the owner's payment")
-    again = story.final("/v1/transfers", {**body, "memo": "again"}, story.ref())
+    again = story.final("/v1/transfers", {**body, "memo": "again"}, f"id:{shared_id}/again")
     story.step("conflict-invites-no-retry", "the paid id with another memo", [outcome_of(again), again.get("retry") == "new-key"], ["refused:conflict", False])
 
     story.arrange(rekey(payer, old))

@@ -378,6 +378,7 @@ class BankFilesIT extends GatewayFixture {
                             new RouteTable(List.of()),
                             FileJournalFolder.of(
                                     folder.fileJournal(),
+                                    folder.neverPaid(),
                                     ledger.genesis(),
                                     ledger.clientKey(ledger.defaultMember()),
                                     session.client()),

@@ -292,13 +292,13 @@ class GatewayIT extends GatewayFixture {
 
     @Test
     void anExpiredTransferIsReportedSoAndNeverSignedAgain() {
-        String late = "{'from': 80, 'to': 81, 'amount': '5', 'id': '%s'}"
-                .formatted(TransactionId.at(System.currentTimeMillis() - 400_000, new SplittableRandom(1)));
+        var id = TransactionId.at(System.currentTimeMillis() - 400_000, new SplittableRandom(1));
+        String late = "{'from': 80, 'to': 81, 'amount': '5', 'id': '%s'}".formatted(id);
 
         JsonNode first =
-                gateway.signed(TRANSFERS + "?wait=120", "late", late).join().problem("expired");
+                gateway.signed(TRANSFERS + "?wait=120", "id:" + id, late).join().problem("expired");
 
-        assertThat(gateway.signed(TRANSFERS, "late", late).join().json()).isEqualTo(first);
+        assertThat(gateway.signed(TRANSFERS, "id:" + id, late).join().json()).isEqualTo(first);
         assertThat(gateway.balance(81)).isEqualTo("1000000");
     }
 
@@ -306,10 +306,13 @@ class GatewayIT extends GatewayFixture {
     void aConflictDoesNotSayThatNothingWasPaid() {
         String order = "{'from': 82, 'to': 83, 'amount': '5', 'id': '%s', 'memo': '%s'}";
         var id = TransactionId.at(System.currentTimeMillis(), new SplittableRandom(3));
-        gateway.signed(TRANSFERS, order.formatted(id, "first try")).ok();
+        gateway.signed(TRANSFERS, "id:" + id + "/1", order.formatted(id, "first try"))
+                .join()
+                .ok();
 
-        JsonNode problem =
-                gateway.signed(TRANSFERS, order.formatted(id, "second try")).problem("refused:conflict");
+        JsonNode problem = gateway.signed(TRANSFERS, "id:" + id + "/2", order.formatted(id, "second try"))
+                .join()
+                .problem("refused:conflict");
 
         assertThat(problem.get("detail").stringValue()).contains("may have made this very payment");
         assertThat(problem.get("retry").stringValue()).isEqualTo("look-up");

@@ -10,6 +10,7 @@ import granary.cli.terminal.ExitCode;
 import granary.localnet.LocalNetwork;
 import granary.localnet.NetworkPlan;
 import granary.protocol.genesis.Timing;
+import granary.protocol.transaction.TransactionId;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -59,6 +61,10 @@ class RestoredJournalsIT extends GatewayFixture {
         takeCopy(all, copy);
         String single = gist(sign(TRANSFERS, "single", transfer(10, 11, "500")).ok());
         sign(TRANSFERS, "changed", transfer(10, 11, "1")).ok();
+        TransactionId chosen = TransactionId.at(System.currentTimeMillis(), new SplittableRandom(1));
+        String own = "{'from': 22, 'to': 23, 'amount': '4', 'id': '%s'}";
+        String owned =
+                gist(sign(TRANSFERS, "id:" + chosen, own.formatted(chosen)).ok());
         List<String> bulked = gists(sign(BULK, "bulk", bulk));
         assertThat(statuses(payFile(file))).isEqualTo("PART ACSC RJCT AM04");
         terminal.run("pay ~/whole.csv").done();
@@ -73,6 +79,12 @@ class RestoredJournalsIT extends GatewayFixture {
                         .ok()))
                 .isEqualTo(single);
         sign(TRANSFERS, "changed", transfer(10, 11, "2")).problem("key-forgotten");
+        TransactionId another = TransactionId.at(System.currentTimeMillis(), new SplittableRandom(2));
+        sign(TRANSFERS, "id:" + chosen, own.formatted(another)).problem("bad-idempotency-key");
+        sign(TRANSFERS, "id:" + chosen, transfer(22, 23, "4")).problem("bad-idempotency-key");
+        assertThat(gist(sign(TRANSFERS, "id:" + chosen, own.formatted(chosen)).ok()))
+                .isEqualTo(owned);
+        assertThat(gains(23)).containsExactly(4L);
         assertThat(gists(sign(BULK, "bulk", bulk))).isEqualTo(bulked);
         String other =
                 paying("second", 14, List.of(paid, new Payment("new", 15, "1"))).replace("USD", "XXX");
@@ -157,7 +169,7 @@ class RestoredJournalsIT extends GatewayFixture {
         terminal.run("pay ~/may.csv").done();
         String tooMuch = bulk(1, _ -> transfer(60, 61, "9000000"));
         String id = sign(BULK, "refused", tooMuch).ok().at("/results/0/id").asString();
-        sign(TRANSFERS, "stranger", "{'from': 62, 'to': 61, 'amount': '1', 'id': '%s'}".formatted(id))
+        sign(TRANSFERS, "id:" + id, "{'from': 62, 'to': 61, 'amount': '1', 'id': '%s'}".formatted(id))
                 .ok();
 
         long restoredMillis = restore(all, copy);

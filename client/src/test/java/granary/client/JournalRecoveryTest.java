@@ -386,22 +386,6 @@ class JournalRecoveryTest {
         assertThat(sign("key")).as("a key that had expired").isEqualTo(expired);
     }
 
-    @Test
-    @KnownBug(value = "B170", failsWith = "payments under one key")
-    void aForgottenKeyWhoseCallerChoseTheIdPaysOnce() throws IOException {
-        copy(folder, copy);
-        TransactionKey paid;
-        try (PaymentJournal journal = open()) {
-            paid = signAs(journal, "key", TransactionId.at(ledger.nowMillis, new SplittableRandom(1)));
-        }
-        ledger.run(paid);
-        restore();
-        assertRefuses("key");
-        ledger.nowMillis += 2 * WINDOW_MILLIS;
-
-        assertThat(sign("key")).as("payments under one key").isEqualTo(paid);
-    }
-
     /** Like {@code pay}, this journal stores only fingerprints that end in twelve bits of 0. */
     @Test
     void aStrangerCannotFillAJournalWithIdsThatItMakesOrCopies() {

@@ -94,7 +94,8 @@ public final class Gateway implements AutoCloseable {
                 JournalAccess.of(journal),
                 journal.secretIds(),
                 InstantSource.system());
-        files = FileJournalFolder.of(config.fileJournal(), credentials.genesis(), credentials.clientKey(), client);
+        files = FileJournalFolder.of(
+                config.fileJournal(), config.neverPaid(), credentials.genesis(), credentials.clientKey(), client);
         files.recovery().share();
         var services = new GatewayServices(
                 verifier,
@@ -202,7 +203,7 @@ public final class Gateway implements AutoCloseable {
         }
         recovery.start();
         try {
-            if (FileJournalFolder.prepare(files.path(), genesis)) {
+            if (FileJournalFolder.prepare(files.path(), files.neverPaid(), genesis)) {
                 LOG.warn(RECOVERING, "files");
                 files.recovery().start();
             }

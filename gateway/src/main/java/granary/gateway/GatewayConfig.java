@@ -1,6 +1,7 @@
 package granary.gateway;
 
 import granary.backoffice.iso20022.IbanTable;
+import granary.client.journal.NeverPaidFile;
 import granary.gateway.access.Permission;
 import granary.gateway.access.TokenStore;
 import granary.member.node.HostAndPort;
@@ -105,6 +106,10 @@ public record GatewayConfig(
 
     public TokenStore tokens() {
         return new TokenStore(data.resolve("tokens"), revocations);
+    }
+
+    public NeverPaidFile neverPaid() {
+        return new NeverPaidFile(ibans.resolveSibling("."));
     }
 
     /** Returns the folder of the journal of ISO 20022 files, which the command line shares. */

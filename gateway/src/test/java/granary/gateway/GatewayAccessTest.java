@@ -17,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Who is let in by a gateway with no settings, how many of them at once, and what is logged. */
@@ -129,10 +131,56 @@ class GatewayAccessTest extends SilentLedgerFixture {
     }
 
     @Test
-    @KnownBug(value = "B169", failsWith = "a revoked token is let in")
     void aRestoreOfTheWholeFolderLeavesATokenRevoked() throws IOException {
         String token = revokedAndRestored();
         Folders.delete(config.revocations());
+
+        assertThat(isLetIn(token)).as("a revoked token is let in").isFalse();
+    }
+
+    @Test
+    void aCopyOfTheMarksFromBeforeARevocationVouchesForNoToken(@TempDir Path copy) throws IOException {
+        String token = create("stolen", TokenGrant.unlimited(Permission.READ));
+        Path tokens = config.tokens().folder();
+        copy(tokens, copy.resolve("tokens"));
+        copy(config.revocations(), copy.resolve("marks"));
+        config.tokens().revoke("stolen");
+
+        copy(copy.resolve("tokens"), tokens);
+        copy(copy.resolve("marks"), config.revocations());
+
+        assertThat(isLetIn(token)).isFalse();
+    }
+
+    @Test
+    void aRestoreOfTheGatewaysDataKeepsGoodTokensAndLetsInNoneWhoseNameWasUsedAgain(@TempDir Path copy)
+            throws IOException {
+        String kept = create("kept", TokenGrant.unlimited(Permission.READ));
+        String older = revokedAndRestored();
+        Path tokens = config.tokens().folder();
+        copy(tokens, copy.resolve("tokens"));
+        Files.delete(tokens.resolve("stolen.json"));
+        create("stolen", TokenGrant.unlimited(Permission.READ));
+        config.tokens().revoke("stolen");
+
+        copy(copy.resolve("tokens"), tokens);
+
+        assertThat(Stream.of(kept, older).map(this::isLetIn)).containsExactly(true, false);
+    }
+
+    /** The marks are set aside meanwhile, and so come back with their change times, as on a snapshot. */
+    @Test
+    @KnownBug(value = "B169", failsWith = "a revoked token is let in")
+    void aSnapshotOfTheDiskLeavesATokenRevoked() throws IOException {
+        String token = create("stolen", TokenGrant.unlimited(Permission.READ));
+        Path file = config.tokens().folder().resolve("stolen.json");
+        byte[] before = Files.readAllBytes(file);
+        Path aside = Files.move(config.revocations(), config.revocations().resolveSibling("aside"));
+        config.tokens().revoke("stolen");
+
+        Files.write(file, before);
+        Folders.delete(config.revocations());
+        Files.move(aside, config.revocations());
 
         assertThat(isLetIn(token)).as("a revoked token is let in").isFalse();
     }
@@ -256,6 +304,16 @@ class GatewayAccessTest extends SilentLedgerFixture {
         config.tokens().revoke("stolen");
         Files.write(file, copy);
         return token;
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        Folders.delete(to);
+        Files.createDirectory(to);
+        try (Stream<Path> files = Files.list(from)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, to.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        }
     }
 
     private boolean isLetIn(String token) {

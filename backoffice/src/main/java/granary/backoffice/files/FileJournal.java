@@ -4,6 +4,7 @@ import granary.backoffice.iso20022.AccountName;
 import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.PaymentInitiation;
 import granary.client.answer.Answer;
+import granary.client.journal.NeverPaidFile;
 import granary.client.journal.PaymentJournal;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.Encodable;
@@ -85,7 +86,7 @@ final class FileJournal {
      * Runs the step with exclusive use of the journal. The lock file lies beside the journal, and is empty until the
      * journal first exists.
      */
-    static <T> T exclusively(Path folder, Genesis genesis, Function<FileJournal, T> step) {
+    static <T> T exclusively(Path folder, Genesis genesis, NeverPaidFile neverPaid, Function<FileJournal, T> step) {
         Path lockFile = folder.resolveSibling(folder.getFileName() + ".lock");
         Path parent = folder.toAbsolutePath().getParent();
         THREADS.lock();
@@ -100,7 +101,8 @@ final class FileJournal {
                 if (lock.size() > 0 || OPENED.contains(folder)) {
                     requireJournal(folder);
                 }
-                try (PaymentJournal journal = PaymentJournal.open(folder, genesis)) {
+                try (PaymentJournal journal =
+                        PaymentJournal.open(folder, genesis, lock.size() == 0 && !neverPaid.vouches(genesis))) {
                     if (lock.size() == 0) {
                         lock.write(ByteBuffer.wrap(new byte[] {'\n'}));
                         lock.force(true);

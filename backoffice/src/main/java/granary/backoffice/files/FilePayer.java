@@ -296,7 +296,7 @@ public record FilePayer(
     }
 
     private <T> T exclusively(Function<FileJournal, T> step) {
-        return FileJournal.exclusively(journal.path(), genesis, step);
+        return FileJournal.exclusively(journal.path(), genesis, journal.neverPaid(), step);
     }
 
     /** Returns an earlier signing of this payment that has paid it, or still may. */

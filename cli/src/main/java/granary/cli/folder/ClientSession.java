@@ -62,7 +62,7 @@ public final class ClientSession implements AutoCloseable {
         this.ledger = ledger;
         this.member = member;
         verifier = new Verifier(ledger.genesis(), Ed25519.SCHEME);
-        floor = new RememberedFloor(ledger.dir());
+        floor = RememberedFloor.of(ledger);
         floorHeight = floor.height();
         runtime = new ClientRuntime(2);
     }

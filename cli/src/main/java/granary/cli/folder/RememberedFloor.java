@@ -2,6 +2,7 @@ package granary.cli.folder;
 
 import granary.cli.terminal.AtomicFile;
 import granary.client.journal.MachineMemory;
+import granary.client.journal.NeverPaidFile;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
@@ -21,8 +22,10 @@ import java.util.function.UnaryOperator;
  * Stores the highest height that commands in one folder have seen, so that their reads are monotonic. The floor only
  * rises, however many commands run at once. A restore takes its file back, so it is in the machine's memory too. A file
  * of which the machine knows nothing may be a copy, and is in doubt until a later seal has been seen.
+ *
+ * @param isNew whether the lack of the file shows that nothing has been seen
  */
-public record RememberedFloor(Path dir, MachineMemory machine) {
+public record RememberedFloor(Path dir, MachineMemory machine, boolean isNew) {
     private static final long CERTAIN = 0;
 
     private record Floor(long height, long doubtedMillis) implements Encodable {
@@ -40,8 +43,13 @@ public record RememberedFloor(Path dir, MachineMemory machine) {
         }
     }
 
-    public RememberedFloor(Path dir) {
-        this(dir, MachineMemory.LOCAL);
+    RememberedFloor(Path dir) {
+        this(dir, MachineMemory.LOCAL, false);
+    }
+
+    public static RememberedFloor of(LedgerAccess ledger) {
+        return new RememberedFloor(
+                ledger.dir(), MachineMemory.LOCAL, new NeverPaidFile(ledger.dir()).vouches(ledger.genesis()));
     }
 
     public long height() {
@@ -89,7 +97,7 @@ public record RememberedFloor(Path dir, MachineMemory machine) {
     private Floor current() {
         OptionalLong onFile = onFile();
         Optional<Floor> noted = machine.recall(name(), dir, Floor::read);
-        return noted.orElseGet(() -> new Floor(0, onFile.isPresent() ? System.currentTimeMillis() : CERTAIN))
+        return noted.orElseGet(() -> new Floor(0, onFile.isEmpty() && isNew ? CERTAIN : System.currentTimeMillis()))
                 .atLeast(onFile.orElse(0));
     }
 

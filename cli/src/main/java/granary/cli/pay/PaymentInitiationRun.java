@@ -70,6 +70,7 @@ final class PaymentInitiationRun {
                     new RouteFile(common.dir()).read(),
                     FileJournalFolder.of(
                             folder.fileJournal(),
+                            folder.neverPaid(),
                             ledger.genesis(),
                             ledger.clientKey(ledger.defaultMember()),
                             session.client()),

@@ -1,6 +1,7 @@
 package granary.cli.pay;
 
 import granary.cli.terminal.AtomicFile;
+import granary.client.journal.NeverPaidFile;
 import granary.client.journal.PaymentJournal;
 import granary.protocol.genesis.Genesis;
 import granary.runtime.SetupException;
@@ -41,7 +42,8 @@ public record PaymentsFolder(Path dir) {
                                     + " move %s away. Either way, what it lacks is then recovered from the ledger")
                             .formatted(folder, path()));
         }
-        PaymentJournal journal = PaymentJournal.open(folder, genesis, hasHadAJournal());
+        PaymentJournal journal =
+                PaymentJournal.open(folder, genesis, hasHadAJournal() || !new NeverPaidFile(dir).vouches(genesis));
         try {
             if (!hasHadAJournal()) {
                 AtomicFile.write(trace(), "This folder has had a journal of payments. Keep this file.\n");

@@ -42,11 +42,11 @@ class RememberedFloorTest {
 
     @Test
     void aFileOfWhichTheMachineKnowsNothingIsInDoubtUntilALaterSealIsSeen(@TempDir Path memory) {
-        var before = new RememberedFloor(dir, new MachineMemory(1, memory));
+        var before = new RememberedFloor(dir, new MachineMemory(1, memory), true);
         before.raise(5);
         assertThat(before.doubtedMillis()).isEmpty();
 
-        var rebooted = new RememberedFloor(dir, new MachineMemory(2, memory));
+        var rebooted = new RememberedFloor(dir, new MachineMemory(2, memory), true);
         OptionalLong since = rebooted.doubtedMillis();
         rebooted.raise(6);
 
@@ -54,6 +54,11 @@ class RememberedFloorTest {
         rebooted.secure(9);
         assertThat(rebooted.doubtedMillis()).isEmpty();
         assertThat(rebooted.height()).isEqualTo(9);
+    }
+
+    @Test
+    void aMissingFileIsInDoubtUnlessTheFolderIsNew() {
+        assertThat(new RememberedFloor(dir).doubtedMillis()).isPresent();
     }
 
     @Test

@@ -30,7 +30,8 @@ import tools.jackson.databind.json.JsonMapper;
  * Stores the API tokens that an operator has made, one file for each. A token contains its own name, and its file is
  * read for every request. So a token that another process creates or revokes takes effect at once.
  *
- * @param revocations has a second record of each revoked token, which outlasts a restore of {@code folder}
+ * @param revocations has a second record of each revoked token and the {@link TokenMarks}, which outlast a restore of
+ *     {@code folder}
  */
 public record TokenStore(Path folder, Path revocations) {
     private static final String NAME = "[a-z0-9][a-z0-9-]{0,39}";
@@ -47,6 +48,7 @@ public record TokenStore(Path folder, Path revocations) {
         }
         String token = "granary_" + name + "_" + HexFormat.of().formatHex(KeyFile.newSecret());
         write(folder, new IssuedToken(name, sha256(token), grant, now(), expires, Optional.empty()), false);
+        marks().make(name, sha256(token));
         return token;
     }
 
@@ -57,6 +59,7 @@ public record TokenStore(Path folder, Path revocations) {
                 .revokedAt(now());
         write(folder, revoked, true);
         write(revocations, revoked, true);
+        marks().remove(name);
         return revoked;
     }
 
@@ -92,11 +95,17 @@ public record TokenStore(Path folder, Path revocations) {
         }
     }
 
+    private TokenMarks marks() {
+        return new TokenMarks(revocations);
+    }
+
+    /** A token whose mark is gone or is a copy may have been revoked meanwhile, and so counts as revoked. */
     private Optional<IssuedToken> find(String name) {
         return read(folder, name)
                 .map(issued -> read(revocations, name)
                         .filter(revoked -> revoked.sha256().equals(issued.sha256()))
-                        .orElse(issued));
+                        .orElse(issued))
+                .map(issued -> marks().vouchFor(issued) ? issued : issued.revokedAt(now()));
     }
 
     private static Optional<IssuedToken> read(Path folder, String name) {

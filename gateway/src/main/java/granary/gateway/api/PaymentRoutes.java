@@ -74,6 +74,7 @@ public final class PaymentRoutes implements RouteGroup {
     private void transfer(ApiCall call) {
         report(call, signOnce(call, TransferOrder.FIELDS, (fields, ids) -> {
             TransferOrder order = TransferOrder.read(fields, services.genesis(), call.grant());
+            ChosenIds.requireNamedBy(call.idempotencyKey(), List.of(order.labels()));
             PayerReader.Payer payer = Objects.requireNonNull(
                     payers.of(List.of(order.from()), call).get(order.from()));
             TransactionBody body =
@@ -86,6 +87,7 @@ public final class PaymentRoutes implements RouteGroup {
     private void operations(ApiCall call) {
         report(call, signOnce(call, List.of("operations", "reference", "memo", "id"), (fields, ids) -> {
             TransactionLabels labels = TransactionLabels.of(fields, services.genesis());
+            ChosenIds.requireNamedBy(call.idempotencyKey(), List.of(labels));
             ProofBundle proofBundle = services.proofBundle(call);
             List<Operation> operations = OperationJson.read(fields.list("operations"), proofBundle);
             Function<TransactionId, Draft> drafting =
@@ -132,6 +134,9 @@ public final class PaymentRoutes implements RouteGroup {
             }
             return order;
         });
+        ChosenIds.requireNamedBy(
+                call.idempotencyKey(),
+                orders.stream().map(TransferOrder::labels).toList());
         Map<Long, PayerReader.Payer> known =
                 payers.of(orders.stream().map(TransferOrder::from).toList(), call);
         Function<Long, PayerReader.Payer> payerOf = account -> Objects.requireNonNull(known.get(account));
