@@ -705,7 +705,7 @@ For B196, the stranger in `JournalRecoveryTest` makes ids with its own key and c
 `BankFilesIT` gives `FileJournalFolder` the member's key in place of its number.
 For B85, `aMachineThatCanRememberNothingGoesOnPaying` asserted the hole itself. Its successor asserts a refusal that names the cause, and a payment once the window has passed.
 For B170, the test of the journal alone signed what the gateway now refuses. `GatewayTest` and `RestoredJournalsIT` have the case instead. The requests with ids of their own in `GatewayIT`,
-`RestoredJournalsIT` and `scripts/nemesis` have keys that name those ids, and the same assertions. `BankFilesIT` also passes its `NeverPaidFile`, and the folders of `scripts/nemesis` have one.
+`RestoredJournalsIT` and `scripts/nemesis` have keys that name those ids, and the same assertions. `BankFilesIT` also passes its `NeverPaidFile`, and the folders of `scripts/nemesis` and `SilentLedgerFixture` have one.
 For B85, the two tests of a snapshot in `JournalRecoveryTest` now take the machine's memory back too, with the same assertions. The case of the disk alone is a new test, which passes. A second reader found the two as strict.
 
 ## The check of the promises waits from the time that a journal names

@@ -21,4 +21,9 @@ An orderer that had no mark when it reported is named too. It would have taken a
 
 ## Tests
 
-`RestoreFromBackupsTest.ordererThatWasFencedByAnAbandonedRecoveryTakesANewFenceIfAQuorumIsWhole`, which does what the refusal says, failed before the fix. It was not run on real processes, and nobody else has tried to break the fix.
+`RestoreFromBackupsTest.ordererThatWasFencedByAnAbandonedRecoveryTakesANewFenceIfAQuorumIsWhole`, which does what the refusal says, failed before the fix. It was not run on real processes.
+
+## Attempts to break it
+
+By reading only. An orderer whose data is restored again, or whose mark is lost, after the abandoned recovery is still named. One that was started in between is not, since its mark has then moved,
+and it can report that it is whole. That start is against what `node recover` prints, and is the case that "Fix" names.

@@ -321,6 +321,16 @@ class JournalRecoveryTest {
     }
 
     @Test
+    void aRecoveryThatIsClosedLeavesItsJournalAlone() {
+        try (PaymentJournal journal = open()) {
+            JournalRecovery recovery = recoveryOf(journal);
+            recovery.close();
+
+            assertThatThrownBy(() -> recovery.catchUp(TIMEOUT)).hasMessageContaining("being closed");
+        }
+    }
+
+    @Test
     void aStrangerWhoCopiesAnIdHasNotPaidUnderItsKey() throws IOException {
         copy(folder, copy);
         TransactionKey refused = sign("key");

@@ -60,6 +60,7 @@ abstract class SilentLedgerFixture {
     @BeforeEach
     void start() throws IOException {
         Files.writeString(dir.resolve("genesis.json"), "{}");
+        Files.writeString(dir.resolve("never-paid"), Long.toString(System.currentTimeMillis() / 1000));
         Files.writeString(
                 dir.resolve("gateway.toml"),
                 "reading = \"open\"\nnames = \"ledger.example.org\"\norigins = \"" + FRIEND + "\"\n");

@@ -1,5 +1,8 @@
 package granary.client.journal;
 
+import java.util.function.Function;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.ReadWriteLock;
 import granary.client.trade.TradeException;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Timing;
@@ -46,6 +49,7 @@ public final class JournalRecovery implements AutoCloseable {
     private final TaggedIds ids;
     private final ForgottenIndex index;
     private final InstantSource clock;
+    private final ReadWriteLock steps = new ReentrantReadWriteLock();
     private volatile boolean checked;
     private volatile boolean shared;
     private volatile boolean closed;
@@ -106,7 +110,7 @@ public final class JournalRecovery implements AutoCloseable {
      */
     public boolean secureFloor(Duration timeout) {
         if (!floorIsSafe) {
-            Optional<JournalGap> gap = journal.use(open -> open.memory().gap()).filter(JournalGap::restored);
+            Optional<JournalGap> gap = use(open -> open.memory().gap()).filter(JournalGap::restored);
             if (gap.isPresent()) {
                 MemberFeeds.Extent now = now(timeout);
                 if (gap.get().untilMillis() == JournalGap.UNKNOWN) {
@@ -143,13 +147,28 @@ public final class JournalRecovery implements AutoCloseable {
         });
     }
 
+    /** Returns once the journal is left alone, so that no step of the recovery opens it again. */
     @Override
     public void close() {
+        steps.writeLock().lock();
         closed = true;
+        steps.writeLock().unlock();
+    }
+
+    private <T> T use(Function<PaymentJournal, T> step) {
+        steps.readLock().lock();
+        try {
+            if (closed) {
+                throw unanswered("the journal is being closed");
+            }
+            return journal.use(step);
+        } finally {
+            steps.readLock().unlock();
+        }
     }
 
     private boolean isDone() {
-        return checked && !journal.use(open -> open.memory().isRecovering());
+        return checked && !use(open -> open.memory().isRecovering());
     }
 
     private synchronized CompletableFuture<Void> sharedAttempt() {
@@ -160,7 +179,7 @@ public final class JournalRecovery implements AutoCloseable {
     }
 
     private void attempt(Duration timeout) {
-        Optional<JournalGap> gap = journal.use(open -> open.memory().gap());
+        Optional<JournalGap> gap = use(open -> open.memory().gap());
         if (gap.isPresent() && gap.get().restored()) {
             recover(gap.get(), timeout);
         } else if (gap.isPresent() && !checked) {
@@ -256,7 +275,7 @@ public final class JournalRecovery implements AutoCloseable {
     }
 
     private void update(Consumer<PaymentJournal> change) {
-        var _ = journal.use(open -> {
+        var _ = use(open -> {
             change.accept(open);
             return true;
         });

@@ -1,0 +1,25 @@
+# B270: a closed gateway's recovery could open the journal of files again
+
+## How it showed
+
+Two cases of `GatewayTest` could not delete their folder, once a first journal of files had to recover. Files were made in it after the gateway had been closed.
+
+## Cause
+
+The journal of files is opened for each step. Closing a `JournalRecovery` only ended its loop, and the attempt under way went on to its next step.
+
+## Fix
+
+Closing waits for the step in progress, and no step begins after it.
+
+## Cost
+
+None.
+
+## Tests
+
+`JournalRecoveryTest.aRecoveryThatIsClosedLeavesItsJournalAlone` failed without the fix.
+
+## Attempts to break it
+
+Nobody else has tried yet.
