@@ -21,3 +21,8 @@ In a flood, new connections wait in the system's queue. A probe beyond those 512
 
 `GatewayReadinessTest` has the bound on probes, which alone did not help against this flood. The bound on sockets has no test. With both, a flood of 96,000 probes in 20 s
 left 4,043 files open and no error in the log, and the next probe got its 503 in 4.9 s.
+
+## Attempts to break it
+
+A second reader held 7,000 connections to a gateway with a silent ledger, half of them mute and half in the middle of a header, to see whether the bound on sockets would shut others out.
+All were accepted, and a new caller got its 200 in 0.4 s. This was not tried under TLS.
