@@ -151,8 +151,11 @@ public final class JournalRecovery implements AutoCloseable {
     @Override
     public void close() {
         steps.writeLock().lock();
-        closed = true;
-        steps.writeLock().unlock();
+        try {
+            closed = true;
+        } finally {
+            steps.writeLock().unlock();
+        }
     }
 
     private <T> T use(Function<PaymentJournal, T> step) {
