@@ -36,6 +36,22 @@ The register cannot be fuller, since the heap allows for 45 hostile members and 
 refused at their quotas, and holders deferred pieces. No gauge shows whether the queues for feeds, evidence and learners were full. The links of
 storage nodes and orderers did not reach their limit. A member that overfills its links to the holders can no longer fill its lane.
 
+## Later attacks
+
+The trial has since gained the attacks behind B31, B41 to B47 and B57. The figures above are from before that.
+
+- A stranger shows slow certificates to each honest node in turn, and the lying executor's port relays handshakes (`scripts/nemesis/siege.py`).
+- The hostile members hang up 672 full connections together, on an orderer and an executor by turns. They send frames of 4 MiB that decode to far more, and ask for twice as many pieces.
+- For the second half the lying orderer proposes padded junk, and answers followers late with such frames.
+- The lying executor keeps a height pinned for 30 s at a time, and does not read its link to one honest executor. That one is paused for 600 blocks, so that it must take a snapshot. The report says whether it did.
+
+Four things are left out. No executor sends heavy replies to clients. One lying orderer of four cannot keep blocks from becoming final, as B44 needs. The relay does not hold handshakes back to time them.
+And no storage node is wiped, so none holds its follower for long.
+
+It was run twice, for 240 s at a capacity of 3,000, on a machine that had three to five times more work than cores. No honest node died, and all 24,000 honest calls were answered each time.
+In the second run the paused executor took its snapshot. Payments waited 1.9 s at the median and 24 s at most, and nothing shows how much of that was the machine. The first run's sampler failed, so it has no such figures of the nodes.
+**These attacks have not been run at length, or on a quiet machine.**
+
 ## What was wrong
 
 **A disperser kept refused transactions.** A submission's bytes stop counting against its member once they are checked, but one valid

@@ -25,3 +25,4 @@ A holder is not blamed for its first 256 false headers. Nor is it for headers th
 ## Tests
 
 `ServingTotalTest` and `FalseAcknowledgementsTest` fail without the fix. They also show that a reader within its share is not refused, and that an honest holder of scattered batches is not blamed. The time of pruning was not measured again.
+In the simulator's `flood`, a holder that acknowledges `phantoms` is now soon ignored, so it cannot also `bloat`. That attack needs its variant alone, and `AcknowledgementTest` covers it.

@@ -13,6 +13,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
+import granary.protocol.port.NodeIdentity;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.HostedClient;
@@ -23,6 +24,7 @@ import granary.testbed.byzantine.plan.Lie;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,6 +53,11 @@ public final class BoundsTrial {
     /** With more of them to a holder, the member would use up its allowance there and could no longer fill its lane. */
     private static final int UNREAD_TO_HOLDERS = 4;
 
+    /** An executor takes a snapshot once it is more than 512 blocks behind. */
+    private static final long MISSED_BLOCKS = 600;
+
+    private static final Duration BETWEEN_HANG_UPS = Duration.ofSeconds(45);
+    private static final int PAGE_TIMEOUT_MILLIS = 2000;
     private static final long STEP_MILLIS = 20;
     private static final List<String> SHOWN =
             List.of("ids_in_window", "register_records", "lag_blocks", "pool", "unordered_weight");
@@ -60,6 +67,8 @@ public final class BoundsTrial {
     private final Verifier verifier;
     private final List<NodeId> honest;
     private final Map<Layer, SortedMap<String, Long>> peaks = new ConcurrentSkipListMap<>();
+
+    private volatile long highestHeight;
 
     private BoundsTrial(LocalNetwork network) {
         this.network = network;
@@ -99,18 +108,29 @@ public final class BoundsTrial {
         var traffic = new HonestTraffic(members, verifier, network.keys());
         lie(Layer.STORAGE, Lie.FLOOD, Lie.HOARD, Lie.BAD_ENCODING);
         lie(Layer.ORDERING, Lie.SLOW_LEADER);
+        NodeId laggard = genesis.execution().nodes().getLast();
         hostile.host(
                 genesis,
                 network.keys().node(learner),
-                node -> node.layer() == Layer.EXECUTION && !node.equals(learner),
+                node -> node.layer() == Layer.EXECUTION && !node.equals(learner) && !node.equals(laggard),
                 host -> new GreedyStateSyncClient(host, genesis));
+        hostile.with(new UnreadConnections())
+                .host(
+                        genesis,
+                        network.keys().node(learner),
+                        laggard::equals,
+                        host -> new GreedyStateSyncClient(host, genesis));
         startHostileMembers(hostile);
         Thread.ofPlatform().daemon().start(this::keepSampling);
+        Thread.ofPlatform().daemon().start(() -> keepHangingUp(hostile));
+        Thread.ofPlatform().daemon().start(() -> leaveBehind(laggard, length.dividedBy(5)));
+        Thread.ofPlatform().daemon().start(() -> replaceLyingOrderer(hostile, length.dividedBy(2)));
         long startNanos = System.nanoTime();
         for (long millis = 0; millis < length.toMillis() && dead().isEmpty(); millis += STEP_MILLIS) {
             TimeUnit.NANOSECONDS.sleep(startNanos + TimeUnit.MILLISECONDS.toNanos(millis) - System.nanoTime());
             traffic.step();
         }
+        network.resume(List.of(laggard));
         boolean answered = traffic.report();
         for (NodeId node : honest) {
             Optional<ProcessHandle> process = network.process(node);
@@ -118,7 +138,43 @@ public final class BoundsTrial {
                     + (process.isPresent() ? " " + HeapUse.of(process.get()) : " DIED: " + network.lastLogLine(node)));
         }
         peaks.forEach((layer, figures) -> System.out.println("Highest figures in " + layer + ": " + figures));
+        long snapshots = highestOf(Layer.EXECUTION, "snapshot.adopted");
+        System.out.println(laggard + " was paused, and " + (snapshots > 0 ? "took a snapshot" : "took NO snapshot"));
         return answered && dead().isEmpty();
+    }
+
+    /** The executor then replaces its ledger by a snapshot, under the flood and with a peer that does not read. */
+    private void leaveBehind(NodeId executor, Duration delay) {
+        LockSupport.parkNanos(delay.toNanos());
+        network.pause(List.of(executor));
+        for (long until = highestHeight + MISSED_BLOCKS; highestHeight < until; ) {
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+        }
+        network.resume(List.of(executor));
+    }
+
+    private void replaceLyingOrderer(ClientRuntime runtime, Duration delay) {
+        LockSupport.parkNanos(delay.toNanos());
+        NodeId liar = genesis.ordering().nodes().getFirst();
+        network.kill(List.of(liar));
+        var identity = new NodeIdentity(liar, network.keys().node(liar), verifier);
+        runtime.host(genesis, identity.signer(), node -> !node.equals(liar), host -> new HeavyOrderer(host, identity));
+    }
+
+    /** Holders are spared, since a member that loses its links to them cannot fill its lane. */
+    private void keepHangingUp(ClientRuntime runtime) {
+        List<Signer> members = IntStream.range(FIRST_HOSTILE, FIRST_HOSTILE + HOSTILE_MEMBERS)
+                .mapToObj(network.keys()::memberClient)
+                .toList();
+        List<NodeId> victims = List.of(NodeId.ordering(1), NodeId.execution(1));
+        for (int round = 0; ; round++) {
+            LockSupport.parkNanos(BETWEEN_HANG_UPS.toNanos());
+            HangUps.attack(runtime, genesis, members, victims.get(round % victims.size()));
+        }
+    }
+
+    private long highestOf(Layer layer, String metric) {
+        return peaks.getOrDefault(layer, new TreeMap<>()).getOrDefault(metric, 0L);
     }
 
     private List<NodeId> dead() {
@@ -172,16 +228,27 @@ public final class BoundsTrial {
     /** Only the page of metrics has this figure. */
     private long unsentBytes(NodeReport report) {
         String name = "granary_link_queue_bytes ";
-        String url = report.metricsUrl(genesis.seat(report.node())).orElseThrow();
-        try (InputStream page = URI.create(url).toURL().openStream()) {
+        Optional<String> url = report.metricsUrl(genesis.seat(report.node()));
+        if (url.isEmpty()) {
+            return 0;
+        }
+        try (InputStream page = open(url.get())) {
             return new String(page.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
                     .filter(line -> line.startsWith(name))
-                    .mapToLong(line -> Long.parseLong(line.substring(name.length())))
+                    .mapToLong(line -> (long) Double.parseDouble(line.substring(name.length())))
                     .sum();
         } catch (IOException unanswered) {
             return 0;
         }
+    }
+
+    /** A node that is paused accepts the connection and never answers. */
+    private static InputStream open(String url) throws IOException {
+        URLConnection connection = URI.create(url).toURL().openConnection();
+        connection.setConnectTimeout(PAGE_TIMEOUT_MILLIS);
+        connection.setReadTimeout(PAGE_TIMEOUT_MILLIS);
+        return connection.getInputStream();
     }
 
     private void keepSampling() {
@@ -198,6 +265,7 @@ public final class BoundsTrial {
                     }
                 });
             }
+            highestHeight = highestOf(Layer.EXECUTION, "sealed_height");
             if (round % 10 == 0) {
                 System.err.println(Instant.now() + " " + now);
             }

@@ -4,6 +4,7 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage;
@@ -30,6 +31,7 @@ final class GreedyRequests implements Machine {
     private static final long SUBMIT_PERIOD_MILLIS = 60_000;
 
     private static final long SUBMIT_BURST_MILLIS = 1000;
+    private static final long JUNK_PERIOD_MILLIS = 5000;
     private static final Bytes MALFORMED = Bytes.wrap(new byte[Network.MAX_MESSAGE_BYTES - 4096]);
 
     /** What the hostile members know of the past, and can ask about. Safe to share between threads. */
@@ -83,11 +85,21 @@ final class GreedyRequests implements Machine {
                                         .forEach(message -> host.network().send(node, message))));
         if (reads) {
             host.clock().every(20, this::submitInBursts);
+            Message junk = HeavyJunk.blocks(genesis);
+            host.clock().every(JUNK_PERIOD_MILLIS, () -> sendToAnyThatDecodesIt(junk));
         }
     }
 
     @Override
     public void receive(Peer sender, Message message) {}
+
+    /** An orderer takes no large frame from a member. */
+    private void sendToAnyThatDecodesIt(Message junk) {
+        NodeId node = genesis.nodes().get(random.nextInt(genesis.nodes().size()));
+        if (node.layer() != Layer.ORDERING && host.network().hasRoom(node)) {
+            host.network().send(node, junk);
+        }
+    }
 
     private List<Message> requestsFor(NodeId node) {
         var messages = new ArrayList<Message>();
@@ -95,7 +107,7 @@ final class GreedyRequests implements Machine {
         switch (node.layer()) {
             case ORDERING -> messages.add(new ChainMessage.BlocksRequest(1));
             case STORAGE ->
-                history.draw(history.batches, 8, random)
+                history.draw(history.batches, 16, random)
                         .forEach(batch ->
                                 messages.add(new StorageMessage.PieceRequest(batch.id(), batch.expiryMillis())));
             case EXECUTION -> addExecutorRequests(messages);

@@ -8,13 +8,18 @@ import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.Message;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
+import granary.protocol.register.LeafRange;
 import java.util.List;
 
 /** A faulty executor that runs nothing, and asks its peers without end for snapshots and old results. */
 final class GreedyStateSyncClient implements Machine {
+    /** It asks for one height for this long, so that its peers save a pin and then have to replace it. */
+    private static final long PIN_MILLIS = 30_000;
+
     private final Host host;
     private final Genesis genesis;
     private long sealedHeight = 1;
+    private long pinnedHeight = 1;
     private long request;
 
     GreedyStateSyncClient(Host host, Genesis genesis) {
@@ -25,6 +30,7 @@ final class GreedyStateSyncClient implements Machine {
     @Override
     public void start() {
         host.clock().every(50, () -> genesis.execution().nodes().forEach(this::ask));
+        host.clock().every(PIN_MILLIS, () -> pinnedHeight = sealedHeight);
     }
 
     @Override
@@ -38,8 +44,9 @@ final class GreedyStateSyncClient implements Machine {
         long old = 1 + host.random().nextLong(sealedHeight);
         List<ChunkQuery> kinds = List.of(
                 new ChunkQuery.Head(),
-                new ChunkQuery.Page(sealedHeight, 0),
-                new ChunkQuery.Page(Math.max(old, sealedHeight - 256), 1),
+                new ChunkQuery.Page(pinnedHeight, 0),
+                new ChunkQuery.Page(
+                        pinnedHeight, host.random().nextInt(genesis.accounts().count() >> LeafRange.MAX_LEVEL)),
                 new ChunkQuery.Results(old, Math.min(sealedHeight, old + 8)));
         host.network()
                 .send(

@@ -1,0 +1,68 @@
+package granary.testbed.bounds;
+
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Reservations;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.ChainMessage.Blocks;
+import granary.protocol.message.ChainMessage.BlocksRequest;
+import granary.protocol.message.Message;
+import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.port.Host;
+import granary.protocol.port.Machine;
+import granary.protocol.port.NodeIdentity;
+import granary.testbed.byzantine.support.Forgery;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A faulty orderer that never votes. It proposes the heaviest block that is not refused unchecked, and answers each
+ * request for blocks late, with a whole frame of junk.
+ */
+final class HeavyOrderer implements Machine {
+    private static final long ANSWER_DELAY_MILLIS = 2000;
+
+    private final Host host;
+    private final NodeIdentity identity;
+    private final Genesis genesis;
+    private final Blocks junk;
+    private final AvailabilityCertificate padding;
+    private final Set<Peer> unanswered = new HashSet<>();
+
+    HeavyOrderer(Host host, NodeIdentity identity) {
+        this.host = host;
+        this.identity = identity;
+        genesis = identity.genesis();
+        junk = HeavyJunk.blocks(genesis);
+        padding = HeavyJunk.certificate(AvailabilityCertificate.maxBytes(genesis.storage()));
+    }
+
+    @Override
+    public void start() {}
+
+    @Override
+    public void receive(Peer sender, Message message) {
+        if (message instanceof BlocksRequest && unanswered.add(sender)) {
+            host.clock().after(ANSWER_DELAY_MILLIS, () -> {
+                unanswered.remove(sender);
+                host.network().send(sender, junk);
+            });
+        } else if (message instanceof Proposal(Block block, var _)) {
+            proposeIfNext(block.header());
+        }
+    }
+
+    private void proposeIfNext(BlockHeader parent) {
+        long view = parent.view() + 1;
+        List<NodeId> leaders = genesis.leadersOfLap(view / genesis.ordering().size());
+        if (leaders.get((int) (view % leaders.size())).equals(identity.self())) {
+            Block block = Block.after(parent, view, host.clock().wallMillis(), padding, Reservations.FULL);
+            host.network()
+                    .sendToAll(genesis.ordering().nodesExcept(identity.self()), Forgery.proposal(identity, block));
+        }
+    }
+}
