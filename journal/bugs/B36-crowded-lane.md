@@ -20,7 +20,7 @@ An old parcel that was saved through the lane then counted as having overtaken a
 ## Cost
 
 A member whose lane fails still waits up to about 13 s. Each trial that fails costs one deadline's parcels that deadline and a second copy: with waits of 15 s, there were 1.11 copies of each transfer.
-The lane itself carries no more than before. A member with more than two busy processes may get almost nothing saved for as long as its disperser stays down.
+The crowding itself, which matters while the disperser stays down, is [B221](B221-crowded-lane-without-disperser.md).
 
 ## Tests
 

@@ -31,6 +31,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage.LaneShared;
 import granary.protocol.message.StorageMessage.LaneSuspended;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.port.Host;
@@ -210,6 +211,7 @@ public final class ClientMachine implements Machine {
     private void fromHolder(NodeId holder, Message message) {
         switch (message) {
             case PiecesWanted wanted -> sender.onWanted(holder, wanted);
+            case LaneShared report -> sender.onShared(holder, report);
             case LaneSuspended _ -> sender.onSuspended(holder);
             default -> peerHealth.ban(holder, Fault.UNEXPECTED_MESSAGE);
         }

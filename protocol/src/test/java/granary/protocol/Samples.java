@@ -155,6 +155,7 @@ public final class Samples {
                 new StorageMessage.PiecesOffered(List.of(HEADER.header(), OWN_HEADER.header())),
                 new StorageMessage.PiecesWanted(List.of(batch)),
                 new StorageMessage.LaneSuspended(),
+                new StorageMessage.LaneShared(16),
                 new StorageMessage.Acknowledged(ACKNOWLEDGEMENTS.getLast()),
                 new StorageMessage.Forwarded(
                         List.of(new StorageMessage.Store(HEADER, BATCH.pieces().get(1)))),

@@ -29,6 +29,7 @@ import granary.protocol.verify.Fault;
 import granary.storage.accept.AbsenceDetector;
 import granary.storage.accept.Acknowledger;
 import granary.storage.accept.LaneQuotas;
+import granary.storage.accept.LaneSharers;
 import granary.storage.accept.PieceReceiver;
 import granary.storage.accept.SharedDisperser;
 import granary.storage.accept.StorageReadiness;
@@ -53,6 +54,7 @@ public final class StorageNode implements NodeMachine {
     private final VoidBatchReports voidBatches;
     private final Acknowledger acknowledger;
     private final PieceReceiver receiver;
+    private final LaneSharers sharers;
     private final SharedDisperser disperser;
     private final PieceServer server;
     private final PieceRepairer repairer;
@@ -73,6 +75,7 @@ public final class StorageNode implements NodeMachine {
         quotas = new LaneQuotas(identity.genesis(), host.clock(), pieceStore);
         voidBatches = new VoidBatchReports(identity, host, quotas);
         acknowledger = new Acknowledger(identity, host, pieceStore, readiness);
+        sharers = new LaneSharers(host, identity.genesis().timing());
         receiver = new PieceReceiver(identity, host, quotas, pieceStore, cache, acknowledger);
         disperser = new SharedDisperser(identity, host, pieceStore, quotas, readiness);
         server = new PieceServer(identity.genesis(), host, disk, cache);
@@ -95,7 +98,12 @@ public final class StorageNode implements NodeMachine {
     @Override
     public void receive(Peer sender, Message message) {
         switch (message) {
-            case Store store -> receiver.onPiece(sender, store);
+            case Store store -> {
+                receiver.onPiece(sender, store);
+                if (sender instanceof ClientId client) {
+                    sharers.onPiece(client);
+                }
+            }
             case PiecesOffered offer -> receiver.onOffer(sender, offer);
             case PieceRequest request -> server.onRequest(sender, request);
             case EvidenceRequest request when sender instanceof ClientId client -> evidence.onRequest(client, request);
@@ -123,6 +131,8 @@ public final class StorageNode implements NodeMachine {
     public void disconnected(Peer peer) {
         if (peer instanceof NodeId node) {
             absence.onDisconnected(node);
+        } else if (peer instanceof ClientId client) {
+            sharers.onDisconnected(client);
         }
     }
 

@@ -10,6 +10,7 @@ import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
 import granary.protocol.message.ClientMessage;
+import granary.protocol.message.StorageMessage.LaneShared;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
@@ -106,6 +107,7 @@ public final class RetryingSender implements Disperser.Owner {
     private final LedgerClock ledger;
     private final Optional<NodeId> shared;
     private final Disperser own;
+    private final LaneShare share;
     private final BiConsumer<PendingTransaction, Fault> invalid;
     private final Timing timing;
     private final int storageFaults;
@@ -134,6 +136,7 @@ public final class RetryingSender implements Disperser.Owner {
         suspendedUntilMillis = new long[verifier.genesis().storage().size()];
         Arrays.fill(suspendedUntilMillis, Long.MIN_VALUE);
         shared = verifier.genesis().disperserOf(member);
+        share = new LaneShare(verifier.genesis(), host);
         own = new Disperser(new MemberId(member), memberKey, verifier, host, TICKS_PER_BATCH, this);
     }
 
@@ -169,6 +172,10 @@ public final class RetryingSender implements Disperser.Owner {
 
     void handToDisperser(Parcel parcel) {
         shared.ifPresent(disperser -> submit(parcel, disperser));
+    }
+
+    public void onShared(NodeId holder, LaneShared report) {
+        share.onReport(holder, report);
     }
 
     public void onSuspended(NodeId holder) {
@@ -232,11 +239,11 @@ public final class RetryingSender implements Disperser.Owner {
     /**
      * When receipts are slow to come, a transfer would wait in any case, and it costs the ledger less in a larger
      * batch. So a ledger that is overloaded or stalled is sent no more batches than one whose members all take the
-     * shortcut.
+     * shortcut. And all of a member's processes together cut no more often than two would.
      */
     @Override
     public int periodsToNextBatch(int underWay) {
-        return 1 + underWay / BATCHES_PER_WAIT;
+        return Math.max(1 + underWay / BATCHES_PER_WAIT, share.periodsToNextBatch());
     }
 
     private void submit(Parcel parcel, NodeId disperser) {

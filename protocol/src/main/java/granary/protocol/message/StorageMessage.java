@@ -6,6 +6,7 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Timing;
 import java.util.List;
 
 /** The messages that disperse a batch's pieces and retrieve them. */
@@ -37,6 +38,19 @@ public sealed interface StorageMessage extends Message {
 
     /** The answer to an offer from a lane that is suspended for a void batch. A member then relies on its disperser. */
     record LaneSuspended() implements StorageMessage {}
+
+    /** The answer to a member's piece while more of its processes use its lane than fit there at their full pace. */
+    record LaneShared(int processes) implements StorageMessage {
+        public static final int PROCESSES_AT_FULL_PACE = 2;
+
+        /** A member may have this many connections to a node. */
+        public static final int MAX_PROCESSES = 64;
+
+        /** How long a piece or a report counts. It is twice the time in which the most processes cut a batch each. */
+        public static long memoryMillis(Timing timing) {
+            return 2L * MAX_PROCESSES * timing.tickMillis();
+        }
+    }
 
     /** A storage node tells every orderer, once a tick, that these pieces are on disk. */
     record Acknowledged(Acknowledgement acknowledgement) implements StorageMessage {}

@@ -49,7 +49,7 @@ public record Direction(End from, End to) {
             case ACKNOWLEDGED -> is(End.HOLDER, End.ORDERER);
             case FORWARDED -> is(End.HOLDER, End.EXECUTOR);
             case PIECES -> (from == End.HOLDER && to != End.ORDERER) || is(End.EXECUTOR, End.HOLDER);
-            case PIECE_REQUEST, REPAIRING, LANE_SUSPENDED, KIND_NOT_SET -> true;
+            case PIECE_REQUEST, REPAIRING, LANE_SUSPENDED, LANE_SHARED, KIND_NOT_SET -> true;
         };
     }
 

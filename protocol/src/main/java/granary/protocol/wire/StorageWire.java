@@ -13,6 +13,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.message.StorageMessage.Forwarded;
+import granary.protocol.message.StorageMessage.LaneShared;
 import granary.protocol.message.StorageMessage.LaneSuspended;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
@@ -43,6 +44,8 @@ final class StorageWire {
                 out.setPieceRequest(
                         Storage.PieceRequest.newBuilder().setBatch(pack(batch)).setExpiryMillis(expiryMillis));
             case LaneSuspended() -> out.setLaneSuspended(Storage.LaneSuspended.getDefaultInstance());
+            case LaneShared(var processes) ->
+                out.setLaneShared(Storage.LaneShared.newBuilder().setProcesses(processes));
             case Repairing() -> out.setRepairing(Storage.Repairing.getDefaultInstance());
             case Pieces(var batch, var pieces) ->
                 out.setPieces(Storage.Pieces.newBuilder().setBatch(pack(batch)).addAllPieces(packAll(pieces)));
@@ -66,6 +69,7 @@ final class StorageWire {
                         unpack(in.getPieceRequest().getBatch(), Hash::read),
                         in.getPieceRequest().getExpiryMillis());
             case LANE_SUSPENDED -> new LaneSuspended();
+            case LANE_SHARED -> new LaneShared(in.getLaneShared().getProcesses());
             case REPAIRING -> new Repairing();
             case PIECES ->
                 new Pieces(
