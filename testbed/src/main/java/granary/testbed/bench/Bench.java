@@ -1,5 +1,7 @@
 package granary.testbed.bench;
 
+import granary.cli.terminal.ExitCode;
+import granary.localnet.NetworkPlan;
 import granary.runtime.SetupException;
 import granary.testbed.bench.drive.MemberClients;
 import granary.testbed.bench.fault.FaultSwitches;
@@ -51,7 +53,10 @@ public final class Bench {
             RecordFiles.clear(options.out());
             var onInterrupt = new Thread(() -> leave(benchNetwork), "bench-cleanup");
             Runtime.getRuntime().addShutdownHook(onInterrupt);
-            try {
+            try (var guard = new MemoryGuard()) {
+                if (benchNetwork.isFresh() && benchNetwork.plan().size() == NetworkPlan.Size.FULL) {
+                    guard.start(MemoryGuard.LINUX_MEMORY, this::stopForLackOfMemory);
+                }
                 record = perform(runPlan, benchNetwork);
                 director.ifPresent(present -> present.inspect(benchNetwork.network(), record));
             } finally {
@@ -105,6 +110,13 @@ public final class Bench {
             run = started;
             return started.perform();
         }
+    }
+
+    /** This ends the run as Ctrl-C would: the shutdown hook kills the nodes, and keeps their logs. */
+    private void stopForLackOfMemory(long leftBytes) {
+        progress.accept("stopping the run, because the machine has only %,d MB of memory left"
+                .formatted(leftBytes / 1_000_000));
+        System.exit(ExitCode.UNKNOWN);
     }
 
     /** A network that was running before gets its nodes back. A fresh one is about to go, faults and all. */
