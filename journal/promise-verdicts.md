@@ -19,7 +19,7 @@ Processes got 363 SIGKILLs. There were 21 empty, 8 old and 12 damaged disks, 3 f
 
 ## What failed
 
-No check was loosened, and no run was repeated. In the trial, a mistake of the check's own ended `crowded_lane` before its fault, so the last run made up for it.
+No check was loosened, and none of these runs was repeated. In the trial, a mistake of the check's own ended `crowded_lane` before its fault, so the last run made up for it.
 
 | Check | What happened | Bug |
 |---|---|---|
@@ -64,13 +64,14 @@ The ordeals did not show B35, which needs three faulty executors where these had
 
 ## On later commits
 
-These runs had four nodes in each layer and no storms, so they are no verdict on those commits.
+These runs had no storms, and all but the last had four nodes in each layer, so they are no verdict on those commits.
 
 | Commit | What was tried | Result |
 |---|---|---|
 | `475b8a10` | `crowded_lane`, `partly_suspended_lane` | Every check passed |
-| `bc5b917b` | The ordeals of the gateway and of routes, and `/ready` | All passed, except that **one probe of four took 5.1 s,** beside 300 strangers. The gateway's log has 4.2 s for it. The rest may have been spent in the check's own process, which was busy, but that was not shown. A process of its own now takes the time |
-| `47f6f959` | `heavy_frames`, `deaf_member` and `/ready` | Their steps passed. The slowest probe took 4.2 s |
+| `bc5b917b` | The ordeals of the gateway and of routes, and `/ready` | All passed, except that **one probe of four took 5.1 s,** beside 300 strangers. The gateway's log has 4.2 s for it. The rest may have been spent in the check's own process, which was busy, but that was not shown. A process of its own now takes the time, and in one more run with that seed its slowest probe took 4.0 s |
+| `47f6f959` | `heavy_frames`, `deaf_member` and `/ready` | Every check passed. The slowest probe took 4.2 s |
+| `ebb379ee` | `narrow_link` and `crowded_memory`, with seven nodes in each layer | Every check passed, and no member was blamed |
 
 ## That the check can fail
 
