@@ -20,3 +20,4 @@ While a follower catches up, two liars that time their junk can have an honest a
 ## Tests
 
 `HeldFollowerTest` fails without the fix, both for a follower that is held and for large answers that come together.
+The original attack was run once more on a real node with 384 MiB, which finished its repair and became `ready`. It had survived some runs before the fix too, and its live heap was not measured.
