@@ -20,7 +20,8 @@
  * </ol>
  *
  * Read {@code Voter} for those rules, and {@code Simplex} for how messages reach them. Every vote goes to all,
- * and each node makes its own certificates. It shows the one that opens a view to that view's leader, and relays no other: a
+ * and each node makes its own certificates. It shows the one that opens a view to that view's leader, and a leader
+ * with nothing to propose shows its highest ones to all. No other is relayed: a
  * node that lacks one asks for it ({@code BackfillClient}), and one that is stuck repeats its votes and the certificate that
  * opened its view ({@code VoteBroadcaster}). A node far behind jumps to the tip and fills in history below it ({@code BlockSync}).
  *
@@ -66,7 +67,8 @@
  * the f faults until the chain has passed those votes; an operator who knows of it calls for
  * {@link granary.ordering.OrderingNode#forceFence}. More than f disks lost at once
  * halt ordering until the operators make a {@code JointRecovery}, which needs f + 1 whole disks.
- * No timer exceeds four seconds, so a network slower than that orders nothing.
+ * The deadline allows for messages of four seconds, so a network much slower than that finalizes nothing, and its
+ * orderers then say that they are not ready.
  */
 @NullMarked
 package granary.ordering;

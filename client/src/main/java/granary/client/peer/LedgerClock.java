@@ -1,5 +1,6 @@
 package granary.client.peer;
 
+import granary.protocol.genesis.Timing;
 import granary.protocol.port.Clock;
 import granary.protocol.state.Seal;
 import granary.protocol.verify.Verified;
@@ -16,10 +17,16 @@ public final class LedgerClock {
     /** Even an idle ledger seals a block each second. */
     private static final long CURRENT_MILLIS = 2500;
 
+    /** From a block's proposal to its seal's arrival there are six messages, each of up to four seconds. */
+    private static final long MAX_TRAVEL_MILLIS = 24_000;
+
     private final Clock clock;
     private long height = -1;
     private long sealedMillis = NEVER;
     private long heardMillis;
+
+    /** Whether the blocks between the last two seals were slow, on average. */
+    private boolean slow;
 
     /** The steady clock's time minus ledger time, for the seal that arrived soonest after it was made. */
     private long offsetMillis;
@@ -39,6 +46,7 @@ public final class LedgerClock {
         // The offset may rise by 1% of the elapsed time, so that it follows clocks that drift apart.
         offsetMillis = first ? offset : Math.min(offset, offsetMillis + Math.ceilDiv(now - heardMillis, 100));
         followClocksSetBack(seal, offset);
+        slow = !first && (seal.timeMillis() - sealedMillis) / (seal.height() - height) > Timing.SLOW_BLOCK_MILLIS;
         height = seal.height();
         sealedMillis = seal.timeMillis();
         heardMillis = now;
@@ -58,9 +66,16 @@ public final class LedgerClock {
         return sealedMillis;
     }
 
-    /** Estimates the ledger's time now. Until there has been a seal, it returns the wall clock's. */
+    /**
+     * Estimates the ledger's time now. Until there has been a seal, it returns the wall clock's. On a slow network even
+     * the soonest seal is old when it arrives, and only the wall clock can tell how old.
+     */
     public long estimateMillis() {
-        return height < 0 ? clock.wallMillis() : clock.steadyMillis() - offsetMillis;
+        if (height < 0) {
+            return clock.wallMillis();
+        }
+        long bySealsMillis = clock.steadyMillis() - offsetMillis;
+        return slow ? Math.clamp(clock.wallMillis(), bySealsMillis, bySealsMillis + MAX_TRAVEL_MILLIS) : bySealsMillis;
     }
 
     /**

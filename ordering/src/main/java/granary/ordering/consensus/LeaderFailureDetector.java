@@ -89,6 +89,14 @@ final class LeaderFailureDetector {
         }
     }
 
+    /** Adapts the deadline when a view that had been nullified is notarized after all. */
+    void onNotarizedLate(ViewState viewState) {
+        if (viewState.dueMillis != ViewState.NEVER) {
+            deadline.onLateNotarization(viewState.leader, Math.max(0, timer.nowMillis() - viewState.dueMillis));
+            host.monitor().gauge("view_deadline_millis", deadline.millis());
+        }
+    }
+
     /** Absence is timed from a leader's first missed view, so in a run of dead leaders only the first two cost time. */
     private boolean isAbsent(NodeId leader) {
         if (leader.equals(self)) {

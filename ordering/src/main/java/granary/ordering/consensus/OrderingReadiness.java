@@ -3,9 +3,11 @@ package granary.ordering.consensus;
 import granary.ordering.chain.BlockTree;
 import granary.ordering.chain.CertificateStore;
 import granary.ordering.chain.FinalizedChain;
+import granary.ordering.view.ViewDeadline;
 import granary.ordering.view.ViewState;
 import granary.ordering.vote.RollbackCheck;
 import granary.ordering.vote.VoteSigner;
+import granary.protocol.genesis.Committee;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.NodeStatus.State;
 import granary.protocol.port.Clock;
@@ -19,7 +21,10 @@ final class OrderingReadiness {
     /** The head may trail a finalization this long, because a finalization often arrives just before its block. */
     private static final long BEHIND_MILLIS = 1000;
 
-    /** A view that lasts this long has stalled, because even an idle ledger changes view every second. */
+    /**
+     * A view that lasts this long has stalled, because even an idle ledger changes view every second. A slow network is
+     * allowed more, as its deadline stretches.
+     */
     private static final long STALLED_MILLIS = 5000;
 
     /**
@@ -39,12 +44,14 @@ final class OrderingReadiness {
         COMPLETE
     }
 
+    private final int longestRunViews;
     private final Clock clock;
     private final Disk disk;
     private final RollbackCheck rollbackCheck;
     private final VoteSigner voteSigner;
     private final FinalizedChain chain;
     private final CertificateStore certificates;
+    private final ViewDeadline deadline;
     private long finalizedViewAtStart = Long.MAX_VALUE;
     private long behindSinceMillis = ViewState.NEVER;
     private History history = History.INCOMPLETE;
@@ -52,7 +59,20 @@ final class OrderingReadiness {
     private long view;
     private long viewEnteredMillis;
 
-    OrderingReadiness(Clock clock, Disk disk, RollbackCheck rollbackCheck, VoteSigner voteSigner, BlockTree tree) {
+    /** When the highest finalization was last near the current view. */
+    private long finalityNearMillis = Long.MIN_VALUE;
+
+    OrderingReadiness(
+            Committee orderers,
+            Clock clock,
+            Disk disk,
+            RollbackCheck rollbackCheck,
+            VoteSigner voteSigner,
+            BlockTree tree,
+            ViewDeadline deadline) {
+        // Each Byzantine leader can keep its own view and the next from being finalized.
+        longestRunViews = 2 * orderers.faults() + 1;
+        this.deadline = deadline;
         this.clock = clock;
         this.disk = disk;
         this.rollbackCheck = rollbackCheck;
@@ -73,6 +93,9 @@ final class OrderingReadiness {
         if (view != certificates.currentView()) {
             view = certificates.currentView();
             viewEnteredMillis = nowMillis;
+        }
+        if (certificates.highestView() - certificates.finalizedView() <= longestRunViews) {
+            finalityNearMillis = nowMillis;
         }
         syncHistoryOnceComplete();
     }
@@ -128,14 +151,21 @@ final class OrderingReadiness {
         if (rollbackCheck.stage() != RollbackCheck.Stage.PASSED) {
             return Optional.of("checking its disk; it needs answers from " + Math.max(0, missing) + " more orderers");
         }
-        if (!voteSigner.isOpen() || !chain.knowsLiveBatches() || nowMillis - BEHIND_MILLIS > behindSinceMillis) {
+        if (!voteSigner.isOpen()
+                || !chain.knowsLiveBatches()
+                || nowMillis - BEHIND_MILLIS - deadline.stretchMillis() > behindSinceMillis) {
             return Optional.of("fetching the recent blocks, up to view " + certificates.finalizedView());
         }
         if (view <= voteSigner.fence()) {
             return Optional.of("fenced: in view " + view + ", and signs nothing through view " + voteSigner.fence());
         }
-        return nowMillis - viewEnteredMillis > STALLED_MILLIS
-                ? Optional.of("it cannot reach a quorum of orderers, and is still in view " + view)
+        long stalledMillis = nowMillis - STALLED_MILLIS - deadline.stretchMillis();
+        if (viewEnteredMillis < stalledMillis) {
+            return Optional.of("it cannot reach a quorum of orderers, and is still in view " + view);
+        }
+        return finalityNearMillis < stalledMillis
+                ? Optional.of("it is in view " + view + ", and nothing has been finalized since view "
+                        + certificates.finalizedView())
                 : Optional.empty();
     }
 

@@ -75,6 +75,7 @@ final class Voter {
         if (voteSigner.maySignIn(viewState.view)) {
             if (!voteSigner.hasCast(Choice.NOTARIZE, viewState.view)) {
                 proposeIfDue(viewState, tip);
+                explainWait(viewState);
                 notarizeIfValid(viewState);
             }
             nullifyIfLeaderFailed(viewState, tip);
@@ -110,6 +111,20 @@ final class Voter {
             Block block = builder.next(known, viewState.view, needsDescendant(known));
             tree.pending().hold(block);
             castIn(viewState, Vote.toNotarize(viewState.view, block.digest()));
+        }
+    }
+
+    /**
+     * A voter that lacks this leader's highest finalization may think that a batch is waiting, and give up on the view.
+     * Byzantine voters can make a finalization and show it to the leader alone.
+     */
+    private void explainWait(ViewState viewState) {
+        if (viewState.leader.equals(self)
+                && !viewState.waitExplained
+                && !voteSigner.hasCast(Choice.NOTARIZE, viewState.view)
+                && timer.hasCome(schedule.earliestFromUs())) {
+            viewState.waitExplained = true;
+            broadcaster.showHighestCertificates();
         }
     }
 

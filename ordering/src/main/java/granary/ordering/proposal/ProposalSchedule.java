@@ -28,6 +28,12 @@ public final class ProposalSchedule {
      */
     private long lastNotarizedMillis;
 
+    /**
+     * When this node learnt of the last notarization. An idle second counts from then, because the next leader may not
+     * have expected that block as early as this node did.
+     */
+    private long idleSinceMillis;
+
     private boolean lastBlockWasEmpty = true;
 
     public ProposalSchedule(Timing timing, Clock clock, AcknowledgementPool pool) {
@@ -36,6 +42,7 @@ public final class ProposalSchedule {
         tickMillis = timing.tickMillis();
         lastBlockMillis = clock.steadyMillis();
         lastNotarizedMillis = lastBlockMillis;
+        idleSinceMillis = lastBlockMillis;
     }
 
     public void onNotarized(ViewState viewState) {
@@ -43,6 +50,7 @@ public final class ProposalSchedule {
             lastBlockView = viewState.view;
             lastBlockMillis = Math.min(Math.min(viewState.proposedMillis, viewState.dueMillis), clock.steadyMillis());
             lastNotarizedMillis = Math.min(viewState.expectedMillis, clock.steadyMillis());
+            idleSinceMillis = clock.steadyMillis();
             lastBlockWasEmpty =
                     viewState.proposal != null && viewState.proposal.block().isEmpty();
         }
@@ -65,6 +73,11 @@ public final class ProposalSchedule {
                                 Math.max(lastBlockMillis, sinceMillis.getAsLong()), tickMillis, clock));
     }
 
+    /** Returns when this node's own block would be due if a batch had been waiting all along. */
+    public long earliestFromUs() {
+        return TickPhase.PROPOSE.nextAfter(lastBlockMillis, tickMillis, clock);
+    }
+
     /**
      * Returns when another leader's block is due. Batches in a notarized block that is not final count as waiting,
      * because they need a descendant.
@@ -75,9 +88,9 @@ public final class ProposalSchedule {
                         ? pool.vouchedSince(known.batches())
                         : OptionalLong.of(lastNotarizedMillis);
         return sinceMillis.isEmpty()
-                ? lastNotarizedMillis + IDLE_MILLIS
+                ? idleSinceMillis + IDLE_MILLIS
                 : Math.min(
-                        lastNotarizedMillis + IDLE_MILLIS,
+                        idleSinceMillis + IDLE_MILLIS,
                         Math.max(lastNotarizedMillis, sinceMillis.getAsLong()) + tickMillis);
     }
 }

@@ -6,15 +6,23 @@ import java.util.Arrays;
 
 /**
  * The adaptive view timeout: how long a leader has from when its block is due until the block is notarized. It has the
- * value in genesis unless more than f leaders have needed longer, which Byzantine leaders alone cannot cause. It then
+ * value in genesis unless more turns have failed than f Byzantine leaders can account for ({@link FailedTurns}). It then
  * follows the time that honest leaders take. While every view fails there is no such time, and it doubles.
  */
 public final class ViewDeadline {
-    private static final long MAX_MILLIS = 4000;
+    /** This allows for three messages of four seconds each, and the same margin as at any other pace. */
+    private static final long MAX_MILLIS = 15_000;
+
+    /**
+     * A view without a notarization shows only that something failed, so it counts for no more than this. Any block that
+     * is merely slow is notarized late, and then shows how long its leader needs.
+     */
+    private static final long MAX_GUESSED_TURN_MILLIS = 3200;
 
     private final long leastMillis;
     private final int faults;
     private final long[] lastTurnMillis;
+    private final FailedTurns failedTurns;
     private long millis;
     private int failuresInARow;
 
@@ -22,6 +30,7 @@ public final class ViewDeadline {
         leastMillis = genesis.timing().viewDeadlineMillis();
         faults = genesis.ordering().faults();
         lastTurnMillis = new long[genesis.ordering().size()];
+        failedTurns = new FailedTurns(genesis.ordering(), leastMillis);
         millis = leastMillis;
     }
 
@@ -32,24 +41,41 @@ public final class ViewDeadline {
      *     missed
      */
     public void onTurn(NodeId leader, long tookMillis, boolean notarized) {
-        lastTurnMillis[leader.index()] = tookMillis;
+        failedTurns.onTurn(leader, tookMillis, notarized);
+        lastTurnMillis[leader.index()] = notarized ? tookMillis : Math.min(tookMillis, MAX_GUESSED_TURN_MILLIS);
         boolean missed = tookMillis >= millis;
         failuresInARow = notarized && !missed ? 0 : failuresInARow + 1;
-        if (missed && failuresInARow > faults) {
+        if (missed && failuresInARow > faults && failedTurns.showSlowNetwork()) {
             // Every leader is taken to need twice as long, until its next turn shows otherwise.
-            Arrays.fill(lastTurnMillis, 2 * millis);
+            long guessMillis = Math.min(2 * millis, MAX_GUESSED_TURN_MILLIS);
+            Arrays.setAll(lastTurnMillis, index -> Math.max(lastTurnMillis[index], guessMillis));
         }
-        long[] rising = Arrays.stream(lastTurnMillis).sorted().toArray();
-        long honestMillis = rising[rising.length - 1 - faults];
-        millis = Math.clamp(honestMillis + honestMillis / 4, leastMillis, MAX_MILLIS);
+        adapt();
+    }
+
+    /** Records how long a leader needed whose view had already ended when its block was notarized. */
+    public void onLateNotarization(NodeId leader, long tookMillis) {
+        lastTurnMillis[leader.index()] = tookMillis;
+        adapt();
     }
 
     public long millis() {
         return millis;
     }
 
+    /** Returns by how much the deadline exceeds the one in genesis. */
+    public long stretchMillis() {
+        return millis - leastMillis;
+    }
+
     /** Returns the bound on message delay that the present deadline allows for. */
     public long delayMillis() {
         return millis / 3;
+    }
+
+    private void adapt() {
+        long[] rising = Arrays.stream(lastTurnMillis).sorted().toArray();
+        long honestMillis = failedTurns.showSlowNetwork() ? rising[rising.length - 1 - faults] : 0;
+        millis = Math.clamp(honestMillis + honestMillis / 4, leastMillis, MAX_MILLIS);
     }
 }

@@ -37,6 +37,9 @@ public final class ViewState {
     /** When this node is next to resend its votes and certificates, if the view is still stuck. */
     public long stuckViewResendMillis = NEVER;
 
+    /** Whether this node, as the leader, has shown its peers why it has no block for them yet. */
+    public boolean waitExplained;
+
     /** Peers whose votes say that they have left this view. */
     public final Set<NodeId> peersAhead = new LinkedHashSet<>();
 

@@ -65,6 +65,11 @@ public final class VoteBroadcaster {
         }
     }
 
+    /** Sends every peer the highest finalization, and the certificate that opened the current view. */
+    public void showHighestCertificates() {
+        tree.certificates().highest().forEach(certificate -> network.sendToAll(peers, new Certified(certificate)));
+    }
+
     /** This node's own collector gets the votes again too, since a restart loses them and it may need every one. */
     public void resendToAll() {
         for (OrderingMessage message : currentMessages()) {

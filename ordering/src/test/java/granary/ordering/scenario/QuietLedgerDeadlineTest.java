@@ -15,7 +15,6 @@ import granary.testbed.sim.SimMessage;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
-import granary.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -34,7 +33,6 @@ class QuietLedgerDeadlineTest {
      */
     @ParameterizedTest(name = "the finalization is shown: {0}")
     @ValueSource(booleans = {false, true})
-    @KnownBug(value = "B60", controls = 1, failsWith = "to contain only")
     void honestLeaderAfterTwoLiarsIsNotTakenForSlow(boolean shown) {
         long view = cluster.view() + 3;
         List<SimNode> liars = List.of(cluster.leaderOf(view), cluster.leaderOf(view + 1));

@@ -3,8 +3,10 @@ package granary.ordering.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.chain.Block;
+import granary.protocol.chain.Vote.Choice;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.message.OrderingMessage;
+import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.Proposal;
 import granary.testbed.sim.SimConditions;
 import granary.testbed.sim.SimMessage;
@@ -17,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The deadline is 150 ms, unless the last turns of more than f leaders were slow. */
+/** The deadline is 150 ms, unless more turns were slow than f lying leaders can account for. */
 class ViewDeadlineTest {
     private final Cluster cluster = new Cluster(1, 7);
 
@@ -100,6 +102,58 @@ class ViewDeadlineTest {
         cluster.world.runFor(40_000);
 
         assertThat(deadlines.getMax()).isEqualTo(150);
+    }
+
+    /**
+     * Every message is within the delay bound. The liars propose late, and keep their blocks from the next leader, whose
+     * turn is then slow too.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void liarsThatAlsoSpoilTheNextLeadersTurnDoNotStretchIt(boolean loaded) {
+        if (loaded) {
+            cluster.startLoad();
+        }
+        List<SimNode> leaders = cluster.nextLeaders(7);
+        List.of(leaders.get(1), leaders.get(3)).forEach(SimNode::markFaulty);
+        cluster.world.links().drop(envelope -> {
+            boolean lie = !envelope.from().isHonest() && envelope.carries(Proposal.class);
+            boolean withheld = lie
+                    && envelope.message() instanceof Proposal proposal
+                    && envelope.to()
+                            == cluster.leaderOf(proposal.block().header().view() + 1);
+            if (!withheld) {
+                long millis = envelope.from() == envelope.to() ? 0 : lie ? 110 : 35;
+                cluster.world.after(millis, () -> cluster.world.links().inject(envelope));
+            }
+            return true;
+        });
+        var deadlines = new LongSummaryStatistics();
+        cluster.every(50, () -> deadlines().forEach(deadlines::accept));
+        int height = cluster.chain().size();
+
+        cluster.world.runFor(loaded ? 15_000 : 40_000);
+
+        assertThat(deadlines.getMax()).isEqualTo(150);
+        assertThat(cluster.chain()).hasSizeGreaterThan(height + 20);
+    }
+
+    @Test
+    void orderersAreNotReadyWhileViewsPassAndNoneIsFinalized() {
+        SimNetwork.Rule loss = cluster.world
+                .links()
+                .drop(envelope -> envelope.message() instanceof Cast(var vote)
+                        && vote.statement().choice() == Choice.FINALIZE);
+        cluster.world.runFor(15_000);
+        cluster.orderer(0).crash();
+        cluster.orderer(0).start();
+
+        for (int look = 0; look < 20; look++) {
+            cluster.world.runFor(100);
+            assertThat(cluster.orderers()).noneMatch(SimNode::isReady);
+        }
+        loss.lift();
+        cluster.awaitReady(cluster.orderers());
     }
 
     private static boolean isDelayed(Cluster cluster, SimMessage envelope, Predicate<Block> isSlow, long millis) {

@@ -19,6 +19,9 @@ public record Timing(
         implements Encodable {
     public static final Timing STANDARD = new Timing(300_000, 5_000, 30_000, 100, 50);
 
+    /** A block that comes longer than this after its parent is slow. Even an idle ledger makes one each second. */
+    public static final long SLOW_BLOCK_MILLIS = 3000;
+
     private static final long DAY_MILLIS = 86_400_000;
 
     public Timing {

@@ -15,13 +15,6 @@ import granary.storage.store.PieceStore;
  * cost twenty times as much to repair.
  */
 final class PieceAdmission {
-    /**
-     * A batch's cut time may be this far ahead of the last block followed. With the batch lifetime, this bounds without
-     * a clock how long an unordered piece stays, and how long an acknowledgement from before a disk loss can still be
-     * ordered.
-     */
-    static final long MAX_LEAD_MILLIS = 5000;
-
     sealed interface Decision {}
 
     record Accept() implements Decision {}
@@ -57,7 +50,7 @@ final class PieceAdmission {
         if (!pieceStore.isNew(key) || quotas.counts(key, header)) {
             return new Needless();
         }
-        boolean tooFarAhead = header.cutMillis() > pieceStore.followed().timeMillis() + MAX_LEAD_MILLIS;
+        boolean tooFarAhead = header.cutMillis() > pieceStore.horizonMillis();
         return tooFarAhead || !quotas.admits(header) ? new Defer() : new Accept();
     }
 

@@ -12,6 +12,7 @@ import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.verify.Fault;
+import granary.storage.store.CutHorizon;
 import granary.storage.store.PieceStore;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -113,6 +114,7 @@ public final class SharedDisperser implements Disperser.Owner {
     /** Clamps the wall clock to near the chain's time, so that a wrong clock cannot make the holders refuse a batch. */
     @Override
     public long ledgerMillis() {
-        return Math.clamp(host.clock().wallMillis(), finalMillis(), finalMillis() + PieceAdmission.MAX_LEAD_MILLIS / 2);
+        return Math.clamp(
+                host.clock().wallMillis(), finalMillis(), pieceStore.horizonMillis() - CutHorizon.LEAD_MILLIS / 2);
     }
 }

@@ -110,11 +110,10 @@ public final class StorageReadiness {
     }
 
     public void review(ChainFollower follower) {
-        long followedMillis = pieceStore.followed().timeMillis();
         reachedTip = follower.hasReachedTip() && follower.head().height() >= rewoundHeight;
-        oldPromises.review(follower);
+        oldPromises.review(follower, pieceStore);
         tipHeight = follower.tip().height();
-        behind = follower.tip().timeMillis() - followedMillis > PieceAdmission.MAX_LEAD_MILLIS;
+        behind = follower.tip().timeMillis() > pieceStore.horizonMillis();
         if (behind) {
             completeness = Completeness.INCOMPLETE;
         }

@@ -81,6 +81,7 @@ public final class PieceStore {
     private final NavigableMap<BatchKey, Current> current = new TreeMap<>();
     private final PieceIndex index;
     private BlockHeader followed;
+    private CutHorizon horizon;
 
     public PieceStore(Genesis genesis, Disk disk) {
         this.genesis = genesis;
@@ -90,6 +91,10 @@ public final class PieceStore {
         followed = stored == null
                 ? BlockHeader.first(genesis)
                 : UnreadableDataException.decodeStored(stored, BlockHeader::read);
+        byte[] storedHorizon = disk.get(StorageTable.HORIZON.first());
+        horizon = storedHorizon == null
+                ? CutHorizon.FIRST
+                : UnreadableDataException.decodeStored(storedHorizon, CutHorizon::read);
         for (Disk.Entry entry :
                 disk.scan(StorageTable.CURRENT.first(), StorageTable.CURRENT.end(), Integer.MAX_VALUE)) {
             current.put(StorageTable.decodeKey(entry.key(), BatchKey::read), entry.decode(Current::read));
@@ -99,6 +104,11 @@ public final class PieceStore {
     /** The last block followed. Its time is the only clock that decides what is kept. */
     public BlockHeader followed() {
         return followed;
+    }
+
+    /** The latest cut time that this node accepts. See {@link CutHorizon}. */
+    public long horizonMillis() {
+        return horizon.millisAt(followed);
     }
 
     public PieceIndex index() {
@@ -159,7 +169,7 @@ public final class PieceStore {
         if (!segment.blocks().getFirst().header().follows(followed)) {
             throw new IllegalStateException("a gap in the chain after height " + followed.height());
         }
-        followed = segment.last();
+        advanceThrough(segment, writes);
         var lacking = new ArrayList<Lacking>();
         for (Block block : segment.blocks()) {
             var unknown = new BitSet();
@@ -187,12 +197,25 @@ public final class PieceStore {
     public void rewind(Writes writes) {
         followed = BlockHeader.first(genesis);
         writes.put(StorageTable.FOLLOWED.first(), followed.encode());
+        horizon = CutHorizon.FIRST;
+        writes.delete(StorageTable.HORIZON.first());
         index.clear(writes);
         for (BatchKey key : List.copyOf(current.keySet())) {
             if (stateOf(key) == State.ORDERED) {
                 current.remove(key);
                 writes.delete(StorageTable.CURRENT.key(key));
             }
+        }
+    }
+
+    private void advanceThrough(ChainSegment segment, Writes writes) {
+        CutHorizon before = horizon;
+        for (Block block : segment.blocks()) {
+            horizon = horizon.after(followed, block.header(), genesis.timing());
+            followed = block.header();
+        }
+        if (!horizon.equals(before)) {
+            writes.put(StorageTable.HORIZON.first(), horizon.encode());
         }
     }
 

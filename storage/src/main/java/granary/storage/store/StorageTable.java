@@ -30,7 +30,9 @@ public enum StorageTable {
     /** One record: where the {@link granary.storage.repair.PieceScrubber} resumes. */
     SCRUBBED(7),
     /** The {@link PieceIndex}: a running number to the {@link BatchKey} of a piece that is kept for good. */
-    INDEX(8);
+    INDEX(8),
+    /** One record: the {@link CutHorizon} at the last block followed. It is absent until a block has been slow. */
+    HORIZON(9);
 
     private final int prefix;
 
