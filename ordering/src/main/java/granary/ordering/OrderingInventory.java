@@ -5,6 +5,7 @@ import granary.ordering.chain.FinalizedChain;
 import granary.ordering.chain.OrderingTable;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.Vote;
+import granary.protocol.genesis.Signed;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskInventory;
 import granary.protocol.port.DiskInventory.Item;
@@ -20,10 +21,8 @@ public final class OrderingInventory {
 
     public static DiskInventory of(Disk disk) {
         Block head = OrderingTable.FINAL_BLOCKS.lastBelow(disk, Long.MAX_VALUE, Block::read);
-        long lastVoteView = OrderingTable.VOTES.all(disk, Vote::readSigned).stream()
-                .mapToLong(vote -> vote.statement().view())
-                .max()
-                .orElse(0);
+        Signed<Vote> lastVote = OrderingTable.VOTES.lastBelow(disk, Long.MAX_VALUE, Vote::readSigned);
+        long lastVoteView = lastVote == null ? 0 : lastVote.statement().view();
         long missingBlocks = OrderingTable.GAPS.all(disk, FinalizedChain.Gap::read).stream()
                 .mapToLong(FinalizedChain.Gap::blocks)
                 .sum();

@@ -21,7 +21,7 @@ public sealed interface Ancestry {
      * This node has every ancestor down to the head of the finalized chain.
      *
      * @param reservations the reservations as the parent leaves them
-     * @param unfinalized the ancestors above the chain's head, oldest first
+     * @param unfinalized the ancestors above the chain's head that name any batch, oldest first
      * @param batches the batches that those ancestors name
      */
     record Known(BlockHeader parent, Reservations reservations, List<Outline> unfinalized, Set<Hash> batches)

@@ -2,32 +2,45 @@ package granary.ordering.chain;
 
 import static java.util.Objects.requireNonNull;
 
-import granary.ordering.chain.PendingBlocks.Outline;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Genesis;
-import granary.protocol.message.OrderingMessage.BlockRequest;
 import granary.protocol.message.OrderingMessage.CertificatesRequest;
 import granary.protocol.port.Disk;
-import granary.protocol.port.UnreadableDataException;
-import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The finalized chain and the pending blocks above it. It applies Simplex's rule for parents, and commits the blocks
  * that a finalization covers.
  */
-public record BlockTree(FinalizedChain chain, PendingBlocks pending, CertificateStore certificates) {
+public final class BlockTree {
+    private final FinalizedChain chain;
+    private final PendingBlocks pending;
+    private final CertificateStore certificates;
+    private final AncestorWalk ancestors;
+
+    private BlockTree(Disk disk, Genesis genesis) {
+        certificates = new CertificateStore(disk, genesis.ordering());
+        chain = new FinalizedChain(genesis, disk);
+        pending = new PendingBlocks(disk);
+        ancestors = new AncestorWalk(chain, pending);
+    }
+
     public static BlockTree on(Disk disk, Genesis genesis) {
-        var certificates = new CertificateStore(disk);
-        if (certificates
-                .downFrom(Long.MAX_VALUE)
-                .flatMap(certificate -> certificate.voters().entries().stream())
-                .anyMatch(voter -> !genesis.ordering().has(voter.signer()))) {
-            throw new UnreadableDataException("a stored certificate names a voter that does not exist");
-        }
-        return new BlockTree(new FinalizedChain(genesis, disk), new PendingBlocks(disk), certificates);
+        return new BlockTree(disk, genesis);
+    }
+
+    public FinalizedChain chain() {
+        return chain;
+    }
+
+    public PendingBlocks pending() {
+        return pending;
+    }
+
+    public CertificateStore certificates() {
+        return certificates;
     }
 
     /** A block needs a notarized parent, and a nullification of every view between the two. */
@@ -36,29 +49,24 @@ public record BlockTree(FinalizedChain chain, PendingBlocks pending, Certificate
         if (parentView < certificates.finalizedView() || parentView >= header.view()) {
             return new Ancestry.Impossible();
         }
-        for (long view = header.view() - 1; view > parentView; view--) {
-            if (!certificates.isNullified(view)) {
-                return missingCertificateOf(view);
-            }
+        long openView = certificates.highestNotNullified(parentView, header.view() - 1);
+        if (openView > parentView) {
+            return missingCertificateOf(openView);
         }
         Hash parent = notarized(parentView);
         if (parent == null) {
             return missingCertificateOf(parentView);
         }
-        return parent.equals(header.parent()) ? downFrom(parentView, parent) : new Ancestry.Impossible();
+        return parent.equals(header.parent()) ? ancestors.downFrom(parentView, parent) : new Ancestry.Impossible();
     }
 
     /** What this node would build on now: the highest notarized block, if every view since was nullified. */
     public Ancestry tip() {
-        for (long view = certificates.highestView(); ; view--) {
-            Hash block = notarized(view);
-            if (block != null) {
-                return downFrom(view, block);
-            }
-            if (!certificates.isNullified(view)) {
-                return missingCertificateOf(view);
-            }
-        }
+        long view = Math.max(chain.head().view(), certificates.highestNotarizedView());
+        long openView = certificates.highestNotNullified(view, certificates.highestView());
+        return openView > view
+                ? missingCertificateOf(openView)
+                : ancestors.downFrom(view, requireNonNull(notarized(view)));
     }
 
     /**
@@ -76,10 +84,11 @@ public record BlockTree(FinalizedChain chain, PendingBlocks pending, Certificate
         while (certificates.finalizedView() > chain.head().view()) {
             VoteCertificate finalization =
                     certificates.firstFinalizationAfter(chain.head().view());
-            switch (downFrom(finalization.view(), finalization.vote().block())) {
+            switch (ancestors.downFrom(finalization.view(), finalization.vote().block())) {
                 case Ancestry.Known _ ->
                     chain.extend(
                             pending.downFrom(
+                                    finalization.view(),
                                     finalization.vote().block(),
                                     header -> header.view() > chain.head().view(),
                                     FinalizedChain.MAX_COMMIT_BYTES),
@@ -93,12 +102,9 @@ public record BlockTree(FinalizedChain chain, PendingBlocks pending, Certificate
         }
     }
 
-    /**
-     * Drops the blocks and certificates that the chain has passed. A block that may belong in a gap stays, because the
-     * peer that sent the tip may be withholding the only other copy.
-     */
+    /** Drops the blocks and certificates that the chain has passed. */
     public void prune() {
-        pending.prune(header -> header.view() <= chain.head().view() && !chain.mayBeMissing(header));
+        pending.prune(chain);
         certificates.pruneBelow(chain.head().view());
     }
 
@@ -108,27 +114,5 @@ public record BlockTree(FinalizedChain chain, PendingBlocks pending, Certificate
 
     private Ancestry missingCertificateOf(long view) {
         return new Ancestry.Missing(new CertificatesRequest(certificates.finalizedView(), view));
-    }
-
-    /** The ancestors of a notarized block need no certificates of their own: its voters checked them. */
-    private Ancestry downFrom(long topView, Hash top) {
-        var blocks = new ArrayList<Outline>();
-        long view = topView;
-        Hash digest = top;
-        while (view > chain.head().view()) {
-            Outline block = pending.outline(digest);
-            if (block == null) {
-                return new Ancestry.Missing(new BlockRequest(digest));
-            }
-            blocks.add(block);
-            view = block.header().parentView();
-            digest = block.header().parent();
-        }
-        if (!digest.equals(chain.headDigest())) {
-            return new Ancestry.Impossible();
-        }
-        return blocks.isEmpty()
-                ? Ancestry.Known.atHeadOf(chain)
-                : Ancestry.Known.endingOn(requireNonNull(pending.get(top)), blocks.reversed());
     }
 }

@@ -1,42 +1,64 @@
 package granary.ordering.chain;
 
+import static java.util.Objects.requireNonNull;
+
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.Vote.Choice;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Committee;
 import granary.protocol.port.Disk;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.Verified;
-import java.util.EnumMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the quorum certificates (notarizations, nullifications and finalizations) from the chain's head on. The
  * highest one decides the current view. Only a quorum can add one, so Byzantine nodes cannot make the store grow. Memory
- * holds what each one says, and the signatures of only the last few.
+ * holds only the last few.
  */
 public final class CertificateStore {
     private static final int CERTIFICATES_IN_MEMORY = 256;
 
-    private final Disk disk;
-    private final CachedValues<VoteCertificate> stored;
-    private final NavigableMap<Long, Map<Choice, Vote>> byView = new TreeMap<>();
-    private final NavigableMap<Long, Vote> finalizations = new TreeMap<>();
+    /** A run of nullified views that is this long is remembered, so that it is not read again at every step. */
+    private static final int LONG_RUN_VIEWS = 32;
 
-    CertificateStore(Disk disk) {
+    private final Disk disk;
+    private final ViewTable<VoteCertificate> stored;
+    private long highestView;
+    private @Nullable VoteCertificate highestNotarization;
+    private @Nullable VoteCertificate highestFinalization;
+
+    /** Every view above the first of these, through the second, is nullified. */
+    private long nullifiedAboveView;
+
+    private long nullifiedThroughView;
+
+    CertificateStore(Disk disk, Committee orderers) {
         this.disk = disk;
-        stored = new CachedValues<>(disk, CERTIFICATES_IN_MEMORY, VoteCertificate::read);
-        OrderingTable.CERTIFICATES.forEach(disk, VoteCertificate::read, certificate -> remember(certificate.vote()));
+        OrderingTable.CERTIFICATES.forEach(disk, VoteCertificate::read, certificate -> {
+            if (certificate.voters().entries().stream().anyMatch(voter -> !orderers.has(voter.signer()))) {
+                throw new UnreadableDataException("a stored certificate names a voter that does not exist");
+            }
+            noteIfHighest(certificate);
+        });
+        stored = new ViewTable<>(
+                disk,
+                new ViewTable.Filing<>(
+                        OrderingTable.CERTIFICATES,
+                        VoteCertificate::read,
+                        VoteCertificate::view,
+                        VoteCertificate::vote),
+                CERTIFICATES_IN_MEMORY);
     }
 
     public long highestView() {
-        return byView.isEmpty() ? 0 : byView.lastKey();
+        return highestView;
     }
 
     public long currentView() {
@@ -44,7 +66,12 @@ public final class CertificateStore {
     }
 
     public long finalizedView() {
-        return finalizations.isEmpty() ? 0 : finalizations.lastKey();
+        return viewOf(highestFinalization);
+    }
+
+    /** A finalization also proves a notarization. */
+    long highestNotarizedView() {
+        return Math.max(finalizedView(), viewOf(highestNotarization));
     }
 
     /** Whether a certificate of this vote would be new. A finalization settles every view up to its own. */
@@ -55,31 +82,49 @@ public final class CertificateStore {
     /** Writes the certificate without a sync. The next vote's sync covers it, and nothing depends on it before then. */
     public void add(Verified<VoteCertificate> verified) {
         VoteCertificate certificate = verified.value();
-        remember(certificate.vote());
-        stored.put(key(certificate), certificate);
+        noteIfHighest(certificate);
+        var writes = new Writes();
+        Runnable written = stored.put(certificate, writes, _ -> {});
+        disk.write(writes, written);
     }
 
     public boolean isNullified(long view) {
         return get(Choice.NULLIFY, view) != null;
     }
 
+    /** Returns the highest view between the two that is not known to be nullified, or the lower one if all above it are. */
+    long highestNotNullified(long aboveView, long throughView) {
+        long view = throughView;
+        while (view > aboveView && isNullified(view)) {
+            boolean remembered = view > nullifiedAboveView && view <= nullifiedThroughView;
+            view = remembered ? nullifiedAboveView : view - 1;
+        }
+        if (throughView - view >= LONG_RUN_VIEWS
+                && (view != nullifiedAboveView || throughView > nullifiedThroughView)) {
+            nullifiedAboveView = view;
+            nullifiedThroughView = throughView;
+        }
+        return Math.max(view, aboveView);
+    }
+
     /** Returns the block that was notarized in this view, if known. A finalization also proves a notarization. */
     public @Nullable Hash notarized(long view) {
-        Vote proof = finalizations.getOrDefault(view, get(Choice.NOTARIZE, view));
-        return proof == null ? null : proof.block();
+        VoteCertificate finalization = get(Choice.FINALIZE, view);
+        VoteCertificate proof = finalization != null ? finalization : get(Choice.NOTARIZE, view);
+        return proof == null ? null : proof.vote().block();
     }
 
     /** Returns the highest notarization above the finalized view. */
     public Optional<VoteCertificate> highestOpenNotarization() {
-        return byView.tailMap(finalizedView(), false).descendingMap().values().stream()
-                .flatMap(kinds -> Stream.ofNullable(kinds.get(Choice.NOTARIZE)))
-                .findFirst()
-                .map(this::certificateOf);
+        return Optional.ofNullable(highestNotarization).filter(notarization -> notarization.view() > finalizedView());
     }
 
-    /** Returns the lowest finalization above the given view, which must be below {@link #finalizedView}. */
+    /** Returns the lowest finalization in memory above the given view, which must be below {@link #finalizedView}. */
     VoteCertificate firstFinalizationAfter(long view) {
-        return certificateOf(finalizations.tailMap(view, false).firstEntry().getValue());
+        return stored.recentFrom(view + 1)
+                .filter(certificate -> certificate.vote().choice() == Choice.FINALIZE)
+                .findFirst()
+                .orElseGet(() -> requireNonNull(highestFinalization));
     }
 
     /** Returns a certificate of the highest view, if that is above the given one. */
@@ -90,12 +135,11 @@ public final class CertificateStore {
     /** Returns what brings a peer up to date: the highest finalization, and the certificate that opened this view. */
     public List<VoteCertificate> highest() {
         long view = highestView();
-        Stream<Vote> opening = Stream.of(Choice.FINALIZE, Choice.NULLIFY, Choice.NOTARIZE)
+        Stream<VoteCertificate> opening = Stream.of(Choice.FINALIZE, Choice.NULLIFY, Choice.NOTARIZE)
                 .flatMap(choice -> Stream.ofNullable(get(choice, view)))
                 .limit(1);
-        return Stream.concat(Stream.ofNullable(finalizations.get(finalizedView())), opening)
+        return Stream.concat(Stream.ofNullable(highestFinalization), opening)
                 .distinct()
-                .map(this::certificateOf)
                 .toList();
     }
 
@@ -104,41 +148,42 @@ public final class CertificateStore {
      * different kinds must be able to agree on a parent.
      */
     public Stream<VoteCertificate> downFrom(long view) {
-        return byView.headMap(view, true).descendingMap().values().stream()
-                .flatMap(kinds -> kinds.values().stream())
-                .map(this::certificateOf);
+        return stored.downFrom(
+                view, Comparator.comparing(certificate -> certificate.vote().choice()));
     }
 
     /** The view's own certificates stay, so the highest one is never dropped. */
     void pruneBelow(long view) {
         var writes = new Writes();
-        Map<Long, Map<Choice, Vote>> settled = byView.headMap(view, false);
-        settled.values().forEach(kinds -> kinds.values().forEach(vote -> stored.delete(key(vote), writes)));
-        settled.clear();
-        finalizations.headMap(view, false).clear();
+        stored.deleteRecent(certificate -> certificate.view() < view, writes);
+        var _ = stored.deleteOlderThrough(view - 1, writes);
         disk.write(writes, () -> {});
     }
 
-    private @Nullable Vote get(Choice choice, long view) {
-        return byView.getOrDefault(view, Map.of()).get(choice);
+    private @Nullable VoteCertificate get(Choice choice, long view) {
+        for (VoteCertificate certificate : stored.in(view)) {
+            if (certificate.vote().choice() == choice) {
+                return certificate;
+            }
+        }
+        return null;
     }
 
-    private VoteCertificate certificateOf(Vote vote) {
-        return stored.get(key(vote));
-    }
-
-    private void remember(Vote vote) {
-        byView.computeIfAbsent(vote.view(), _ -> new EnumMap<>(Choice.class)).put(vote.choice(), vote);
-        if (vote.choice() == Choice.FINALIZE) {
-            finalizations.put(vote.view(), vote);
+    private void noteIfHighest(VoteCertificate certificate) {
+        highestView = Math.max(highestView, certificate.view());
+        Choice choice = certificate.vote().choice();
+        if (choice == Choice.FINALIZE && certificate.view() > finalizedView()) {
+            highestFinalization = certificate;
+        } else if (choice == Choice.NOTARIZE && certificate.view() > viewOf(highestNotarization)) {
+            highestNotarization = certificate;
         }
     }
 
-    public static byte[] key(VoteCertificate certificate) {
-        return key(certificate.vote());
+    private static long viewOf(@Nullable VoteCertificate certificate) {
+        return certificate == null ? 0 : certificate.view();
     }
 
-    private static byte[] key(Vote vote) {
-        return OrderingTable.CERTIFICATES.key(vote.view(), vote);
+    public static byte[] key(VoteCertificate certificate) {
+        return OrderingTable.CERTIFICATES.key(certificate.view(), certificate.vote());
     }
 }

@@ -217,7 +217,8 @@ public final class FinalizedChain {
             if (awaitsLargeFill) {
                 return;
             }
-            List<Block> blocks = atHand.downFrom(gap.above().parent(), gap::mayHold, MAX_COMMIT_BYTES);
+            List<Block> blocks =
+                    atHand.downFrom(gap.above().parentView(), gap.above().parent(), gap::mayHold, MAX_COMMIT_BYTES);
             if (blocks.stream().mapToInt(Block::bytes).sum() >= MAX_COMMIT_BYTES) {
                 awaitsLargeFill = true;
                 fill(gap, blocks, new Writes(), () -> {

@@ -27,6 +27,8 @@ public enum OrderingTable {
     GAPS(9),
     /** The height that the scrubber's current pass has reached. */
     SCRUBBED(10),
+    /** The view of each pending block that has left memory, by its digest. */
+    PENDING_VIEWS(11),
     /** The stamps that the vote mark may hold, if this disk is the one that it vouches for. */
     STAMPS(20);
 
@@ -93,7 +95,7 @@ public enum OrderingTable {
         }
     }
 
-    /** Reads the whole table, so it is only for tables that are pruned as the chain grows. */
+    /** Reads the whole table, so it is only for a small one. */
     public <T> List<T> all(Disk disk, Function<LayoutReader, T> read) {
         return disk.scan(key(), key(Long.MAX_VALUE), Integer.MAX_VALUE).stream()
                 .map(entry -> entry.decode(read))

@@ -3,25 +3,29 @@ package granary.ordering.chain;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.LayoutReader;
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Principal;
 import granary.protocol.port.Disk;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the blocks that may yet become final: a leader's first proposal in each view, and the blocks that were fetched
  * under a certificate. Each is written on arrival, so that it is on disk with any vote for it or for a descendant.
  *
- * <p>Only a finalization prunes them, and a leader chooses how large its block is. So memory holds their headers, and
- * only the last few blocks themselves.
+ * <p>Only a finalization prunes them, and a leader chooses how large its block is. So memory holds only the last few.
  */
 public final class PendingBlocks {
     /** This is more than the near views can have. */
@@ -34,34 +38,59 @@ public final class PendingBlocks {
         }
     }
 
-    private final Disk disk;
-    private final CachedValues<Block> blocks;
-    private final Map<Hash, BlockHeader> headers = new LinkedHashMap<>();
+    private record Held(Hash digest, Block block) implements Encodable {
+        static Held read(LayoutReader in) {
+            Block block = Block.read(in);
+            return new Held(block.digest(), block);
+        }
 
-    /** Only the blocks under a notarization get an outline, and backpressure bounds the batches that those name. */
-    private final Map<Hash, Outline> outlines = new HashMap<>();
+        long view() {
+            return block.header().view();
+        }
+
+        @Override
+        public void write(LayoutWriter out) {
+            block.write(out);
+        }
+    }
+
+    private final Disk disk;
+    private final ViewTable<Held> blocks;
+    private final SequencedMap<Hash, Outline> outlines = new LinkedHashMap<>();
 
     PendingBlocks(Disk disk) {
         this.disk = disk;
-        blocks = new CachedValues<>(disk, BLOCKS_IN_MEMORY, Block::read);
-        OrderingTable.PENDING_BLOCKS.forEach(disk, Block::read, block -> headers.put(block.digest(), block.header()));
+        blocks = new ViewTable<>(
+                disk,
+                new ViewTable.Filing<>(OrderingTable.PENDING_BLOCKS, Held::read, Held::view, Held::digest),
+                BLOCKS_IN_MEMORY);
     }
 
+    public @Nullable Block get(long view, Hash digest) {
+        return among(blocks.in(view).stream(), digest);
+    }
+
+    /** Finds a block for a peer, which names no view. */
     public @Nullable Block get(Hash digest) {
-        BlockHeader header = headers.get(digest);
-        return header == null ? null : blocks.get(key(digest, header));
+        if (!needsDiskFor(digest)) {
+            return among(blocks.recentFrom(0), digest);
+        }
+        byte[] view = disk.get(OrderingTable.PENDING_VIEWS.key(0, digest));
+        return view == null ? null : get(UnreadableDataException.decodeStored(view, LayoutReader::i64), digest);
     }
 
-    /** Whether {@link #get} would have to read the disk. */
-    public boolean isOnlyOnDisk(Hash digest) {
-        BlockHeader header = headers.get(digest);
-        return header != null && !blocks.isInMemory(key(digest, header));
+    /** Whether {@link #get(Hash)} would have to read the disk. */
+    public boolean needsDiskFor(Hash digest) {
+        return blocks.hasOlder() && among(blocks.recentFrom(0), digest) == null;
     }
 
     @Nullable
-    Outline outline(Hash digest) {
+    Outline outline(long view, Hash digest) {
+        if (outlines.size() > BLOCKS_IN_MEMORY) {
+            outlines.pollFirstEntry();
+        }
         return outlines.computeIfAbsent(digest, _ -> {
-            Block block = get(digest);
+            Block block = get(view, digest);
             return block == null
                     ? null
                     : new Outline(
@@ -77,41 +106,55 @@ public final class PendingBlocks {
     }
 
     /** Returns this block and its ancestors, lowest first, as far as they are here, are wanted, and fit in the bytes. */
-    List<Block> downFrom(Hash top, Predicate<BlockHeader> wanted, int maxBytes) {
+    List<Block> downFrom(long topView, Hash top, Predicate<BlockHeader> wanted, int maxBytes) {
         var found = new ArrayList<Block>();
         int bytes = 0;
-        Hash digest = top;
-        for (BlockHeader header = headers.get(digest);
-                header != null && wanted.test(header) && bytes < maxBytes;
-                header = headers.get(digest)) {
-            found.add(blocks.get(key(digest, header)));
-            bytes += found.getLast().bytes();
-            digest = header.parent();
+        for (Block block = get(topView, top);
+                block != null && wanted.test(block.header()) && bytes < maxBytes;
+                block = get(block.header().parentView(), block.header().parent())) {
+            found.add(block);
+            bytes += block.bytes();
         }
         return found.reversed();
     }
 
     public void hold(Block block) {
-        Hash digest = block.digest();
-        if (headers.putIfAbsent(digest, block.header()) == null) {
-            blocks.put(key(digest, block.header()), block);
+        var held = new Held(block.digest(), block);
+        if (get(held.view(), held.digest()) == null) {
+            var writes = new Writes();
+            Runnable written = blocks.put(
+                    held,
+                    writes,
+                    older -> writes.put(
+                            OrderingTable.PENDING_VIEWS.key(0, older.digest()),
+                            new LayoutWriter(Long.BYTES).i64(older.view()).toArray()));
+            disk.write(writes, written);
         }
     }
 
-    void prune(Predicate<BlockHeader> settled) {
+    /**
+     * Drops the blocks that the chain has passed. A block that may belong in a gap stays, because the peer that sent the
+     * tip may be withholding the only other copy. Those that are on disk alone go together, once there is no gap.
+     */
+    void prune(FinalizedChain chain) {
         var writes = new Writes();
-        for (var entries = headers.entrySet().iterator(); entries.hasNext(); ) {
-            Map.Entry<Hash, BlockHeader> entry = entries.next();
-            if (settled.test(entry.getValue())) {
-                blocks.delete(key(entry.getKey(), entry.getValue()), writes);
-                outlines.remove(entry.getKey());
-                entries.remove();
-            }
+        long headView = chain.head().view();
+        blocks.deleteRecent(
+                held -> held.view() <= headView
+                        && !chain.mayBeMissing(held.block().header()),
+                writes);
+        outlines.values().removeIf(outline -> outline.header().view() <= headView);
+        if (chain.missingBlocks() == 0 && blocks.deleteOlderThrough(headView, writes)) {
+            writes.deleteRange(OrderingTable.PENDING_VIEWS.key(), OrderingTable.PENDING_VIEWS.key(1));
         }
         disk.write(writes, () -> {});
     }
 
-    private static byte[] key(Hash digest, BlockHeader header) {
-        return OrderingTable.PENDING_BLOCKS.key(header.view(), digest);
+    private static @Nullable Block among(Stream<Held> candidates, Hash digest) {
+        return candidates
+                .filter(held -> held.digest().equals(digest))
+                .map(Held::block)
+                .findFirst()
+                .orElse(null);
     }
 }

@@ -78,6 +78,11 @@ final class LeaderFailureDetector {
         return voterActivity.lastViewOf(node) >= view;
     }
 
+    /** Whether every honest orderer gets this view's finalization without being shown it. */
+    boolean isFinalForAll(long view) {
+        return voteCollector.hasAllFinalized(view);
+    }
+
     /** Adapts the deadline when the view gets its first certificate. */
     void onEnded(ViewState viewState, Vote certified) {
         if (viewState.dueMillis != ViewState.NEVER) {

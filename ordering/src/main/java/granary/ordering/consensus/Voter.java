@@ -124,7 +124,9 @@ final class Voter {
                 && !voteSigner.hasCast(Choice.NOTARIZE, viewState.view)
                 && timer.hasCome(schedule.earliestFromUs())) {
             viewState.waitExplained = true;
-            broadcaster.showHighestCertificates();
+            if (!failureDetector.isFinalForAll(tree.certificates().finalizedView())) {
+                broadcaster.showHighestCertificates();
+            }
         }
     }
 

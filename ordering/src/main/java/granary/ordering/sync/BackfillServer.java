@@ -69,7 +69,7 @@ public final class BackfillServer {
 
     public void onBlockRequest(NodeId peer, BlockRequest request) {
         if (mayServe(peer)) {
-            int factor = pending.isOnlyOnDisk(request.digest()) ? DISK_COST_FACTOR : 1;
+            int factor = pending.needsDiskFor(request.digest()) ? DISK_COST_FACTOR : 1;
             Optional<Block> found = Optional.ofNullable(pending.get(request.digest()))
                     .or(() -> chain.recent().find(request.digest()));
             VoteCertificate finalization = chain.headFinalization();

@@ -118,7 +118,7 @@ public final class VoteBroadcaster {
                         .near(vote.view())
                         .filter(viewState -> viewState.leader.equals(self))
                         .isPresent();
-        Block block = proposes ? tree.pending().get(vote.block()) : null;
+        Block block = proposes ? tree.pending().get(vote.view(), vote.block()) : null;
         return block == null ? new Cast(signed) : new Proposal(block, signed);
     }
 }

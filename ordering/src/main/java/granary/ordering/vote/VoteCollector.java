@@ -121,6 +121,17 @@ public final class VoteCollector {
                         .anyMatch(vote -> vote.statement().choice() == Choice.NULLIFY);
     }
 
+    /** Whether every orderer has voted to finalize this near view. The honest ones alone then make a quorum. */
+    public boolean hasAllFinalized(long view) {
+        Ballots ballots = byView.get(view);
+        return ballots != null
+                && ballots.byVoter.values().stream()
+                                .flatMap(List::stream)
+                                .filter(vote -> vote.statement().choice() == Choice.FINALIZE)
+                                .count()
+                        == verifier.genesis().ordering().size();
+    }
+
     public void prune() {
         byView.headMap(certificates.currentView() - ActiveViews.WINDOW_VIEWS).clear();
     }

@@ -2,6 +2,7 @@ package granary.ordering.vote;
 
 import granary.ordering.chain.CertificateStore;
 import granary.ordering.chain.OrderingTable;
+import granary.ordering.chain.ViewTable;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.Vote.Choice;
 import granary.protocol.genesis.Genesis;
@@ -11,13 +12,9 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.DiskHeader;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Writes;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -30,11 +27,14 @@ import java.util.random.RandomGenerator;
  * covers them too.
  */
 public final class VoteSigner {
+    /** This is more than the near views can have. Older votes are looked up on disk. */
+    private static final int VOTES_IN_MEMORY = 256;
+
     private final NodeIdentity identity;
     private final Disk disk;
     private final VoteMarker marker;
     private final CertificateStore certificates;
-    private final NavigableMap<Long, List<Signed<Vote>>> votesByView = new TreeMap<>();
+    private final ViewTable<Signed<Vote>> votes;
     private final Set<Vote> syncing = new HashSet<>();
     private long fence;
     private long watermark;
@@ -47,7 +47,14 @@ public final class VoteSigner {
         marker = new VoteMarker(disk, random.nextLong());
         fence = OrderingTable.FENCE.number(disk);
         watermark = OrderingTable.WATERMARK.number(disk);
-        OrderingTable.VOTES.all(disk, Vote::readSigned).forEach(this::remember);
+        votes = new ViewTable<>(
+                disk,
+                new ViewTable.Filing<>(
+                        OrderingTable.VOTES,
+                        Vote::readSigned,
+                        vote -> vote.statement().view(),
+                        Signed::statement),
+                VOTES_IN_MEMORY);
     }
 
     /** Returns the record of a loss, which keeps a node from signing, across restarts, until it has a new fence. */
@@ -98,7 +105,7 @@ public final class VoteSigner {
     /** Whether the vote is new, and safe to sign. */
     public boolean allows(Vote vote) {
         return maySignIn(vote.view())
-                && votesIn(vote.view()).stream()
+                && votes.in(vote.view()).stream()
                         .map(Signed::statement)
                         .noneMatch(cast -> cast.equals(vote) || cast.conflictsWith(vote));
     }
@@ -107,9 +114,11 @@ public final class VoteSigner {
     public void cast(Vote vote, Consumer<Signed<Vote>> durable) {
         if (allows(vote)) {
             Signed<Vote> signed = identity.signed(vote);
-            remember(signed);
+            var writes = new Writes();
+            Runnable written = votes.put(signed, writes, _ -> {});
             syncing.add(vote);
-            marker.sync(new Writes().put(key(vote), signed.encode()), () -> {
+            marker.sync(writes, () -> {
+                written.run();
                 syncing.remove(vote);
                 durable.accept(signed);
             });
@@ -117,16 +126,15 @@ public final class VoteSigner {
     }
 
     public boolean hasCast(Choice choice, long view) {
-        return votesIn(view).stream().anyMatch(vote -> vote.statement().choice() == choice);
+        return votes.in(view).stream().anyMatch(vote -> vote.statement().choice() == choice);
     }
 
     /**
-     * Returns the durable votes from this view on, to be sent again. Resending never signs. A vote at or below the fence
+     * Returns the durable votes from this near view on, to be sent again. Resending never signs. A vote at or below the fence
      * stays, since it may never have left, and the node may have voted otherwise on another copy of its disk.
      */
     List<Signed<Vote>> storedFrom(long view) {
-        return votesByView.tailMap(Math.max(view, fence + 1), true).values().stream()
-                .flatMap(List::stream)
+        return votes.recentFrom(Math.max(view, fence + 1))
                 .filter(vote -> open && !syncing.contains(vote.statement()))
                 .toList();
     }
@@ -134,7 +142,7 @@ public final class VoteSigner {
     /** Whether this node's signature on the vote would prove that its disk has been rolled back. */
     boolean wouldHaveKept(Vote vote) {
         return vote.view() > floor()
-                && votesIn(vote.view()).stream()
+                && votes.in(vote.view()).stream()
                         .noneMatch(cast -> cast.statement().equals(vote));
     }
 
@@ -146,28 +154,13 @@ public final class VoteSigner {
         if (open && view > watermark) {
             watermark = view;
             Writes writes = OrderingTable.WATERMARK.putNumber(new Writes(), watermark);
-            Map<Long, List<Signed<Vote>>> settled = votesByView.headMap(view, true);
-            settled.values().forEach(votes -> votes.forEach(vote -> writes.delete(key(vote.statement()))));
-            settled.clear();
+            votes.deleteRecent(vote -> vote.statement().view() <= view, writes);
+            var _ = votes.deleteOlderThrough(view, writes);
             disk.write(writes, () -> {});
         }
     }
 
     private long floor() {
         return Math.max(fence, watermark);
-    }
-
-    private List<Signed<Vote>> votesIn(long view) {
-        return votesByView.getOrDefault(view, List.of());
-    }
-
-    private void remember(Signed<Vote> vote) {
-        votesByView
-                .computeIfAbsent(vote.statement().view(), _ -> new ArrayList<>())
-                .add(vote);
-    }
-
-    private static byte[] key(Vote vote) {
-        return OrderingTable.VOTES.key(vote.view(), vote);
     }
 }

@@ -6,12 +6,14 @@ import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Timing;
 import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.port.DiskHeader;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
+import granary.testbed.sim.TestGenesis;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +51,33 @@ class OldPromisesTest {
         layer.chain.append(heldBack.header().expiryMillis(), List.of(heldBack));
         layer.chain.setRunning(true);
         layer.await(node::isReady);
+    }
+
+    /** The copy is taken after the slow blocks, so only the disk can tell how far ahead the node may have signed. */
+    @Test
+    void afterSlowBlocksItSignsFurtherAheadAndWaitsLongerAfterARestore() {
+        var slow = new StorageLayer(new TestGenesis(StorageLayer.SMALL, Timing.STANDARD, 5), 0);
+        SimNode holder = slow.node(1);
+        slow.chain.setRunning(false);
+        for (int block = 0; block < 2; block++) {
+            slow.world.runFor(8000);
+            slow.chain.append(slow.world.wallMillis(), List.of());
+        }
+        long followedMillis = slow.chain.tip().timeMillis();
+        slow.world.runFor(slow.lifetimeMillis() - 2000);
+        SimDisk.Copy backup = holder.disk().copy();
+        HandCut batch = HandCut.of(slow, 0);
+        slow.chain.withhold(batch.header().id());
+        assertThat(batch.header().cutMillis()).isGreaterThan(followedMillis + LEAD_MILLIS);
+        assertThat(batch.isSignedBy(holder)).isTrue();
+
+        holder.rollBack(backup);
+        slow.world.runFor(1000);
+        slow.chain.append(followedMillis + 1, List.of());
+        slow.chain.setRunning(true);
+
+        slow.world.runUntil(holder::isReady, 40_000);
+        assertThat(slow.chain.tip().timeMillis()).isGreaterThan(batch.header().expiryMillis());
     }
 
     @Test
