@@ -16,7 +16,7 @@ Pending blocks and certificates stay on disk, and memory holds only the last 64 
 and a certificate's vote, whose sizes no leader can choose, and the batch ids of notarized blocks. Rejected blocks are treated like the rest, since dropping them
 would not stop a leader that pads a valid block. A start reads the tables in pages. A long run is committed from the top down, 2 MiB at a time, like any gap.
 
-What stays in memory for each view still adds up. That is [B80](B80-memory-for-each-view.md), which is open.
+What stayed in memory for each view still added up. That was [B80](B80-memory-for-each-view.md), whose fix replaced `CachedValues`.
 
 ## Cost
 
