@@ -25,7 +25,7 @@ public record CutHorizon(boolean afterSlowBlock, long slowMillis) implements Enc
     static final CutHorizon FIRST = new CutHorizon(false, Long.MIN_VALUE);
 
     static CutHorizon read(LayoutReader in) {
-        return new CutHorizon(in.u8() != 0, in.i64());
+        return new CutHorizon(in.flag(), in.i64());
     }
 
     CutHorizon after(BlockHeader parent, BlockHeader block, Timing timing) {
@@ -40,6 +40,6 @@ public record CutHorizon(boolean afterSlowBlock, long slowMillis) implements Enc
 
     @Override
     public void write(LayoutWriter out) {
-        out.u8(afterSlowBlock ? 1 : 0).i64(slowMillis);
+        out.flag(afterSlowBlock).i64(slowMillis);
     }
 }

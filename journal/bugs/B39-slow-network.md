@@ -1,0 +1,33 @@
+# B39: nothing was saved once messages took two seconds
+
+## How it showed
+
+`SECURITY.md` asks only that messages take less than four seconds. At 2.1 s the chain stayed at its height for good, and every orderer said `ready`.
+
+## Cause
+
+- A view needs up to three messages, and its deadline was capped at 4 s. Every orderer voted to nullify before it could vote to finalize.
+- Readiness asked only whether views changed, and they did.
+- A batch was dated by the last block that its disperser knew, and holders took none dated more than 5 s after theirs. At four seconds a message, a block is
+  16 s old at a holder and 24 s old at a client, so a batch had little or nothing of its 30 s left. This was found by reading.
+
+## Fix
+
+- The deadline follows measured turns up to 15 s. A view that is only nullified measures nothing, so such views still stretch it to no more than 4 s. A block that
+  is merely slow is notarized late, and that time now counts too.
+- An orderer is not `ready` once it has been more than 2f + 1 views beyond its last finalization for 5 s. Its limits grow with the deadline, so it stays `ready` on a slow network that works.
+- After two blocks in a row that each took over 3 s, a holder accepts cut times up to a batch lifetime ahead (`CutHorizon`). The horizon follows from the chain alone, never falls,
+  and is stored with the followed block, so the wait after a start still covers all that the node may have signed.
+- While blocks are that slow, dispersers and clients date batches by the wall clock, within what the chain allows.
+
+## Cost
+
+A storage node has one new record on its disk. One that starts during or just after slow blocks waits up to 60 s of ledger time to be `ready`, in place of 35, and an unordered piece can then stay as long.
+Lying leaders can cause that by misdating their blocks. A stalled orderer whose deadline had stretched stops saying `ready` up to 15 s later. On a slow network a client needs a wall clock that is roughly right.
+
+## Tests
+
+`SlowNetworkTest` failed at 2.1 and 3.9 s before the fix. It now also saves and reads with one node of each layer down, at 3.99 s and at random delays up to that. At 3.99 s a transfer took 31 to 84 s.
+`ViewDeadlineTest.orderersAreNotReadyWhileViewsPassAndNoneIsFinalized` covers readiness, and `OldPromisesTest.afterSlowBlocksItSignsFurtherAheadAndWaitsLongerAfterARestore` the horizon.
+Seven further simulated runs, with 4 and 7 orderers, also restarted a node of each layer on the slow network, and all became `ready`. Nothing was run with real processes.
+Snapshots, statements and proofs of void batches have timeouts of their own, which were not tried on such a network.
