@@ -23,11 +23,12 @@
 ## Cost
 
 A storage node has one new record on its disk. One that starts during or just after slow blocks waits up to 60 s of ledger time to be `ready`, in place of 35, and an unordered piece can then stay as long.
-Lying leaders can cause that by misdating their blocks. A stalled orderer whose deadline had stretched stops saying `ready` up to 15 s later. On a slow network a client needs a wall clock that is roughly right.
+Lying leaders can cause that by misdating their blocks. A stalled orderer whose deadline had stretched stops saying `ready` later by twice the stretch, which is at most 30 s. On a slow network a client needs a wall clock that is roughly right.
 
 ## Tests
 
 `SlowNetworkTest` failed at 2.1 and 3.9 s before the fix. It now also saves and reads with one node of each layer down, at 3.99 s and at random delays up to that. At 3.99 s a transfer took 31 to 84 s.
 `ViewDeadlineTest.orderersAreNotReadyWhileViewsPassAndNoneIsFinalized` covers readiness, and `OldPromisesTest.afterSlowBlocksItSignsFurtherAheadAndWaitsLongerAfterARestore` the horizon.
-Seven further simulated runs, with 4 and 7 orderers, also restarted a node of each layer on the slow network, and all became `ready`. Nothing was run with real processes.
+Twelve further simulated runs saved five transfers each, with up to 31 orderers of which ten were dead or never proposed. Nine of them restarted or wiped a node of each layer on the slow network, and all became `ready`.
+Nothing was run with real processes.
 Snapshots, statements and proofs of void batches have timeouts of their own, which were not tried on such a network.

@@ -23,7 +23,7 @@ final class OrderingReadiness {
 
     /**
      * A view that lasts this long has stalled, because even an idle ledger changes view every second. A slow network is
-     * allowed more, as its deadline stretches.
+     * allowed twice the deadline's stretch as well, since a failed view takes the deadline and then the votes.
      */
     private static final long STALLED_MILLIS = 5000;
 
@@ -159,7 +159,7 @@ final class OrderingReadiness {
         if (view <= voteSigner.fence()) {
             return Optional.of("fenced: in view " + view + ", and signs nothing through view " + voteSigner.fence());
         }
-        long stalledMillis = nowMillis - STALLED_MILLIS - deadline.stretchMillis();
+        long stalledMillis = nowMillis - STALLED_MILLIS - 2 * deadline.stretchMillis();
         if (viewEnteredMillis < stalledMillis) {
             return Optional.of("it cannot reach a quorum of orderers, and is still in view " + view);
         }
