@@ -3,6 +3,7 @@ package granary.ordering.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.chain.Block;
+import granary.protocol.chain.Vote;
 import granary.protocol.chain.Vote.Choice;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.message.OrderingMessage;
@@ -51,6 +52,17 @@ class ViewDeadlineTest {
 
         full.world.allowWaitsOf(15_000);
         assertThat(full.awaitProgress()).isLessThan(6000);
+    }
+
+    /** No block is notarized late here, so nothing but the failures shows that the deadline may be too short. */
+    @Test
+    void itDoublesUpToFourSecondsWhileNoProposalArrives() {
+        var full = new Cluster(1, 31);
+        full.world.links().drop(envelope -> envelope.carries(Proposal.class));
+
+        full.world.runFor(15_000);
+
+        assertThat(full.orderers()).allMatch(node -> node.monitor().metric("view_deadline_millis") == 4000);
     }
 
     /** Every leader's block would hold the same backlog, and be as slow, until eleven had failed and the deadline grew. */
@@ -102,6 +114,12 @@ class ViewDeadlineTest {
         cluster.world.runFor(40_000);
 
         assertThat(deadlines.getMax()).isEqualTo(150);
+        for (long view = 1; view < cluster.view(); view++) {
+            if (cluster.leaderOf(view).isHonest()) {
+                assertThat(cluster.checkers.votesOf(early.getFirst().id(), view))
+                        .doesNotContain(Vote.toNullify(view));
+            }
+        }
     }
 
     /**

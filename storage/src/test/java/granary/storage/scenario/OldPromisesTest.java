@@ -65,6 +65,7 @@ class OldPromisesTest {
         }
         long followedMillis = slow.chain.tip().timeMillis();
         slow.world.runFor(slow.lifetimeMillis() - 2000);
+        holder.disk().writeBack();
         SimDisk.Copy backup = holder.disk().copy();
         HandCut batch = HandCut.of(slow, 0);
         slow.chain.withhold(batch.header().id());
