@@ -35,8 +35,6 @@ public final class ViewTable<T extends Encodable> {
         }
     }
 
-    private static final long NO_VIEW = -1;
-
     private final Disk disk;
     private final Filing<T> filing;
     private final OrderingTable table;
@@ -57,7 +55,7 @@ public final class ViewTable<T extends Encodable> {
         this.capacity = capacity;
         table = filing.table();
         long view = highestOnDiskBelow(Long.MAX_VALUE);
-        while (view != NO_VIEW && valuesInMemory < capacity) {
+        while (view >= 0 && valuesInMemory < capacity) {
             onDiskIn(view).forEach(this::keep);
             view = highestOnDiskBelow(view);
         }
@@ -103,7 +101,7 @@ public final class ViewTable<T extends Encodable> {
 
     /** Returns the values from this view down, and those of one view in the given order. They are read as they are taken. */
     Stream<T> downFrom(long view, Comparator<T> order) {
-        return LongStream.iterate(highestThrough(view), next -> next != NO_VIEW, last -> highestThrough(last - 1))
+        return LongStream.iterate(highestThrough(view), next -> next >= 0, last -> highestThrough(last - 1))
                 .boxed()
                 .flatMap(next -> in(next).stream().sorted(order));
     }
@@ -135,10 +133,11 @@ public final class ViewTable<T extends Encodable> {
         return true;
     }
 
+    /** Like the next method, this returns -1 if no such view has a value. */
     private long highestThrough(long view) {
         Long recent = byView.floorKey(view);
         if (recent != null || view < 0 || !hasOlder()) {
-            return recent == null ? NO_VIEW : recent;
+            return recent == null ? -1 : recent;
         }
         long untilView = Math.min(view, lowestInMemory - 1) + 1;
         return unwritten.stream()
@@ -149,7 +148,7 @@ public final class ViewTable<T extends Encodable> {
 
     private long highestOnDiskBelow(long view) {
         Disk.Entry entry = disk.last(table.key(), table.key(view));
-        return entry == null ? NO_VIEW : viewOf(decode(entry));
+        return entry == null ? -1 : viewOf(decode(entry));
     }
 
     private List<T> onDiskIn(long view) {
