@@ -14,7 +14,7 @@
 ## Fix
 
 - The deadline follows measured turns up to 15 s. A view that is only nullified measures nothing, so such views still stretch it to no more than 4 s. A block that
-  is merely slow is notarized late, and that time now counts too.
+  is merely slow is notarized late, and that time now counts too. Times of a second or more fade slowly: with delays scattered up to 4 s, a deadline that followed each quick turn left a dozen views in a row without a finalization.
 - An orderer is not `ready` once it has been more than 2f + 1 views beyond its last finalization for 5 s. Its limits grow with the deadline, so it stays `ready` on a slow network that works.
 - After two blocks in a row that each took over 3 s, a holder accepts cut times up to a batch lifetime ahead (`CutHorizon`). The horizon follows from the chain alone, never falls,
   and is stored with the followed block, so the wait after a start still covers all that the node may have signed.

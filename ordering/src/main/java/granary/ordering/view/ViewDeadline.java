@@ -19,6 +19,12 @@ public final class ViewDeadline {
      */
     private static final long MAX_GUESSED_TURN_MILLIS = 3200;
 
+    /**
+     * Where turns take this long their times scatter widely, and a deadline that followed each quick one would fail most
+     * views. So such a time fades slowly, unless the leader meets the deadline in genesis again.
+     */
+    private static final long LONG_TURN_MILLIS = 1000;
+
     private final long leastMillis;
     private final int faults;
     private final long[] lastTurnMillis;
@@ -42,7 +48,11 @@ public final class ViewDeadline {
      */
     public void onTurn(NodeId leader, long tookMillis, boolean notarized) {
         failedTurns.onTurn(leader, tookMillis, notarized);
-        lastTurnMillis[leader.index()] = notarized ? tookMillis : Math.min(tookMillis, MAX_GUESSED_TURN_MILLIS);
+        long beforeMillis = lastTurnMillis[leader.index()];
+        boolean recovered = notarized && tookMillis < leastMillis;
+        lastTurnMillis[leader.index()] = Math.max(
+                notarized ? tookMillis : Math.min(tookMillis, MAX_GUESSED_TURN_MILLIS),
+                recovered || beforeMillis < LONG_TURN_MILLIS ? 0 : beforeMillis - beforeMillis / 16);
         boolean missed = tookMillis >= millis;
         failuresInARow = notarized && !missed ? 0 : failuresInARow + 1;
         if (missed && failuresInARow > faults && failedTurns.showSlowNetwork()) {
@@ -55,7 +65,7 @@ public final class ViewDeadline {
 
     /** Records how long a leader needed whose view had already ended when its block was notarized. */
     public void onLateNotarization(NodeId leader, long tookMillis) {
-        lastTurnMillis[leader.index()] = tookMillis;
+        lastTurnMillis[leader.index()] = Math.max(lastTurnMillis[leader.index()], tookMillis);
         adapt();
     }
 
