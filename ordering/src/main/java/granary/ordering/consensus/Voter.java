@@ -121,6 +121,7 @@ final class Voter {
     private void explainWait(ViewState viewState) {
         if (viewState.leader.equals(self)
                 && !viewState.waitExplained
+                && tree.certificates().finalizedView() > 0
                 && !voteSigner.hasCast(Choice.NOTARIZE, viewState.view)
                 && timer.hasCome(schedule.earliestFromUs())) {
             viewState.waitExplained = true;
