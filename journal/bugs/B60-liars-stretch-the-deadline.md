@@ -14,7 +14,7 @@ next leader, who must then fetch it, is another, and works on a busy ledger too.
 
 - A turn that misses the deadline in genesis has two suspects: its leader, and the leader of the block that it had to build on. The deadline stretches only when the last two laps hold more
   than f failed turns that share no suspect (`FailedTurns`). One of those then had only honest suspects, however the liars spoiled the others.
-- A leader with nothing to propose shows its highest finalization to all, unless it has seen every orderer vote for it. A voter counts an idle second from when it saw the notarization,
+- A leader with nothing to propose shows its highest finalization to all, unless it has seen every orderer vote for it, or for the parent of an empty block. A voter counts an idle second from when it saw the notarization,
   and no longer from when it had expected the block. So a spoiled turn on a quiet ledger does not cost a second.
 
 ## Cost
@@ -27,4 +27,5 @@ On an idle ledger with an orderer down, each leader sends every peer up to two c
 `QuietLedgerDeadlineTest` failed before the fix. `ViewDeadlineTest.liarsThatAlsoSpoilTheNextLeadersTurnDoNotStretchIt` withholds the block, on a quiet ledger and on a busy one,
 and fails with the planted bug `spoiled-turns-stretch-the-deadline`.
 
+A private finalization of one empty block is not shown. It can still fail the next view, if an uncertified batch expires in just that block, but it cannot stretch the deadline.
 The count assumes that one lying block spoils one honest turn. Liars in a row who each withhold a block leave more to fetch, and that was not searched.

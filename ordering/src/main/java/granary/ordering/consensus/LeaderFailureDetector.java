@@ -80,7 +80,7 @@ final class LeaderFailureDetector {
 
     /** Whether every honest orderer gets this view's finalization without being shown it. */
     boolean isFinalForAll(long view) {
-        return voteCollector.hasAllFinalized(view);
+        return view == 0 || voteCollector.hasAllFinalized(view);
     }
 
     /** Adapts the deadline when the view gets its first certificate. */

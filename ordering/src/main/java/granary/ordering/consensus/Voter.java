@@ -11,6 +11,7 @@ import granary.ordering.view.ViewState;
 import granary.ordering.vote.VoteBroadcaster;
 import granary.ordering.vote.VoteSigner;
 import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.Vote.Choice;
 import granary.protocol.genesis.NodeId;
@@ -75,7 +76,7 @@ final class Voter {
         if (voteSigner.maySignIn(viewState.view)) {
             if (!voteSigner.hasCast(Choice.NOTARIZE, viewState.view)) {
                 proposeIfDue(viewState, tip);
-                explainWait(viewState);
+                explainWait(viewState, tip);
                 notarizeIfValid(viewState);
             }
             nullifyIfLeaderFailed(viewState, tip);
@@ -118,17 +119,24 @@ final class Voter {
      * A voter that lacks this leader's highest finalization may think that a batch is waiting, and give up on the view.
      * Byzantine voters can make a finalization and show it to the leader alone.
      */
-    private void explainWait(ViewState viewState) {
+    private void explainWait(ViewState viewState, Ancestry tip) {
         if (viewState.leader.equals(self)
                 && !viewState.waitExplained
-                && tree.certificates().finalizedView() > 0
                 && !voteSigner.hasCast(Choice.NOTARIZE, viewState.view)
-                && timer.hasCome(schedule.earliestFromUs())) {
+                && tip instanceof Ancestry.Known known
+                && schedule.isIdle(known)
+                && !allKnowWhatIsOrdered()) {
             viewState.waitExplained = true;
-            if (!failureDetector.isFinalForAll(tree.certificates().finalizedView())) {
-                broadcaster.showHighestCertificates();
-            }
+            broadcaster.showHighestCertificates();
         }
+    }
+
+    /** The last votes for the head may still be on their way, but an empty head adds nothing to its parent. */
+    private boolean allKnowWhatIsOrdered() {
+        BlockHeader head = tree.chain().head();
+        List<Block> last = tree.chain().recent().above(head.height() - 1);
+        return failureDetector.isFinalForAll(head.view())
+                || (last.stream().anyMatch(Block::isEmpty) && failureDetector.isFinalForAll(head.parentView()));
     }
 
     /** A block whose view was also nullified can become final only through a descendant, which is due at once. */

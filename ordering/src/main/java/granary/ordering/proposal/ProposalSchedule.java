@@ -73,9 +73,11 @@ public final class ProposalSchedule {
                                 Math.max(lastBlockMillis, sinceMillis.getAsLong()), tickMillis, clock));
     }
 
-    /** Returns when this node's own block would be due if a batch had been waiting all along. */
-    public long earliestFromUs() {
-        return TickPhase.PROPOSE.nextAfter(lastBlockMillis, tickMillis, clock);
+    /** Whether this node knows of no reason to propose before the idle second is over. */
+    public boolean isIdle(Ancestry.Known tip) {
+        return lastBlockWasEmpty
+                && tip.batches().isEmpty()
+                && pool.namedSince(tip.batches()).isEmpty();
     }
 
     /**
