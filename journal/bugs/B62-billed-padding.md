@@ -13,15 +13,16 @@ Leaders serve first the lanes that have used least, so that lane went last.
 
 The bill no longer looks at the certificate. Each orderer prices a batch by the cheapest quorum of the acknowledgements that it has itself received
 (`CertificatePrices`). The honest holders make a quorum, so neither a leader nor lying holders can raise the price of a batch that was sent to all.
-Lying holders could show the leader dearer acknowledgements than the other orderers, so a leader also counts the price of each lane's oldest waiting batch.
+Counting the price of a lane's oldest waiting batch too was tried and undone: it kept an honest batch out of thirteen blocks.
 
 Prices suppose perfect sharing, so a leader counts them four times. Without that, `searched-bare-quorum-and-flood.csv` kept a heavy honest lane's
 batch behind thin junk for ten blocks. A flat price for each batch would be simpler, but a lane that needs a third of a block for each batch would then rank level with honest ones.
 
 ## Cost
 
-Each orderer goes through the acknowledgements of every final batch once more, and a leader through those of one batch of each lane. The price is an
+Each orderer goes through the acknowledgements of every final batch once more. The price is an
 estimate, and orderers may differ in it, which only affects the order of their own blocks. Junk that lying lanes scatter among honest holders still makes every batch of its tick dearer.
+Lying holders that show each leader dear acknowledgements, and the other orderers cheap ones, could have a lying lane billed too little. No test plays that.
 
 ## Tests
 

@@ -22,9 +22,8 @@ import java.util.function.ToLongFunction;
  * those that wait for it.
  *
  * <p>Room in the certificate is scarce too, since Byzantine nodes can make a batch need acknowledgements that are full
- * of junk. So the reserved pass counts, as well as a lane's weight, the room that it has had and that its oldest batch
- * needs. The latter tells even if liars showed this leader dearer acknowledgements than the others. Both passes are made
- * in rounds. In the first a lane may take only what an honest batch can need, and each round doubles that.
+ * of junk. So the reserved pass counts the room that a lane has had as well as its weight. Both passes are made in
+ * rounds. In the first a lane may take only what an honest batch can need, and each round doubles that.
  */
 final class BatchSelection {
     /** A batch that adds at most this many bytes to the certificate has most of its acknowledgements in it already. */
@@ -70,7 +69,6 @@ final class BatchSelection {
             BlockBudget budget,
             List<AcknowledgementPool.Entry> certified,
             LaneUsage usage,
-            CertificatePrices prices,
             UnexecutedWeight queue,
             long spareRoom) {
         this.queue = queue;
@@ -85,7 +83,7 @@ final class BatchSelection {
                 .add(entry));
         byLane.forEach((lane, waiting) -> {
             waiting.weight = usage.weightOf(lane);
-            waiting.pricedBytes = usage.certificateBytesOf(lane) + prices.bytesFor(waiting.batches.getFirst().signed);
+            waiting.pricedBytes = usage.certificateBytesOf(lane);
         });
         lanes = byLane.values().stream()
                 .sorted(Comparator.comparingLong(Waiting::weightAndRoom))

@@ -71,7 +71,6 @@ public final class BlockBuilder {
                             budget,
                             certified,
                             usage,
-                            pool.prices(),
                             pressure.queueForLeader(tip, view),
                             pressure.spareRoom(tip))
                     .select();

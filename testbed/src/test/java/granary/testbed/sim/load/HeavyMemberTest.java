@@ -10,10 +10,10 @@ import granary.testkit.Slow;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
-/** A member sends nine tenths of its reservation while twenty storage nodes hoard and ten slow orderers lead in a row. */
+/** A member sends nine tenths of its reservation while twenty holders sign singly, members hoard and ten orderers fall silent. */
 class HeavyMemberTest {
-    private static final Path ATTACK = Path.of("..", "scripts", "faults", "searched-void-and-hoard.csv");
-    private static final int HEAVY_MEMBER = 9;
+    private static final Path ATTACK = Path.of("..", "scripts", "faults", "searched-one-machine.csv");
+    private static final int HEAVY_MEMBER = 7;
     private static final int NINE_TENTHS_PER_SECOND = 1260;
 
     /** The bound with ten faulty leaders in a row, and the time that is allowed for execution. */
@@ -24,7 +24,7 @@ class HeavyMemberTest {
     @Slow
     @KnownBug(value = "B240", failsWith = "the longest wait of an honest member")
     void honestMembersWaitNoLongerThanTheBound() {
-        for (long seed = 2; seed <= 5; seed++) {
+        for (long seed = 1; seed <= 4; seed++) {
             var run = new LoadRun(LoadPlan.of(new Hardware(40, 500, 3, 1000, new Hardware.Sharing.Nothing()), 15_000, 6)
                     .withSeed(seed)
                     .withWeight(8)
