@@ -10,7 +10,7 @@ One such statement is 62 MB, and was built whole several times: as JAXB's tree, 
 
 ## Fix
 
-The statement is checked first, and then written to the caller entry by entry, through a filter.
+The statement is checked first, and then written to the caller entry by entry, through a filter. A statement in JSON or CSV, and a `pain.002`, are never held whole either.
 
 All requests are charged to one `MemoryBudget` of 448 MiB, of which a caller may hold twice what it leaves free. A request pays for its class when it starts, for its body as that arrives,
 for the tree before it is parsed, and for its payments or entries once they are counted. `MemoryCosts` has the prices. One that cannot pay gets 429 before anything is signed.
@@ -19,7 +19,7 @@ and remembered accounts share the ids of 100,000 assets, where they shared 1,000
 
 ## Cost
 
-A `camt.053` has no `Content-Length`. One caller can have three bulks of 10,000 in progress where it had eight, and two of the longest statements in JSON or CSV where it had four.
+A statement and a `pain.002` have no `Content-Length`. One caller can have three bulks of 10,000 in progress where it had eight, and two of the longest statements in JSON where it had four.
 A caller's large requests can now crowd out its own small ones. `/v1/transactions` takes 64 KiB where it took 1 MiB, and needs 11 kB. The budget does not grow with the heap.
 
 ## Tests

@@ -54,6 +54,7 @@ public final class GranaryClient implements AutoCloseable {
 
     private final HostedClient<ClientMachine> hosted;
     private final AtomicLong floor = new AtomicLong();
+    private final AtomicLong freshReads = new AtomicLong();
 
     /** Each open call has an action here, which ends the call if the machine stops first. */
     private final Set<Runnable> endings = ConcurrentHashMap.newKeySet();
@@ -127,12 +128,12 @@ public final class GranaryClient implements AutoCloseable {
 
     /** Reads neighbouring records at or above the {@link #floor}. Fails with a {@link TimeoutException} if no executor proves it in time. */
     public CompletableFuture<RangeReading> read(LeafRange range, Duration timeout) {
-        return proven(timeout, (machine, millis, answer) -> machine.read(range, millis, answer));
+        return fresh(timeout, (machine, millis, answer) -> machine.read(range, millis, answer));
     }
 
     /** Reads an account, or proof that there is none. Every read below is as fresh as {@link #read}. */
     public CompletableFuture<AccountReading> account(long number, Duration timeout) {
-        return proven(timeout, (machine, millis, answer) -> machine.account(number, millis, answer));
+        return fresh(timeout, (machine, millis, answer) -> machine.account(number, millis, answer));
     }
 
     public CompletableFuture<RecordReading<Asset>> asset(AssetId id, Duration timeout) {
@@ -223,6 +224,11 @@ public final class GranaryClient implements AutoCloseable {
         return floor.get();
     }
 
+    /** Returns how many reads of the present state have been proven so far, for all of this client's callers. */
+    public long freshReads() {
+        return freshReads.get();
+    }
+
     /** Restores the floor that the same reader had reached in an earlier process. It binds every later read. */
     public void raiseFloor(long height) {
         hosted.post(machine -> machine.raiseFloor(height));
@@ -244,7 +250,7 @@ public final class GranaryClient implements AutoCloseable {
             RecordKey key, Class<T> type, Duration timeout) {
         // A key that cannot be encoded must fail its caller here, and not stop the machine.
         var _ = key.encode();
-        return proven(timeout, (machine, millis, answer) -> machine.lookup(key, type, millis, answer));
+        return fresh(timeout, (machine, millis, answer) -> machine.lookup(key, type, millis, answer));
     }
 
     private void answered(TransactionKey key, Duration timeout, Consumer<Answer> listener, Call<Answer> call) {
@@ -254,6 +260,15 @@ public final class GranaryClient implements AutoCloseable {
                 unknown,
                 machine -> call.make(
                         machine, timeoutMillis, answer -> finish(machine, unknown, () -> listener.accept(answer))));
+    }
+
+    private <T> CompletableFuture<T> fresh(Duration timeout, Call<Optional<T>> call) {
+        return proven(
+                timeout,
+                (machine, millis, answer) -> call.make(machine, millis, found -> {
+                    found.ifPresent(_ -> freshReads.incrementAndGet());
+                    answer.accept(found);
+                }));
     }
 
     private <T> CompletableFuture<T> proven(Duration timeout, Call<Optional<T>> call) {

@@ -13,6 +13,7 @@ import granary.protocol.genesis.GenesisFile;
 import granary.protocol.statement.AccountStatement;
 import granary.protocol.verify.Verifier;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,6 +37,17 @@ class StatementFileTest {
                         .as(vector[0])
                         .isEqualTo(vector[1].equals("valid"));
             }
+        }
+    }
+
+    @Test
+    void theJsonThatIsWrittenPieceByPieceIsTheSame() throws IOException {
+        for (String[] vector : vectors()) {
+            var text = new StringWriter();
+
+            fileOf(vector).writeJson(GENESIS, text);
+
+            assertThat(text).hasToString(fileOf(vector).toJson(GENESIS));
         }
     }
 

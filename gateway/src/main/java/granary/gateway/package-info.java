@@ -8,7 +8,7 @@
  *   <li>It shows the ledger only to a caller with a token, unless its operator has opened it.
  *   <li>No read is older than anything that it has shown before, even across a restart.
  *   <li>An outcome that is not known is never reported as a failure.
- *   <li>No caller can make it hold anything in memory without bound, or take all of its places or connections.
+ *   <li>No caller can take all of its memory, places, connections, look-ups or disk, and all together fit in its heap.
  * </ul>
  */
 @NullMarked

@@ -7,6 +7,7 @@
  *       is sent. Every later try sends those same bytes, and signs nothing.
  *   <li>A payment is signed a second time, for another file, only once the ledger has proven that the first moved nothing.
  *   <li>A folder has one journal of files, whether they come through its gateway or its command line, and one process decides at a time.
+ *       It is never locked during a wait for the ledger or for another bank.
  * </ul>
  */
 @NullMarked

@@ -28,8 +28,12 @@ public final class Pain002 {
 
     private Pain002() {}
 
-    /** A file of version 03 is answered in version 03, and any later one in version 10. */
     public static String write(StatusReport report, long nowMillis) {
+        return of(report, nowMillis).text();
+    }
+
+    /** A file of version 03 is answered in version 03, and any later one in version 10. */
+    public static XmlDocument of(StatusReport report, long nowMillis) {
         PaymentInitiation file = report.file();
         var group = new OriginalGroupHeader17()
                 .setOrgnlMsgId(file.messageId())
@@ -45,8 +49,7 @@ public final class Pain002 {
                 .collect(Collectors.groupingBy(
                         place -> file.transfers().get(place).blockId(), LinkedHashMap::new, Collectors.toList()))
                 .forEach((blockId, places) -> message.addOrgnlPmtInfAndSts(block(blockId, places, report)));
-        return WRITER.document(file.messageName().endsWith(".03") ? "pain.002.001.03" : "pain.002.001.10", message)
-                .text();
+        return WRITER.document(file.messageName().endsWith(".03") ? "pain.002.001.03" : "pain.002.001.10", message);
     }
 
     /** Importers drop a report whose id they have seen, so the id changes exactly when a status does. */

@@ -6,6 +6,7 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.state.Entry;
 import granary.protocol.statement.AccountStatement;
 import granary.protocol.statement.EntryChainPage;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -40,8 +41,8 @@ final class StatementCsv {
         return text.startsWith("row,") || text.startsWith(BYTE_ORDER_MARK + "row,");
     }
 
-    static String write(AccountStatement statement) {
-        var csv = new StringBuilder(HEADER).append("\r\n");
+    static void write(AccountStatement statement, Appendable csv) throws IOException {
+        csv.append(HEADER).append("\r\n");
         ObjectNode opening = boundary("opening", statement, statement.fromMillis(), statement.opening());
         statement.earlier().ifPresent(entry -> opening.put("proof", hex(entry)));
         append(csv, opening);
@@ -56,7 +57,6 @@ final class StatementCsv {
                 csv,
                 boundary("closing", statement, statement.toMillis(), statement.closing())
                         .put("proof", hex(with(List.of(), statement))));
-        return csv.toString();
     }
 
     /** Reads the proof from the last column, without verifying it. */
@@ -124,7 +124,7 @@ final class StatementCsv {
                 .put("time", Instant.ofEpochMilli(millis).toString());
     }
 
-    private static void append(StringBuilder csv, ObjectNode row) {
+    private static void append(Appendable csv, ObjectNode row) throws IOException {
         csv.append(COLUMNS.stream()
                 .map(column -> row.hasNonNull(column) ? row.get(column).asString() : "")
                 .collect(Collectors.joining(",", "", "\r\n")));

@@ -4,8 +4,14 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.statement.AccountStatement;
 import granary.protocol.verify.Verifier;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.time.Instant;
 import java.util.HexFormat;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -33,15 +39,35 @@ public record StatementFile(AccountStatement statement) {
     }
 
     public String toJson(Genesis genesis) {
-        ObjectNode json = putSummary(ProofJson.begin(FORMAT, genesis));
-        ArrayNode entries = json.putArray("entries");
-        statement.entries().forEach(entry -> EntryJson.putInto(entries.addObject(), entry, statement.scale()));
-        json.putObject("proof").put("statement", HexFormat.of().formatHex(statement.encode()));
-        return json.toPrettyString() + "\n";
+        return tree(genesis).toPrettyString() + "\n";
+    }
+
+    /** Writes the text of {@link #toJson} without ever holding it whole. The writer stays open. */
+    public void writeJson(Genesis genesis, Writer out) throws IOException {
+        try {
+            JsonMapper.shared()
+                    .writerWithDefaultPrettyPrinter()
+                    .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
+                    .without(StreamWriteFeature.AUTO_CLOSE_CONTENT)
+                    .writeValue(out, tree(genesis));
+        } catch (JacksonIOException e) {
+            throw e.getCause();
+        }
+        out.write('\n');
     }
 
     public String toCsv() {
-        return StatementCsv.write(statement);
+        var text = new StringBuilder();
+        try {
+            writeCsv(text);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return text.toString();
+    }
+
+    public void writeCsv(Appendable out) throws IOException {
+        StatementCsv.write(statement, out);
     }
 
     /** Adds every field but the entries and the proof. */
@@ -55,6 +81,14 @@ public record StatementFile(AccountStatement statement) {
                 .put("sealed_height", statement.height());
         StatementCsv.putPosition(json.putObject("opening"), statement.opening(), statement.scale());
         StatementCsv.putPosition(json.putObject("closing"), statement.closing(), statement.scale());
+        return json;
+    }
+
+    private ObjectNode tree(Genesis genesis) {
+        ObjectNode json = putSummary(ProofJson.begin(FORMAT, genesis));
+        ArrayNode entries = json.putArray("entries");
+        statement.entries().forEach(entry -> EntryJson.putInto(entries.addObject(), entry, statement.scale()));
+        json.putObject("proof").put("statement", HexFormat.of().formatHex(statement.encode()));
         return json;
     }
 

@@ -1,4 +1,4 @@
-/** The gateway's authentication, authorization, fair concurrency limit and access log. Nothing here depends on HTTP. */
+/** The gateway's authentication, authorization, fair shares of places, memory and disk, and access log. Nothing here depends on HTTP. */
 @NullMarked
 package granary.gateway.access;
 

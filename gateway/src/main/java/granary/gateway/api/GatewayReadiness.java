@@ -5,6 +5,7 @@ import granary.protocol.register.LeafRange;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -21,28 +22,39 @@ public final class GatewayReadiness {
     static final int MAX_WAITING = 512;
 
     private final Supplier<CompletableFuture<?>> prove;
+    private final LongSupplier freshReads;
     private CompletableFuture<Boolean> latest = CompletableFuture.completedFuture(false);
     private boolean before;
     private int waiting;
     private volatile long provenNanos = System.nanoTime() - TIMEOUT.toNanos();
 
     public GatewayReadiness(GranaryClient client) {
-        this(() -> client.read(LeafRange.of(0), TIMEOUT));
+        this(() -> client.read(LeafRange.of(0), TIMEOUT), client::freshReads);
     }
 
     GatewayReadiness(Supplier<CompletableFuture<?>> prove) {
+        this(prove, () -> 0);
+    }
+
+    GatewayReadiness(Supplier<CompletableFuture<?>> prove, LongSupplier freshReads) {
         this.prove = prove;
+        this.freshReads = freshReads;
     }
 
     CompletableFuture<Boolean> check() {
         return check(Duration.ZERO);
     }
 
-    /** Answers a probe that arrived this long ago, early enough for the answer to leave within 5 s of that. */
+    /**
+     * Answers a probe that arrived this long ago, early enough for the answer to leave within 5 s of that. Its own read
+     * may be queued behind a flood of others, so any of those that is proven meanwhile serves as well.
+     */
     CompletableFuture<Boolean> check(Duration elapsed) {
+        long readsBefore = freshReads.getAsLong();
         return sharedCheck()
                 .copy()
-                .completeOnTimeout(false, ANSWER_WITHIN.minus(elapsed).toNanos(), TimeUnit.NANOSECONDS);
+                .completeOnTimeout(false, ANSWER_WITHIN.minus(elapsed).toNanos(), TimeUnit.NANOSECONDS)
+                .thenApply(proven -> proven || freshReads.getAsLong() > readsBefore);
     }
 
     /** A probe for which there is no room to wait is told at once whether an answer was proven in the last 5 s. */

@@ -133,13 +133,13 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
             call.streamXml(Camt053.of(statement, services.genesis(), ibans.get(), System.currentTimeMillis()));
             return;
         }
-        call.share().hold(MemoryCosts.ENTRY_BYTES * statement.entries().size());
-        boolean csv = format.equals("csv");
         var file = new StatementFile(statement);
-        String text = csv ? file.toCsv() : file.toJson(services.genesis());
-        call.context()
-                .contentType(csv ? "text/csv; charset=utf-8" : "application/json")
-                .result(text.getBytes(StandardCharsets.UTF_8));
+        if (format.equals("csv")) {
+            call.stream("text/csv; charset=utf-8", file::writeCsv);
+        } else {
+            call.share().hold(MemoryCosts.ENTRY_BYTES * statement.entries().size());
+            call.stream("application/json", out -> file.writeJson(services.genesis(), out));
+        }
     }
 
     private AccountStatement statement(ApiCall call, long number, long fromMillis, long toMillis)

@@ -102,6 +102,6 @@ public record PaymentFileRoutes(
         if (!report.isFinal()) {
             call.markUnknown();
         }
-        call.answerXml(Pain002.write(report, System.currentTimeMillis()));
+        call.streamXml(Pain002.of(report, System.currentTimeMillis()));
     }
 }

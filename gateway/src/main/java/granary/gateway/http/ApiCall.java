@@ -10,6 +10,7 @@ import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -46,6 +47,11 @@ public final class ApiCall {
     private final RequestLogContext notes;
     private final long beganNanos;
     private long bodyLength;
+
+    /** An answer that is too long to be held whole. */
+    public interface Text {
+        void writeTo(Writer out) throws IOException;
+    }
 
     ApiCall(
             Context context,
@@ -203,15 +209,17 @@ public final class ApiCall {
         return body;
     }
 
-    public void answerXml(String xml) {
-        context.contentType("application/xml").result(xml.getBytes(StandardCharsets.UTF_8));
+    public void streamXml(XmlDocument document) {
+        stream("application/xml", document::writeTo);
     }
 
-    /** Writes the document as the caller reads it. */
-    public void streamXml(XmlDocument document) {
+    /** Writes the text as the caller reads it. */
+    public void stream(String contentType, Text text) {
         try {
-            OutputStream out = context.contentType("application/xml").res().getOutputStream();
-            document.writeTo(new BufferedWriter(new OutputStreamWriter(out, StandardCharsets.UTF_8)));
+            OutputStream bytes = context.contentType(contentType).res().getOutputStream();
+            var out = new BufferedWriter(new OutputStreamWriter(bytes, StandardCharsets.UTF_8));
+            text.writeTo(out);
+            out.flush();
         } catch (IOException _) {
             // The caller has gone.
         }

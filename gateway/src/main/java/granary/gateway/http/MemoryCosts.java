@@ -11,7 +11,7 @@ public final class MemoryCosts {
     /** The proof of one account or one outcome, with a seal of its own. */
     public static final long PROOF_BYTES = 6 << 10;
 
-    /** An entry of a statement or a feed, while it is made into JSON or CSV. */
+    /** An entry of a statement or a feed, while it is made into JSON. */
     public static final long ENTRY_BYTES = 4 << 10;
 
     /** A tree takes up to 52 times the room of its text. The parsers bound its nodes, and so bound it. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -34,5 +36,19 @@ class GatewayReadinessTest {
                 .as("the probe's answer")
                 .succeedsWithin(Duration.ofSeconds(5))
                 .isEqualTo(false);
+    }
+
+    @Test
+    void aFloodOfReadsThatAreProvenDoesNotMakeTheGatewayUnready() {
+        var starved = new CompletableFuture<String>();
+        var othersReads = new AtomicLong(7);
+        var readiness = new GatewayReadiness(() -> starved, othersReads::get);
+
+        CompletableFuture<Boolean> during = readiness.check();
+        othersReads.incrementAndGet();
+        CompletableFuture<Boolean> after = readiness.check();
+        starved.completeExceptionally(new TimeoutException());
+
+        assertThat(List.of(during.join(), after.join())).containsExactly(true, false);
     }
 }
