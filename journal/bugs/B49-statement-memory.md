@@ -12,7 +12,7 @@ One such statement is 62 MB, and was built whole several times: as JAXB's tree, 
 
 The statement is checked first, and then written to the caller entry by entry, through a filter. A statement in JSON or CSV, and a `pain.002`, are never held whole either.
 
-All requests are charged to one `MemoryBudget` of 448 MiB, of which a caller may hold twice what it leaves free. A request pays for its class when it starts, for its body as that arrives,
+All requests are charged to one `MemoryBudget` of 512 MiB, of which a caller may hold twice what it leaves free. The last 24 MiB are for small requests, since three callers' largest bulks once left too little for a payment. A request pays for its class when it starts, for its body as that arrives,
 for the tree before it is parsed, and for its payments or entries once they are counted. `MemoryCosts` has the prices. One that cannot pay gets 429 before anything is signed.
 A body must arrive within `wait`. Two things that lay outside any limit were made smaller: a request that reuses a key no longer has that key's transactions decoded,
 and remembered accounts share the ids of 100,000 assets, where they shared 1,000.

@@ -6,10 +6,15 @@ import java.util.Map;
 /**
  * Limits the memory that all requests in progress may hold, and shares it fairly among callers. As with a
  * {@link FairConcurrencyLimit}, a caller may hold twice what it leaves free. A caller's only request need leave
- * much less, so what one caller must leave is enough for another's request of nearly a third of the budget.
+ * much less, so what one caller must leave is enough for another's request of over a quarter of the budget.
  */
 public final class MemoryBudget {
     private static final int ALONE_TIMES_FREE = 32;
+
+    /** A few callers' large requests must not leave a payment without room, so they may not take the last of it. */
+    private static final long KEPT_FOR_SMALL_BYTES = 24 << 20;
+
+    private static final long MAX_SMALL_BYTES = 8 << 20;
 
     private final Map<String, Long> held = new HashMap<>();
     private long freeBytes;
@@ -29,7 +34,8 @@ public final class MemoryBudget {
                 long othersBytes = held.getOrDefault(caller, 0L) - bytes;
                 long leftBytes = freeBytes + bytes - wantedBytes;
                 boolean fair = othersBytes + wantedBytes <= (othersBytes == 0 ? ALONE_TIMES_FREE : 2) * leftBytes;
-                if (wantedBytes > bytes && !fair) {
+                boolean crowds = wantedBytes > MAX_SMALL_BYTES && leftBytes < KEPT_FOR_SMALL_BYTES;
+                if (wantedBytes > bytes && (crowds || !fair)) {
                     return false;
                 }
                 held.compute(caller, (_, _) -> othersBytes + wantedBytes == 0 ? null : othersBytes + wantedBytes);

@@ -3,7 +3,7 @@ package granary.gateway.http;
 /** Says how much of the heap the parts of a request may take, at most. They are all charged to one budget. */
 public final class MemoryCosts {
     /** The rest of a heap of 1 GiB is for the caches, the connections, the client and the collector's slack. */
-    static final long BUDGET_BYTES = 448L << 20;
+    static final long BUDGET_BYTES = 512L << 20;
 
     /** A payment of a bulk or a file, from its order to its transaction, its receipt and its part of the answer. */
     private static final long PAYMENT_BYTES = 8 << 10;

@@ -56,4 +56,17 @@ class RequestLimitsTest {
             }
         }
     }
+
+    @Test
+    void noNumberOfCallersWithLargeRequestsLeavesAHundredPaymentsWithoutRoom() {
+        var budget = new MemoryBudget(MemoryCosts.BUDGET_BYTES);
+        for (long mib = 140; mib > 8; mib--) {
+            var _ = budget.leaseFor("caller " + mib).tryResize(mib << 20);
+        }
+
+        for (int payment = 0; payment < 100; payment++) {
+            assertThat(budget.leaseFor("modest").tryResize(RequestClass.SIGNING.baseBytes))
+                    .isTrue();
+        }
+    }
 }
