@@ -194,7 +194,7 @@ public final class ApiCall {
     public RequestFields body(List<String> known) {
         byte[] body = bodyBytes(Problem.BAD_JSON);
         holdWithBody(0);
-        return new RequestFields(Json.parse(body), known);
+        return new RequestFields(Json.parse(body, timeLeft()), known);
     }
 
     /** Charges the request this much memory, on top of its parsed JSON. */

@@ -2,8 +2,11 @@ package granary.gateway.http;
 
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.JsonErrors;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
@@ -29,6 +32,11 @@ public final class Json {
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
+
+    /** Many large trees that grow at once keep the collector and the processors from every other request. */
+    private static final Semaphore LARGE_PARSES = new Semaphore(2, true);
+
+    private static final int MAX_SMALL_BYTES = 64 << 10;
 
     private Json() {}
 
@@ -60,6 +68,24 @@ public final class Json {
 
     public static String time(long millis) {
         return Instant.ofEpochMilli(millis).toString();
+    }
+
+    static JsonNode parse(byte[] body, Duration timeLeft) {
+        if (body.length <= MAX_SMALL_BYTES) {
+            return parse(body);
+        }
+        try {
+            if (LARGE_PARSES.tryAcquire(timeLeft.toNanos(), TimeUnit.NANOSECONDS)) {
+                try {
+                    return parse(body);
+                } finally {
+                    LARGE_PARSES.release();
+                }
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        throw Problem.BUSY.because("other large bodies were still being parsed");
     }
 
     static JsonNode parse(byte[] body) {
