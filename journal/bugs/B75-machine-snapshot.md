@@ -22,8 +22,8 @@ it said in the first.
 
 ## Fix
 
-**In part.** The running machine remembers the mark, in `/dev/shm`. A mark that contradicts that memory is old, and the node takes a fence. So a restore of the whole
-folder, or a rollback of its file system, is noticed unless the machine has restarted since. The memory admits both stamps while the file is written, so a kill is no restore.
+**In part.** The running machine remembers the mark, in `/dev/shm`. A mark that is older than that memory was restored, and the node takes a fence. So a restore of the whole
+folder, or a rollback of its file system, is noticed unless the machine has restarted since. The memory is written after the file, so a kill is no restore.
 
 **The rest was built, and undone.** It chose to halt in the first run (commit "Try to have an orderer abstain after its machine restarts…"):
 
@@ -43,7 +43,7 @@ Otherwise such a node is one of the f faults, unless the operator runs `node fen
 
 ## Cost
 
-- Two small writes to memory for each vote, and one page of `/dev/shm` for each orderer's folder until the next reboot. The systemd unit no longer has `RemoveIPC`.
+- A small write to memory for each vote, and one page of `/dev/shm` for each orderer's folder until the next reboot. The systemd unit no longer has `RemoveIPC`.
 - If the folders of 21 or more orderers are put back from a copy, a whole local network for one, ordering now halts, and does not go on from the old state.
 
 ## Tests
@@ -55,3 +55,6 @@ passes. `spec/check machine-snapshot` prints the shortest such run. `VoteMarkFil
 
 A second reader found the two runs sound for any rule that uses only the orderers, and asked about the other layers. An orderer could have 9 of the 13 executors store each stamp before
 its vote leaves. That was not built: ordering would stop whenever 5 executors were down, and its safety would rest on executors' disks, which may all be wiped.
+
+A third reader found a false loss, [B285](B285-moved-mark-seems-old.md), and agreed with the two runs and with undoing the abstention. Another user can still take the note's name first after a reboot.
+The node then remembers nothing, and does not say so.

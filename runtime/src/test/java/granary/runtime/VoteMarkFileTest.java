@@ -51,6 +51,33 @@ class VoteMarkFileTest {
         assertThat(open(mark()).found()).as("with the right one put back").isEqualTo(STAMP);
     }
 
+    /** The same holds for a node that runs on another machine for a while, or in a container. */
+    @Test
+    void markThatMovedAwayAndCameBackNewerIsNoRestore() throws IOException {
+        mark().write(new Stamp(5, 9));
+        Path away = Files.createDirectory(home.resolve("away"));
+        Files.move(home.resolve("mark"), away.resolve("mark"));
+        open(new VoteMarkFile(NodeFiles.voteMarkIn(away, ORDERER), Hash.ZERO)).write(STAMP, () -> {});
+
+        Files.move(away.resolve("mark"), home.resolve("mark"));
+
+        assertThat(open(mark()).found()).isEqualTo(STAMP);
+    }
+
+    @Test
+    void markFromBeforeTheLossOfTheFileIsOld() throws IOException {
+        for (int count = 0; count < 100; count++) {
+            mark().write(new Stamp(5, count));
+        }
+        byte[] backup = Files.readAllBytes(file());
+        Files.delete(file());
+        mark().write(STAMP);
+
+        Files.write(file(), backup);
+
+        assertThat(mark().read()).isNull();
+    }
+
     @Test
     void anotherNetworkInTheSameFolderIsNoRestore() throws IOException {
         mark().write(STAMP);

@@ -8,22 +8,20 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
-import granary.protocol.port.VoteMark.Stamp;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
 
 /**
- * What the running machine remembers of a vote mark. It is kept in a folder in memory, so it outlasts the process, and no
- * restored copy of the node's folder takes it back. A machine that has restarted, or cannot write there, remembers nothing.
+ * The serial number that a vote mark last had on the running machine. It is kept in a folder in memory, so it outlasts
+ * the process, and no restored copy of the node's folder takes it back. A machine that has restarted, or cannot write
+ * there, remembers nothing.
  */
 final class RememberedMark {
     private static final Path SHARED_MEMORY = Path.of("/dev/shm");
-    private static final int FILE_BYTES = 4 * Long.BYTES;
 
     private final Hash network;
     private final Path mark;
@@ -33,18 +31,18 @@ final class RememberedMark {
         this.mark = mark;
     }
 
-    /** Returns the stamps that the mark may hold, or none if nothing is remembered. */
-    List<Stamp> recall() {
+    /** Returns 0 if nothing is remembered. */
+    long recall() {
         try (InputStream in = Files.newInputStream(ownPlace(), NOFOLLOW_LINKS)) {
-            byte[] noted = in.readNBytes(FILE_BYTES);
-            return noted.length == FILE_BYTES ? new LayoutReader(noted).each(2, Stamp::read) : List.of();
+            byte[] noted = in.readNBytes(Long.BYTES);
+            return noted.length == Long.BYTES ? new LayoutReader(noted).i64() : 0;
         } catch (IOException _) {
-            return List.of();
+            return 0;
         }
     }
 
-    /** Notes that the mark holds one of these stamps. */
-    void note(Stamp one, Stamp other) {
+    /** Call this only once the mark durably has that number. */
+    void note(long serial) {
         try {
             if (Files.notExists(place(), NOFOLLOW_LINKS)) {
                 Files.newOutputStream(place(), CREATE_NEW).close();
@@ -52,18 +50,10 @@ final class RememberedMark {
                 Files.setOwner(place(), Files.getOwner(mark));
             }
             try (OutputStream out = Files.newOutputStream(ownPlace(), WRITE, NOFOLLOW_LINKS)) {
-                out.write(new LayoutWriter(FILE_BYTES).put(one).put(other).toArray());
+                out.write(new LayoutWriter(Long.BYTES).i64(serial).toArray());
             }
         } catch (IOException _) {
-            forget();
-        }
-    }
-
-    private void forget() {
-        try {
-            Files.deleteIfExists(place());
-        } catch (IOException _) {
-            // It is another user's, and is not believed. Or it is out of date, and costs a fence.
+            // An earlier note, or none, may miss a restore. It never makes a true mark seem old.
         }
     }
 

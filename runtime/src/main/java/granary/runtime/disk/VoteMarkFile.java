@@ -14,22 +14,38 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
-import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An orderer's {@link VoteMark}, as a file of one stamp and its checksum. It is overwritten in place, which takes one
- * sync and no new room. Like PostgreSQL's control file, it relies on a disk to write one sector whole or not at all. A
- * disk that tears it all the same leaves a damaged mark, which is safe. The machine also keeps the stamp in a {@link RememberedMark}.
+ * An orderer's {@link VoteMark}, as a file of one stamp, a serial number and their checksum. It is overwritten in place,
+ * which takes one sync and no new room. Like PostgreSQL's control file, it relies on a disk to write one sector whole or
+ * not at all. A disk that tears it all the same leaves a damaged mark, which is safe.
+ *
+ * <p>Each write raises the number, which the machine also keeps in a {@link RememberedMark}. A mark with a lower one was
+ * restored. A mark with a higher one has merely been in use elsewhere.
  */
 public final class VoteMarkFile {
     private static final Logger LOG = LoggerFactory.getLogger(VoteMarkFile.class);
-    private static final int STAMP_BYTES = 2 * Long.BYTES;
-    private static final int FILE_BYTES = STAMP_BYTES + Integer.BYTES;
+    private static final int FILE_BYTES = 3 * Long.BYTES + Integer.BYTES;
+
+    private record Content(Stamp stamp, long serial) {
+        static Content read(LayoutReader in) {
+            return new Content(Stamp.read(in), in.i64());
+        }
+
+        byte[] withChecksum() {
+            LayoutWriter out = new LayoutWriter(FILE_BYTES).put(stamp).i64(serial);
+            var checksum = new CRC32C();
+            checksum.update(out.toArray());
+            return out.i32((int) checksum.getValue()).toArray();
+        }
+    }
 
     private final Path path;
     private final RememberedMark memory;
@@ -50,7 +66,7 @@ public final class VoteMarkFile {
      * {@link DiskFailedException}, and the host tries again.
      */
     public synchronized VoteMark open(Workers workers) {
-        Stamp found = read();
+        Content found = readUnlessOld();
         if (found == null) {
             LOG.warn(
                     "the vote mark {} is missing, damaged or old, so this orderer cannot tell that its data is current, and will"
@@ -60,23 +76,29 @@ public final class VoteMarkFile {
             // An incarnation that crashed may have written it and not synced it.
             writeFile(found);
         }
-        var opened = new Opened(found, workers);
+        var opened = new Opened(found == null ? null : found.stamp, workers);
         current = opened;
         return opened;
     }
 
-    /** Returns null if the mark is missing or damaged, or if the machine remembers that it has since held another stamp. */
+    /** Returns null if the mark is missing or damaged, or if the machine remembers a later one. */
     public @Nullable Stamp read() {
-        Stamp stamp = readFile();
-        List<Stamp> remembered = memory.recall();
-        return stamp != null && (remembered.isEmpty() || remembered.contains(stamp)) ? stamp : null;
+        Content content = readUnlessOld();
+        return content == null ? null : content.stamp;
     }
 
-    private @Nullable Stamp readFile() {
+    /** The memory is read first, since a running node may write both meanwhile. */
+    private @Nullable Content readUnlessOld() {
+        long remembered = memory.recall();
+        Content content = readFile();
+        return content != null && content.serial >= remembered ? content : null;
+    }
+
+    private @Nullable Content readFile() {
         try (var file = Files.newInputStream(path)) {
             byte[] stored = file.readNBytes(FILE_BYTES);
-            Stamp stamp = stored.length < FILE_BYTES ? null : Stamp.read(new LayoutReader(stored));
-            return stamp != null && Arrays.equals(stored, contentFor(stamp)) ? stamp : null;
+            Content content = stored.length < FILE_BYTES ? null : Content.read(new LayoutReader(stored));
+            return content != null && Arrays.equals(stored, content.withChecksum()) ? content : null;
         } catch (NoSuchFileException e) {
             return null;
         } catch (IOException e) {
@@ -85,20 +107,17 @@ public final class VoteMarkFile {
     }
 
     /**
-     * Returns once the stamp will survive a loss of power. Wherever the process is killed meanwhile, the machine's
-     * memory does not contradict the file.
+     * Returns once the stamp will survive a loss of power. The serial number is at least the time, so that it also rises
+     * past those of a mark that was lost. A wrong clock can only hide a restore from before that loss.
      */
     public synchronized void write(Stamp stamp) {
-        Stamp before = readFile();
-        if (before != null && memory.recall().contains(before)) {
-            memory.note(before, stamp);
-        }
-        writeFile(stamp);
-        memory.note(stamp, stamp);
+        Content before = readFile();
+        long last = Math.max(before == null ? 0 : before.serial, memory.recall());
+        writeFile(new Content(stamp, Math.max(last + 1, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))));
     }
 
     /** The file is opened each time, in case it was replaced. */
-    private void writeFile(Stamp stamp) {
+    private void writeFile(Content content) {
         try {
             Path folder = path.resolveSibling("");
             boolean isNew = Files.notExists(path);
@@ -106,9 +125,9 @@ public final class VoteMarkFile {
                 Files.createDirectories(folder);
             }
             try (var file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-                ByteBuffer content = ByteBuffer.wrap(contentFor(stamp));
-                while (content.hasRemaining()) {
-                    file.write(content);
+                ByteBuffer bytes = ByteBuffer.wrap(content.withChecksum());
+                while (bytes.hasRemaining()) {
+                    file.write(bytes);
                 }
                 file.force(false);
             }
@@ -119,6 +138,7 @@ public final class VoteMarkFile {
         } catch (IOException e) {
             throw new DiskFailedException("cannot write the vote mark " + path + ": " + e, e);
         }
+        memory.note(content.serial);
     }
 
     /** A task of an incarnation that has ended must not put an older stamp over its successor's. */
@@ -128,15 +148,6 @@ public final class VoteMarkFile {
             write(stamp);
         }
         return isCurrent;
-    }
-
-    private static byte[] contentFor(Stamp stamp) {
-        var checksum = new CRC32C();
-        checksum.update(stamp.encode());
-        return new LayoutWriter(FILE_BYTES)
-                .put(stamp)
-                .i32((int) checksum.getValue())
-                .toArray();
     }
 
     private final class Opened implements VoteMark {
