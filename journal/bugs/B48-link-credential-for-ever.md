@@ -30,3 +30,8 @@ So a moment at the HSM is good for at most two and a half days, by the node's cl
 ## Tests
 
 `LinkCredentialTest` has a certificate for another network, proofs of one and two days ago, an answer that a faulty node relayed, an HSM that goes and one that returns, and the two deadlines.
+
+## Attempts to break it
+
+A second reader found [B286](B286-signer-trouble-costs-links.md). The rest was by reading, and found nothing: closing at each step of the challenge, what a faulty node can make a client hold or sign,
+and old answers at the turn of the day. A link now takes one more one-way message to come up, which was not measured.

@@ -2,6 +2,7 @@ package granary.runtime.link;
 
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signer;
 import granary.protocol.crypto.SignerUnavailableException;
 import granary.protocol.genesis.Peer;
 import io.netty.buffer.ByteBuf;
@@ -10,38 +11,43 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.security.cert.Certificate;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Executor;
+import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 
 /**
- * A member's side of {@link MemberChallenge}, for all the links of one client. It asks for one signature at a time, off
- * the event loop, and the challenges that come meanwhile share the next. It keeps each node's last answer, for use while
- * the key cannot sign.
+ * A member's side of {@link MemberChallenge}, for all the links of one client. It asks for one signature at a time, and
+ * the challenges that come meanwhile share the next. It keeps each node's last answer, for use while the key cannot sign.
  */
 final class ChallengeAnswerer {
     private static final long RETRY_MILLIS = 1000;
 
+    /** A process's clients share their answers, as they do their certificate, so one can start while the HSM is away. */
+    private static final Map<Certificate, Map<Peer, LinkProof>> ANSWERED =
+            Collections.synchronizedMap(new WeakHashMap<>());
+
     private record Asked(Peer node, Channel channel, Hash challenge, Runnable answered) {}
 
     private final Links links;
-    private final Executor signing;
-    private final Function<List<Hash>, LinkProof> sign;
+    private final Signer member;
+    private final Certificate certificate;
     private final Set<Asked> waiting = new LinkedHashSet<>();
-    private final Map<Peer, LinkProof> lastProofs = new HashMap<>();
+    private final Map<Peer, LinkProof> lastProofs;
     private boolean busy;
 
-    ChallengeAnswerer(Links links, Executor signing, Function<List<Hash>, LinkProof> sign) {
+    ChallengeAnswerer(Links links, Signer member, Certificate certificate) {
         this.links = links;
-        this.signing = signing;
-        this.sign = sign;
+        this.member = member;
+        this.certificate = certificate;
+        lastProofs = ANSWERED.computeIfAbsent(certificate, _ -> new ConcurrentHashMap<>());
     }
 
     /** Returns the handler that reads one connection's challenge, and calls back once the answer has been sent. */
@@ -81,9 +87,9 @@ final class ChallengeAnswerer {
         if (busy || waiting.isEmpty() || links.isClosed()) {
             return;
         }
-        busy = true;
         List<Asked> batch = waiting.stream().limit(LinkProof.MAX_CHALLENGES).toList();
-        signing.execute(() -> {
+        // An HSM may hang, and would then hold up other clients' handshakes if it had one of their threads.
+        Thread.ofPlatform().daemon().name("link-proof").start(() -> {
             Runnable next = attempt(batch);
             try {
                 links.loop().execute(next);
@@ -91,25 +97,32 @@ final class ChallengeAnswerer {
                 // The links were closed meanwhile.
             }
         });
+        busy = true;
     }
 
     /** Returns what the event loop should do next. */
     private Runnable attempt(List<Asked> batch) {
         try {
-            LinkProof proof = sign.apply(batch.stream().map(Asked::challenge).toList());
+            LinkProof proof = LinkProof.sign(
+                    links.genesis(),
+                    member,
+                    certificate,
+                    batch.stream().map(Asked::challenge).toList());
             return () -> {
                 batch.forEach(asked -> send(proof, asked));
                 resume();
             };
         } catch (SignerUnavailableException e) {
-            return () -> fallBack(batch, e);
+            return () -> fallBack(batch, String.valueOf(e.getMessage()));
+        } catch (RuntimeException | Error e) {
+            // An application's own signer may throw anything, and its message may hold a secret.
+            return () -> fallBack(batch, "the signer threw " + e.getClass().getName());
         }
     }
 
     /** A node takes yesterday's answer too. */
-    private void fallBack(List<Asked> batch, SignerUnavailableException problem) {
-        links.warn(
-                LinkFailure.UNANSWERED_CHALLENGES, () -> "cannot answer a node's challenge: " + problem.getMessage());
+    private void fallBack(List<Asked> batch, String problem) {
+        links.warn(LinkFailure.UNANSWERED_CHALLENGES, () -> "cannot answer a node's challenge: " + problem);
         for (Asked asked : batch) {
             LinkProof last = lastProofs.get(asked.node);
             if (last != null) {

@@ -24,6 +24,10 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
@@ -129,6 +133,51 @@ class LinkCredentialTest extends LinksFixture {
         assertThat(restarted.nextConnected()).hasToString("member:0");
     }
 
+    /** An application's own signer may throw whatever its library does. */
+    @Test
+    void aClientConnectsAfterItsSignerHasFailedInAnUnexpectedWay() throws Exception {
+        net.start(STORE);
+        var hsm = new Hsm();
+        var _ = linkKeyOf(hsm);
+        hsm.troubles.add(() -> {
+            throw new IllegalStateException("the session has ended");
+        });
+
+        assertThat(net.client(net.genesis, hsm, STORE).nextConnected()).isEqualTo(STORE);
+    }
+
+    @Test
+    void aProcessReplacesItsClientWhileItsHsmIsAway() {
+        net.start(STORE);
+        var hsm = new Hsm();
+        assertThat(net.client(net.genesis, hsm, STORE).nextConnected()).isEqualTo(STORE);
+
+        hsm.away = true;
+
+        assertThat(net.client(net.genesis, hsm, STORE).nextConnected()).isEqualTo(STORE);
+    }
+
+    /** A gateway has more clients than threads for handshakes. */
+    @Test
+    void clientsWhoseHsmHangsHoldUpNoHandshake() throws Exception {
+        net.start(STORE);
+        var hsm = new Hsm();
+        var _ = linkKeyOf(hsm);
+        var end = new CompletableFuture<Void>();
+        try {
+            for (int client = 0; client < 4; client++) {
+                hsm.troubles.add(end::join);
+                net.client(net.genesis, hsm, STORE);
+                await(hsm.troubles::isEmpty);
+            }
+
+            assertThat(net.client(net.genesis, Loopback.member(1), STORE).nextConnected())
+                    .isEqualTo(STORE);
+        } finally {
+            end.complete(null);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"false, 19, 20", "true, 21599, 43200"})
     void aConnectionEndsInTimeAnsweredOrNot(boolean answered, int openSeconds, int closedSeconds) {
@@ -181,6 +230,9 @@ class LinkCredentialTest extends LinksFixture {
     }
 
     private static final class Hsm implements Signer {
+        /** Each of these runs within one signing. */
+        final Queue<Runnable> troubles = new ConcurrentLinkedQueue<>();
+
         volatile boolean away;
 
         @Override
@@ -190,6 +242,7 @@ class LinkCredentialTest extends LinksFixture {
 
         @Override
         public Signature sign(byte[] message) {
+            Optional.ofNullable(troubles.poll()).ifPresent(Runnable::run);
             if (away) {
                 throw new SignerUnavailableException("the HSM is away");
             }
