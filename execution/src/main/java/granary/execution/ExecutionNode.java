@@ -164,7 +164,7 @@ public final class ExecutionNode implements NodeMachine {
             return new NodeStatus(NodeStatus.State.CATCHING_UP, lastHeight, "loading its register and id window");
         }
         long height = replica.height();
-        if (replica.isEarly()) {
+        if (replica.isHeldUpByTime()) {
             return new NodeStatus(
                     NodeStatus.State.CATCHING_UP,
                     height,

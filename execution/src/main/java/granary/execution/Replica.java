@@ -30,6 +30,9 @@ final class Replica {
     /** Attesting never waits for the disk, but execution pauses once the disk is this far behind, to bound memory. */
     private static final int MAX_UNWRITTEN_BLOCKS = 128;
 
+    /** A block may take four seconds to reach a peer, and its attestation as long to come here. */
+    private static final long PEERS_WORD_MILLIS = 8000;
+
     /** The parts of the node that outlive a replica. */
     record Context(
             NodeIdentity identity,
@@ -54,6 +57,7 @@ final class Replica {
     private final StateSyncServer stateSyncServer;
     private final TipTracker tipTracker;
     private @Nullable Running running;
+    private @Nullable Long earlySinceMillis;
     private int unwrittenBlocks;
     private boolean yielding;
     private boolean paused;
@@ -79,10 +83,9 @@ final class Replica {
         return tipTracker.isAtTip();
     }
 
-    /** Whether the next block is waiting for its time to come. */
-    boolean isEarly() {
-        BlockHeader next = node.supply.nextHeader();
-        return next != null && !node.timeCheck.isDue(next);
+    /** Whether the next block has waited for its time to come for longer than the peers' attestations can take. */
+    boolean isHeldUpByTime() {
+        return earlySinceMillis != null && host.clock().steadyMillis() - earlySinceMillis > PEERS_WORD_MILLIS;
     }
 
     ClientRequestHandler clients() {
@@ -149,11 +152,23 @@ final class Replica {
         if (paused || unwrittenBlocks >= MAX_UNWRITTEN_BLOCKS || checkpointer.isOverdue() || node.index.isBackedUp()) {
             return null;
         }
-        ReadyBlock block = isEarly() ? null : node.supply.poll();
+        ReadyBlock block = pollIfDue();
         if (!node.supply.isFull()) {
             node.follower.resume();
         }
         return block == null ? null : new Running(block, ledger.begin(block.header(), block.batches()));
+    }
+
+    private @Nullable ReadyBlock pollIfDue() {
+        BlockHeader next = node.supply.nextHeader();
+        if (next == null || node.timeCheck.isDue(next)) {
+            earlySinceMillis = null;
+            return node.supply.poll();
+        }
+        if (earlySinceMillis == null) {
+            earlySinceMillis = host.clock().steadyMillis();
+        }
+        return null;
     }
 
     private void finish(ReadyBlock source, ExecutedBlock block) {

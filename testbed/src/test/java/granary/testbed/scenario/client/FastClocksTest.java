@@ -82,4 +82,12 @@ class FastClocksTest {
 
         assertThat(slow.height()).isGreaterThanOrEqualTo(height);
     }
+
+    @Test
+    void anExecutorWhoseOwnClockIsSlowStaysReady() {
+        SimNode slow = ledger.execution().getFirst();
+        slow.setClockSkew(-HOUR_MILLIS);
+
+        assertThat(world.reaches(() -> !slow.isReady(), 10_000)).isFalse();
+    }
 }
