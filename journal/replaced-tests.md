@@ -710,7 +710,8 @@ For B85, the two tests of a snapshot in `JournalRecoveryTest` now take the machi
 
 ## The check of the promises waits from the time that a journal names
 
-These changes to `scripts/nemesis` have not yet had a second reader.
+A second reader compared these changes to `scripts/nemesis` with the code. The last three are as strict or stricter. The first is as strict once a journal has named its time.
+It no longer limits how long a journal takes to name one, if that falls within the 240 s, so a journal that was slow to reach the ledger would now pass.
 
 | Change | Why it is as strict |
 |---|---|
@@ -728,6 +729,8 @@ These changes to `scripts/nemesis` have not yet had a second reader.
 | `LinkCredentialTest.aCertificateIsGoodForOneNetwork` | The other network has another name | It differed only in its addresses, which are not hashed, so it was the same network and no fix could pass |
 | `LinksFixture.bareLink` | It answers the challenge, for a member | The handshake changed |
 | `UnprovenInputTest.whatANodeSendsBeforeItsProofIsChecked…` | The dialer is a node, where it was a member | A member can no longer send before its certificate is checked. `whatFollowsTheProofInTheSameWriteArrives` has its case |
+
+A second reader found all five as strict. The first now allows a wait of 120 s, which only lets the client give up, and demands the safer answer.
 
 ## Frames of the wrong kind, and starved reads
 

@@ -19,3 +19,8 @@ None.
 ## Tests
 
 `DocumentedLimitsTest` reads the numbers from the page and compares them with the code's.
+
+## Attempts to break it
+
+A second reader worked out 127 and 987 from the layouts, and found that voters, verifiers and the builder all use that one limit. The old numbers are in no other document.
+The page's limits for transactions, batches, blocks, signatures, the register and frames match the code's constants too. All this was by reading.
