@@ -711,7 +711,7 @@ For B85, the two tests of a snapshot in `JournalRecoveryTest` now take the machi
 ## The check of the promises waits from the time that a journal names
 
 A second reader compared these changes to `scripts/nemesis` with the code. The last three are as strict or stricter. The first is as strict once a journal has named its time.
-It no longer limits how long a journal takes to name one, if that falls within the 240 s, so a journal that was slow to reach the ledger would now pass.
+But a journal could take all of the 240 s to name one, on a healed ledger, and still be waited for. It now gets the same 135 s for that.
 
 | Change | Why it is as strict |
 |---|---|

@@ -35,3 +35,5 @@ So a moment at the HSM is good for at most two and a half days, by the node's cl
 
 A second reader found [B286](B286-signer-trouble-costs-links.md). The rest was by reading, and found nothing: closing at each step of the challenge, what a faulty node can make a client hold or sign,
 and old answers at the turn of the day. A link now takes one more one-way message to come up, which was not measured.
+
+In a run that was not kept, every IP packet was delayed by 4 s. A node's link came up at the first try after 20 s, and a member's after 28 s. Both then stayed up, idle, for a minute.

@@ -7,7 +7,7 @@ import traceback
 
 from record import STORY_MEMBERS, entry_of
 from stories import STORIES, TELLERS
-from stories.story import MONEY, Abandoned, Story, money
+from stories.story import LONGEST_RECOVERY_SECONDS, MONEY, Abandoned, Story, money
 
 # A caller must have its final answers so long after the time that a restored journal named.
 AFTER_RECOVERY_SECONDS = 135
@@ -45,9 +45,10 @@ class Storytellers:
         story.close()
         self.recorder.note("story", title=story.title, end=end, began=began)
 
-    def awaits_a_journal(self):
-        """Whether every unfinished story is still within the wait that its own restored journal named."""
-        return all(time.time() < (story.told_to_wait_until or 0) + AFTER_RECOVERY_SECONDS for thread, story in list(self.newest.items()) if thread.is_alive())
+    def awaits_a_journal(self, healed):
+        """Whether every unfinished story is still within the wait that its own restored journal named, soon after the ledger was healed."""
+        latest = healed + AFTER_RECOVERY_SECONDS + LONGEST_RECOVERY_SECONDS
+        return all(time.time() < min(story.told_to_wait_until or 0, latest) + AFTER_RECOVERY_SECONDS for thread, story in list(self.newest.items()) if thread.is_alive())
 
     def unfinished(self):
         return [thread.name for thread in self.threads if thread.is_alive()]
