@@ -739,6 +739,13 @@ A second reader found all five as strict. The first now allows a wait of 120 s, 
 | `InboundPolicyTest` | For B45 the policy judges a frame, and no longer a decoded message. The test said that forwarded pieces get in everywhere but at an orderer. It now says that they get in only at an executor |
 | `StarvedReadsTest` | With B35 fixed, its case of two liars is back, and it has one of four |
 
+A second reader found both as strict. `InboundPolicyTest` no longer has a holder or a client accept forwarded pieces, which only an executor is ever sent.
+The original cases of B36, B37, B38, B45, B61 and B185 lost only their marks: limits, timing, workloads and seeds are the same.
+
+`HiddenBacklogTest` is new, and its author raised its limit on watched keys from 4 times the backlog to 8 before committing it. The second reader found that 4 could not be met, since the bound on
+the wait needs six watches of each key. It measures 7.3, and one watch at every executor would be 13. So the limit tests what the name says, but it was fitted to the result.
+So was that of the new `WayBackTest`, raised from 1.10 copies of each transfer to 1.25. It measures 1.11, and the mistake that it guards against gave 2.1.
+
 ## The windows of back-pressure
 
 For B62, `PaddedCertificateTest` also gives `LaneUsage` the prices of an orderer that has received no acknowledgement. Its assertions are the same.

@@ -23,3 +23,7 @@ A member that floods over several connections is held to the same quotas, but is
 ## Tests
 
 `BusyReadersTest`, whose new case shows that 5,120 requests from forty processes are all answered. `HonestIndexersTest`, `ClientLimitsTest` and `HostileClientTest` still have a flooder blamed.
+
+## Attempts to break it
+
+Only by reading, which found nothing: a connection that is not blamed is still refused by the same quotas. The original test is unchanged but for its mark.

@@ -36,3 +36,7 @@ A very long run may need a larger heap in `GRANARY_JAVA_OPTS`. A run that the gu
 
 `ResultsAfterOutageTest` has 13 executors answer one client that falls behind. Without the bound the client held 577 MB of their replies. `MemoryGuardTest` tests the guard's watch, but not the stop itself.
 The small case was run again with an early version of the two fixes in the client: the live heap peaked at 1.6 GB, of which about 0.6 GB was the backlog, and every transfer was saved. No full-size run was made.
+
+## Attempts to break it
+
+No run with processes was made. Watches of others' transactions could still bring each result 65 times, though within the same 100 MiB: see [B281](B281-watched-backlog.md).

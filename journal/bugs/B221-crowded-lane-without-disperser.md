@@ -23,3 +23,7 @@ give or take a quarter. One or two processes get no report, and lose nothing. A 
 
 `CrowdedLaneTest.aMembersProcessesShareItsLaneWhileItsDisperserStaysDown` fails without the fix with 16 processes. With it, all 800 are saved with 16 and with 64, as they were in one run with 3 and with 6.
 `LaneShareTest` shows that twenty holders cannot slow a client, and that reports lapse. Nothing was run on real processes.
+
+## Attempts to break it
+
+By reading, and by checking in the simulator that `Direction` lets `LaneShared` from a holder reach a client. A holder counts each member's connections apart, so no member can slow another. Nothing was found, and nothing was run on real processes.

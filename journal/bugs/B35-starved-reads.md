@@ -25,9 +25,13 @@ The TypeScript client asks one gateway and no executors, so it has no such choic
 ## Cost
 
 A late read costs 5 or 13 requests, where it cost 3. Each silent executor at the head of the order costs the reads of 200 ms a hedge, again every
-30 s. An executor that always answers just within 200 ms keeps its place, and holds a client to about 320 reads a second, as it could before.
+30 s. An executor that always answers just within 200 ms keeps its place, unless reads queue behind it.
 
 ## Tests
 
 `StarvedReadsTest`, now with 0 to 4 liars, and `DawdlingReadsTest` are the original cases. `HedgedReadsTest` has eight slow executors at five paces, and
 counts the requests of a client that is far from all.
+
+## Attempts to break it
+
+Four executors that answered after 190 ms held a client to a third of its 1,000 reads a second, without end. That is [B282](B282-reads-queue-behind-a-liar.md).

@@ -26,3 +26,7 @@ The crowding itself, which matters while the disperser stays down, is [B221](B22
 
 `CrowdedLaneTest`, the original case, was expected to fail and now passes. It also passed in one run with 64 processes, the most that a member may connect.
 `WayBackTest` has a lane that fails silently, with a full send window, with callers that give up early, with a disperser that fails its trials, and with an executor that hides results. It also has a lane that is only slow.
+
+## Attempts to break it
+
+Only by reading `ShortcutChoice` and `LaneShare`, which found nothing. Trials depend on no report, and a share needs more than f holders and lapses by itself.

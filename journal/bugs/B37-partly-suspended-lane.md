@@ -19,3 +19,7 @@ See B36.
 ## Tests
 
 `PartlySuspendedLaneTest`, the original case, was expected to fail and now passes. `SuspendedLaneTest` passes unchanged.
+
+## Attempts to break it
+
+Only by reading, as for B36. Nothing was found.

@@ -33,8 +33,15 @@ At 2 Mbit/s most reads now take 4 to 7 s, and the simulated link's own queue hol
 Hidden results beyond a member's reservation take some more round trips. Transfers that are watched again and then do not run keep their place in an executor's window for up to
 10 s, and once the oldest is 5 s late, other hidden results may wait behind them there. A slow link still carries each result about three times.
 
-The watches of transactions that others sent, in `TransactionWatcher`, are not under these windows. They back off to 5 s, but then go to all executors. That was not measured on a slow link.
+The watches of transactions that others sent, in `TransactionWatcher`, have windows of their own since [B281](B281-watched-backlog.md).
 
 ## Tests
 
 `ReadsBehindBacklogTest` is the original case. `HiddenBacklogTest` has 8,000 transfers hidden by four executors, and as many behind a slow link, where 58,000 keys are watched, and 793,000 without the windows.
+
+## Attempts to break it
+
+Watches of others' transactions did fill a slow link: see [B281](B281-watched-backlog.md).
+
+A parcel of 1,000 was left partly run through stalls of 3 to 25 s, so that it was watched again everywhere, and then four executors hid all new results. The longest wait was 816 ms, as without
+a stall. Transfers that stay unrun while later ones run were not tried, so that cost stands as written.

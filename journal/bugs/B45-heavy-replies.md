@@ -30,3 +30,9 @@ A client that checks more slowly than results come drops them sooner, and must a
 `QueuedRepliesTest`, `WaitingChecksTest`, `DirectionTest`, and `LinksTest.aMembersFrameOfAKindThatOnlyNodesSendIsDropped`.
 
 Both original cases were run again on real processes. The gateway lived and banned the liar. The member's frame paused the storage node for 11 to 25 ms, which is less than a `Submit` of that size.
+
+## Attempts to break it
+
+One executor's unrequested frames, which the client still decoded, cut its reads to a twentieth. That is [B280](B280-unwanted-frames.md).
+
+`Direction` was compared with the senders of its restricted kinds in the code, and with every kind of message that an honest peer sent in the simulator's client scenarios: 50 combinations of kind, sender and receiver. It drops none of them.

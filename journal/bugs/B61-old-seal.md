@@ -22,3 +22,7 @@ If an old seal has dated that one, finding that it has expired takes up to two t
 ## Tests
 
 `OldSealTest` has the original case, retries under seals of 14 to 60 s, and a client without a disperser. Five of its twelve cases fail without the fix, each with 1,551 ms.
+
+## Attempts to break it
+
+Only by reading, which found nothing. The wait for a fresh seal is set once, so a liar cannot renew it.

@@ -173,6 +173,7 @@ public final class ClientMachine implements Machine {
     @Override
     public void receive(Peer sender, Message message) {
         if (!(sender instanceof NodeId node) || peerHealth.isBanned(node)) {
+            host.network().unwanted(sender);
             return;
         }
         switch (node.layer()) {
@@ -223,8 +224,7 @@ public final class ClientMachine implements Machine {
 
     private void fromExecutor(NodeId executor, Message message) {
         switch (message) {
-            case ClientMessage.Outcomes outcomes ->
-                resolve(executor, outcomes.resultCount(), one -> one.outcomes(executor, outcomes));
+            case ClientMessage.Outcomes outcomes -> onOutcomes(executor, outcomes);
             case ClientMessage.Absent(var absence) -> resolve(executor, 1, one -> one.absent(executor, absence));
             case ClientMessage.Displaced(var displacement) ->
                 resolve(executor, 1, one -> one.displaced(executor, displacement));
@@ -234,8 +234,16 @@ public final class ClientMachine implements Machine {
         }
     }
 
+    private void onOutcomes(NodeId executor, ClientMessage.Outcomes outcomes) {
+        if (outcomes.blocks().isEmpty()) {
+            transactionWatcher.sentBareSeal(executor, outcomes.seal().timeMillis());
+        }
+        resolve(executor, outcomes.resultCount(), one -> one.outcomes(executor, outcomes));
+    }
+
     private void resolve(NodeId executor, int answers, Consumer<OutcomeResolver<?>> action) {
         receiptWatcher.answered(executor, answers);
+        transactionWatcher.answered(executor, answers);
         action.accept(resolver);
         if (!transactionWatcher.isIdle()) {
             action.accept(watcherResolver);

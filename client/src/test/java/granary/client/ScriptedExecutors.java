@@ -25,6 +25,9 @@ import java.util.function.Supplier;
 final class ScriptedExecutors implements Clock, Network, Workers, Monitor {
     static final long TIMEOUT_MILLIS = 3000;
 
+    /** The sender of each message that the client had no use for. */
+    final List<Peer> unwanted = new ArrayList<>();
+
     private record Event(long dueMillis, long number, Runnable action) {}
 
     private final NavigableSet<Event> events =
@@ -90,6 +93,11 @@ final class ScriptedExecutors implements Clock, Network, Workers, Monitor {
     @Override
     public boolean hasRoom(Peer peer) {
         return true;
+    }
+
+    @Override
+    public void unwanted(Peer sender) {
+        unwanted.add(sender);
     }
 
     @Override

@@ -121,7 +121,7 @@ public final class OperatorClient implements AutoCloseable {
                 case Records records -> answer(sender, records.request(), message);
                 case Tip tip -> answer(sender, tip.nonce(), message);
                 case EvidenceItem item -> answer(sender, item.request(), message);
-                default -> {}
+                default -> host.network().unwanted(sender);
             }
         }
 
@@ -132,6 +132,8 @@ public final class OperatorClient implements AutoCloseable {
                     && pending.answerKind().isInstance(message)) {
                 open.remove(request);
                 pending.answer().complete(message);
+            } else {
+                host.network().unwanted(sender);
             }
         }
 

@@ -4,6 +4,7 @@ import granary.client.answer.Answer;
 import granary.client.peer.Backoff;
 import granary.client.peer.ExecutorSelector;
 import granary.client.peer.LedgerClock;
+import granary.client.peer.OwedResults;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
 import granary.protocol.message.ClientMessage;
@@ -11,10 +12,13 @@ import granary.protocol.port.Host;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -26,7 +30,8 @@ import java.util.function.Predicate;
  * Asks executors for the outcomes of transactions that this client did not send. Those may never be sent at all, so a
  * delay is no sign of a faulty node. That is why they are kept apart from the
  * {@link granary.client.submit.TransactionOutbox}, which fails over when a receipt is overdue. Each is asked of one
- * executor, then of a quorum, and from then on of all, with exponential backoff.
+ * executor, then of a quorum, and from then on of all, with exponential backoff. Each further executor is asked only as
+ * fast as its {@link OwedResults} allow, so that a slow link does not fill with copies.
  */
 public final class TransactionWatcher implements OpenOutcomeQueries<TransactionWatcher.Watched> {
     /** This limit plus the send window is within a member's quota of watches, so watching never crowds out paying. */
@@ -40,7 +45,8 @@ public final class TransactionWatcher implements OpenOutcomeQueries<TransactionW
     public static final class Watched extends OutcomeQuery {
         private final TransactionKey key;
         private final List<Caller> callers = new ArrayList<>(1);
-        private List<NodeId> asked = List.of();
+        private final Set<NodeId> asked = new TreeSet<>();
+        private final Set<NodeId> toAsk = new TreeSet<>();
         private int round;
         private long dueMillis = LedgerClock.NEVER;
         private boolean closing;
@@ -70,6 +76,7 @@ public final class TransactionWatcher implements OpenOutcomeQueries<TransactionW
     /** An executor keeps a watch until it is answered or its window closes, even if nobody here waits any more. */
     private final NavigableSet<TransactionKey> atExecutors = new TreeSet<>(TransactionKey.BY_CLOSING);
 
+    private final Map<NodeId, OwedResults> owed = new TreeMap<>();
     private boolean ticking;
 
     public TransactionWatcher(Host host, Timing timing, ExecutorSelector executors, LongSupplier ledgerMillis) {
@@ -94,13 +101,26 @@ public final class TransactionWatcher implements OpenOutcomeQueries<TransactionW
         tickAfter(0);
     }
 
+    /** Whatever was under way on a link is lost with it. */
     public void connected(NodeId executor) {
-        tell(
-                executor,
-                open.stream()
-                        .filter(watched -> watched.asked.contains(executor))
-                        .map(Watched::key)
-                        .toList());
+        owed.remove(executor);
+        for (Watched watched : open) {
+            if (watched.asked.remove(executor)) {
+                watched.toAsk.add(executor);
+            }
+        }
+        sendTo(executor);
+    }
+
+    /** The executor has sent a message with this many results or signatures, which need not be true or new. */
+    public void answered(NodeId executor, int count) {
+        owedBy(executor).answered(count, host.clock().steadyMillis());
+    }
+
+    /** A seal without results shows that the executor's link has carried all that it had to say by the seal's time. */
+    public void sentBareSeal(NodeId executor, long sealMillis) {
+        long ageMillis = Math.max(0, ledgerMillis.getAsLong() - sealMillis);
+        owedBy(executor).hasNothingFor(host.clock().steadyMillis() - ageMillis);
     }
 
     @Override
@@ -146,16 +166,15 @@ public final class TransactionWatcher implements OpenOutcomeQueries<TransactionW
     private void tick() {
         long now = host.clock().steadyMillis();
         forgetClosed();
-        var keys = new TreeMap<NodeId, List<TransactionKey>>();
+        var wanted = new TreeSet<NodeId>();
         for (Watched watched : List.copyOf(open)) {
             release(watched, caller -> caller.deadlineMillis <= now, new Answer.Unknown(watched.key));
             if (watched.isOpen() && watched.dueMillis <= now && takesPlace(watched.key)) {
-                nextRound(watched, now)
-                        .forEach(executor -> keys.computeIfAbsent(executor, _ -> new ArrayList<>())
-                                .add(watched.key));
+                nextRound(watched, now);
             }
+            wanted.addAll(watched.toAsk);
         }
-        keys.forEach(this::tell);
+        wanted.forEach(this::sendTo);
         ticking = false;
         tickAfter(TICK_MILLIS);
     }
@@ -174,16 +193,40 @@ public final class TransactionWatcher implements OpenOutcomeQueries<TransactionW
         return atExecutors.contains(key) || (atExecutors.size() < MAX_WATCHED && atExecutors.add(key));
     }
 
-    private List<NodeId> nextRound(Watched watched, long nowMillis) {
+    private void nextRound(Watched watched, long nowMillis) {
         int few = watched.round == 0 ? 1 : executors.quorum();
-        watched.asked = executors.first(watched.closing || watched.round > 1 ? executors.size() : few);
+        watched.toAsk.clear();
+        watched.toAsk.addAll(executors.first(watched.closing || watched.round > 1 ? executors.size() : few));
         watched.dueMillis = nowMillis + Backoff.millisAfter(FIRST_TIMEOUT_MILLIS, watched.round++);
-        return watched.asked;
+    }
+
+    /** What no executor has goes at once. The room is given first to what is new to this one, and known to fewest. */
+    private void sendTo(NodeId executor) {
+        int room = owedBy(executor).room(host.clock().steadyMillis());
+        List<Watched> wanted = open.stream()
+                .filter(watched -> (room > 0 || watched.asked.isEmpty()) && watched.toAsk.contains(executor))
+                .sorted(Comparator.<Watched, Boolean>comparing(watched -> watched.asked.contains(executor))
+                        .thenComparingInt(watched -> watched.asked.size()))
+                .toList();
+        var keys = new ArrayList<TransactionKey>();
+        for (Watched watched : wanted) {
+            if (keys.size() < room || watched.asked.isEmpty()) {
+                watched.toAsk.remove(executor);
+                watched.asked.add(executor);
+                keys.add(watched.key);
+            }
+        }
+        tell(executor, keys);
+    }
+
+    private OwedResults owedBy(NodeId executor) {
+        return owed.computeIfAbsent(executor, _ -> OwedResults.startingSmall(timing.receiptDeadlineMillis()));
     }
 
     private void tell(NodeId executor, List<TransactionKey> keys) {
         for (int from = 0; from < keys.size(); from += ClientMessage.MAX_ITEMS) {
             List<TransactionKey> some = keys.subList(from, Math.min(keys.size(), from + ClientMessage.MAX_ITEMS));
+            owedBy(executor).asked(some.size(), host.clock().steadyMillis());
             host.network().send(executor, new ClientMessage.Watch(List.copyOf(some)));
         }
     }

@@ -81,6 +81,7 @@ public final class IndexerClient {
     public void reply(NodeId executor, ClientMessage.IndexReply reply) {
         Open<?> open = asked.get(reply.request());
         if (open == null || !open.awaited.remove(executor)) {
+            host.network().unwanted(executor);
             return;
         }
         if (reply instanceof ClientMessage.NotIndexed) {

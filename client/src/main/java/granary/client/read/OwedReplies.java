@@ -51,7 +51,8 @@ final class OwedReplies {
         }
     }
 
-    void replied(NodeId executor, long request) {
+    /** Returns whether the executor owed a reply of this size. */
+    boolean replied(NodeId executor, long request, int leaves) {
         Owed owed = owedBy(executor);
         Request asked = owed.requests.remove(request);
         if (asked != null) {
@@ -59,6 +60,7 @@ final class OwedReplies {
             owed.repliedMillis = clock.steadyMillis();
             owed.tookMillis = owed.repliedMillis - asked.askedMillis;
         }
+        return asked != null && leaves + LEAVES_PER_REPLY <= asked.leaves;
     }
 
     /** Whatever was under way on a link is lost with it. */

@@ -28,6 +28,7 @@ import java.util.function.Consumer;
  *
  * <p>No executor's pace decides how long the client waits, or whom it asks. The wait is fixed unless most executors are
  * slow, and an executor that is late loses its place to the next in the order, never to the one that answered first.
+ * So does one behind which reads have been queueing for as long.
  */
 public final class VerifiedReader {
     /** This age allows for a clock that is somewhat off. The floor, not this limit, guarantees read-your-writes. */
@@ -47,6 +48,7 @@ public final class VerifiedReader {
         final ReadQuery<R, T> query;
         final long request;
         final long floorHeight;
+        final long queuedMillis;
         final Consumer<Optional<T>> answer;
         final Set<NodeId> asked = new TreeSet<>();
 
@@ -58,10 +60,11 @@ public final class VerifiedReader {
         Clock.Timer hedge = Clock.Timer.NONE;
         int round;
 
-        Open(ReadQuery<R, T> query, long request, long floorHeight, Consumer<Optional<T>> answer) {
+        Open(ReadQuery<R, T> query, long request, long floorHeight, long queuedMillis, Consumer<Optional<T>> answer) {
             this.query = query;
             this.request = request;
             this.floorHeight = floorHeight;
+            this.queuedMillis = queuedMillis;
             this.answer = answer;
         }
 
@@ -110,7 +113,7 @@ public final class VerifiedReader {
     /** The answer is empty if no executor proved one in time. */
     public <R extends ClientMessage.Reply, T> void ask(
             ReadQuery<R, T> query, long timeoutMillis, Consumer<Optional<T>> answer) {
-        var read = new Open<>(query, nextRequest++, floor.height(), answer);
+        var read = new Open<>(query, nextRequest++, floor.height(), host.clock().steadyMillis(), answer);
         read.deadline = host.clock().after(timeoutMillis, () -> finish(read, Optional.empty()));
         queued.add(read);
         askQueued();
@@ -121,7 +124,9 @@ public final class VerifiedReader {
     }
 
     public void reply(NodeId executor, ClientMessage.Reply reply) {
-        owed.replied(executor, reply.request());
+        if (!owed.replied(executor, reply.request(), reply.records().leaves().size())) {
+            host.network().unwanted(executor);
+        }
         Open<?, ?> read = asked.get(reply.request());
         if (read != null && read.awaited.remove(executor)) {
             take(read, executor, reply);
@@ -163,14 +168,22 @@ public final class VerifiedReader {
         while (asked.size() < MAX_ASKED_AT_ONCE && !queued.isEmpty()) {
             Open<?, ?> read = queued.removeFirst();
             asked.put(read.request, read);
-            if (host.clock().steadyMillis() - RETURN_MILLIS >= passedOverMillis) {
-                executors.preferOwn();
-            }
+            reviewPreferred(read);
             for (NodeId first : executors.first(1)) {
                 send(read, first);
                 read.late = host.clock().after(read.lateMillis(), () -> passOver(first));
             }
             hedgeLater(read);
+        }
+    }
+
+    /** An executor that is never quite late can still be too slow for the load, and then reads wait to be asked. */
+    private void reviewPreferred(Open<?, ?> next) {
+        long nowMillis = host.clock().steadyMillis();
+        if (nowMillis - LATE_MILLIS >= Math.max(next.queuedMillis, passedOverMillis)) {
+            executors.first(1).forEach(this::passOver);
+        } else if (nowMillis - RETURN_MILLIS >= passedOverMillis) {
+            executors.preferOwn();
         }
     }
 

@@ -1,5 +1,6 @@
 package granary.client.submit;
 
+import granary.client.peer.OwedResults;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Host;

@@ -103,6 +103,8 @@ public sealed interface ClientMessage extends Message {
         long request();
 
         Seal seal();
+
+        ProvenRecords records();
     }
 
     /** Works as a {@link Read} does, for the one leaf that covers a key. */

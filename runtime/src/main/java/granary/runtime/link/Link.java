@@ -26,6 +26,7 @@ final class Link extends ChannelInboundHandlerAdapter {
     private final FrameReader reader;
     private final SendQueue sendQueue;
     private final Queue<ByteBuf> unread = new ArrayDeque<>();
+    private boolean resting;
     private boolean closed;
 
     Link(Links links, Peer peer, Channel channel, PeerQuota quota, LinkScheduler turns, int maxFrameBytes) {
@@ -120,12 +121,22 @@ final class Link extends ChannelInboundHandlerAdapter {
         close();
     }
 
+    /** Nothing is read or delivered for this long. */
+    void rest(long millis) {
+        if (millis > 0 && !resting) {
+            resting = true;
+            setReading(false);
+            var _ = channel.eventLoop().schedule(this::endRest, millis, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Whether input is waiting for a turn. */
     boolean hasUnread() {
-        return !unread.isEmpty();
+        return !resting && !unread.isEmpty();
     }
 
     void setReading(boolean reading) {
-        channel.config().setAutoRead(reading);
+        channel.config().setAutoRead(reading && !resting);
     }
 
     /** Delivers messages until none is unread or the deadline has passed. The last message may overrun the deadline. */
@@ -140,6 +151,13 @@ final class Link extends ChannelInboundHandlerAdapter {
         } catch (RuntimeException | Error e) {
             // Outside the pipeline, an exception would vanish and leave every link that waits for a turn unread.
             channel.pipeline().fireExceptionCaught(e);
+        }
+    }
+
+    private void endRest() {
+        resting = false;
+        if (!closed) {
+            turns.offer(this);
         }
     }
 

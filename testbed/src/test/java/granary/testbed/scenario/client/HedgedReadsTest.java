@@ -8,6 +8,7 @@ import granary.protocol.message.ClientMessage.Read;
 import granary.protocol.register.LeafRange;
 import granary.testbed.sim.NetworkSize;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +28,18 @@ class HedgedReadsTest {
         readTwentyEvery(500, 140);
 
         assertThat(waitsMillis).hasSize(2800).allMatch(millis -> millis < 500);
+    }
+
+    /** At that pace one executor answers a third of these reads. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void executorsThatAreNeverQuiteLateDoNotKeepReadsQueueing(int liars) {
+        order.subList(0, liars).forEach(executor -> stage.executorLags(executor, 190));
+
+        readTwentyEvery(20, 400);
+
+        assertThat(waitsMillis.size()).as("reads that were answered").isEqualTo(8000);
+        assertThat(Collections.max(waitsMillis)).isLessThan(1500);
     }
 
     @Test

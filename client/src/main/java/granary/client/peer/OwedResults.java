@@ -1,6 +1,6 @@
-package granary.client.submit;
+package granary.client.peer;
 
-import granary.client.peer.LedgerClock;
+import granary.protocol.chain.Block;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -9,7 +9,7 @@ import java.util.Deque;
  * for the earlier ones. Its window grows while its answers come within the receipt deadline, and shrinks while they do
  * not, as on a slow link. An executor that lies or is silent changes no window but its own.
  */
-final class OwedResults {
+public final class OwedResults {
     private static final int FIRST_KEYS = 512;
     private static final int LEAST_KEYS = 64;
 
@@ -33,40 +33,52 @@ final class OwedResults {
     }
 
     private final long deadlineMillis;
+    private final int firstKeys;
     private final Deque<Watch> watches = new ArrayDeque<>();
-    private int window = FIRST_KEYS;
+    private int window;
     private int owed;
     private long askedMillis = LedgerClock.NEVER;
 
-    OwedResults(long deadlineMillis) {
+    public OwedResults(long deadlineMillis) {
+        this(deadlineMillis, FIRST_KEYS);
+    }
+
+    private OwedResults(long deadlineMillis, int firstKeys) {
         this.deadlineMillis = deadlineMillis;
+        this.firstKeys = firstKeys;
+        window = firstKeys;
+    }
+
+    /** Starts from the least window, for watches that soon go to every executor. */
+    public static OwedResults startingSmall(long deadlineMillis) {
+        return new OwedResults(deadlineMillis, LEAST_KEYS);
     }
 
     /** Returns how many more transactions the executor may be asked about. */
-    int room(long nowMillis) {
+    public int room(long nowMillis) {
         long lostMillis = nowMillis - Math.max(LOST_MILLIS, deadlineMillis);
         while (!watches.isEmpty() && watches.getFirst().askedMillis <= lostMillis) {
             settleOldest(watches.getFirst().keys, nowMillis);
         }
         if (nowMillis - askedMillis > FORGET_MILLIS) {
-            window = FIRST_KEYS;
+            window = firstKeys;
         }
         return window - owed;
     }
 
     /** Returns the room within another limit than the window, which is none while the executor is far behind. */
-    long roomWithin(long keys, long nowMillis) {
+    public long roomWithin(long keys, long nowMillis) {
         boolean behind = !watches.isEmpty() && nowMillis - watches.getFirst().askedMillis > BEHIND_MILLIS;
         return behind ? 0 : keys - owed;
     }
 
-    void asked(int keys, long nowMillis) {
+    public void asked(int keys, long nowMillis) {
         watches.add(new Watch(keys, nowMillis));
         owed += keys;
         askedMillis = nowMillis;
     }
 
-    void answered(int keys, long nowMillis) {
+    public void answered(int keys, long nowMillis) {
         for (int left = keys; left > 0 && !watches.isEmpty(); ) {
             int taken = Math.min(left, watches.getFirst().keys);
             settleOldest(taken, nowMillis);
@@ -74,10 +86,22 @@ final class OwedResults {
         }
     }
 
+    /**
+     * The executor has nothing to say about what it was asked before this time. That does not show how fast results
+     * would come, so it opens the window only a little.
+     */
+    public void hasNothingFor(long askedBeforeMillis) {
+        while (!watches.isEmpty() && watches.getFirst().askedMillis < askedBeforeMillis) {
+            int keys = watches.removeFirst().keys;
+            owed -= keys;
+            window = Math.max(window, Math.min(window + keys, FIRST_KEYS));
+        }
+    }
+
     private void settleOldest(int keys, long nowMillis) {
         Watch oldest = watches.getFirst();
         boolean prompt = nowMillis - oldest.askedMillis < deadlineMillis;
-        window = Math.clamp((long) window + (prompt ? keys : -keys), LEAST_KEYS, SendWindow.MAX_WEIGHT);
+        window = Math.clamp((long) window + (prompt ? keys : -keys), LEAST_KEYS, Block.MAX_WEIGHT);
         owed -= keys;
         oldest.keys -= keys;
         if (oldest.keys == 0) {

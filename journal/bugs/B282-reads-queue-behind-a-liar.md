@@ -1,0 +1,22 @@
+# B282: an executor that was never quite late starved a busy reader
+
+## How it showed
+
+In the simulator, the first four executors in a member's order answered every read after 190 ms. The client made 1,000 reads a second for 8 s. A second later
+2,944 of the 8,000 were answered, and the rest were still queued beside nine idle honest executors.
+
+## Cause
+
+Only 64 reads are asked at once, and [B35](B35-starved-reads.md) counted lateness only from the moment of asking.
+
+## Fix
+
+When a read has queued for 200 ms, the preferred executor loses its place to the next in the order, at most once in 200 ms.
+
+## Cost
+
+While a client has more reads than any executor would answer, it goes round them all, so each silent one costs it 200 ms in every round. That is up to a third of its time.
+
+## Tests
+
+`HedgedReadsTest.executorsThatAreNeverQuiteLateDoNotKeepReadsQueueing`, whose case of four liars fails without the fix.
