@@ -21,3 +21,8 @@ While a follower catches up, two liars that time their junk can have an honest a
 
 `HeldFollowerTest` fails without the fix, both for a follower that is held and for large answers that come together.
 The original attack was run once more on a real node with 384 MiB, which finished its repair and became `ready`. It had survived some runs before the fix too, and its live heap was not measured.
+
+## Attempts to break it
+
+Junk that was timed against every honest answer kept a follower at height 0 for 43 s, which is [B296](B296-crowded-follower.md): the follower did not ask again at once if the junk was detached.
+A second reader found `HeldFollowerTest` as strict as before. Its first case lost only its mark.

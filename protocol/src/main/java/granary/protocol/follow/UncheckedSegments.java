@@ -28,7 +28,7 @@ final class UncheckedSegments {
         return waiting.isEmpty();
     }
 
-    /** Drops a large segment if another is waiting. The follower asks again when its timeout passes. */
+    /** Drops a large segment if another is waiting. The follower asks again as soon as it has rejected junk. */
     void offer(NodeId orderer, ChainSegment segment) {
         if (isSmall(segment) || waiting.values().stream().allMatch(UncheckedSegments::isSmall)) {
             waiting.put(orderer, segment);
