@@ -26,14 +26,15 @@ public final class PieceServer {
     /**
      * A reader needs at most a twentieth of its rate from one node. So these limits allow an executor 320 MB of batches
      * a second, and a repairing node or a member's audit 160 MB. Each kind also has a total of its own. That of the
-     * repairing nodes lets twenty of them keep the chain's pace of 36 MB a second beside twenty greedy ones.
+     * repairing nodes lets twenty of them keep the chain's pace of 36 MB a second beside twenty greedy ones, with a
+     * quarter to spare.
      */
     public PieceServer(Genesis genesis, Host host, Disk disk, PieceCache cache) {
         this.host = host;
         this.cache = cache;
         long scale = Math.max(1, 20 / genesis.piecesNeeded());
         executors = new PieceReadQueue(host, disk, scale * 16_000_000, scale * 64_000_000);
-        repairers = new PieceReadQueue(host, disk, scale * 8_000_000, scale * 72_000_000);
+        repairers = new PieceReadQueue(host, disk, scale * 8_000_000, scale * 96_000_000);
         members = new PieceReadQueue(host, disk, scale * 8_000_000, scale * 24_000_000);
     }
 

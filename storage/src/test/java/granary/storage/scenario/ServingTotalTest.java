@@ -9,12 +9,14 @@ import granary.protocol.message.StorageMessage.Pieces;
 import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.TestGenesis;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Byzantine holders ask one honest holder for pieces as fast as they can. What it serves them must have a total. */
 class ServingTotalTest {
+    private static final int SECONDS_AT_FULL_PACE = 8;
     private static final int REQUESTS_PER_TEN_MILLIS = 200;
 
     @Test
@@ -54,6 +56,37 @@ class ServingTotalTest {
                 .allSatisfy(reader -> assertThat(reader.received(Pieces.class))
                         .isNotEmpty()
                         .noneMatch(answer -> answer.pieces().isEmpty()));
+    }
+
+    /**
+     * Lying lanes that send to a bare quorum leave twenty honest nodes to repair all that the chain adds, each with a piece
+     * from every one of the other twenty. That is 72 full batches a second.
+     */
+    @Test
+    void twentyRepairersKeepTheChainsPaceBesideTwentyGreedyOnes() {
+        var layer = new StorageLayer(StorageLayer.FULL, IntStream.range(1, 60).toArray());
+        HandCut batch = HandCut.of(layer, 1, HandCut.code(layer).encode(new byte[500_000]));
+        batch.sendTo(List.of(layer.node(0)));
+        layer.world.runFor(100);
+        var request = new PieceRequest(batch.header().id(), batch.header().expiryMillis());
+        List<ScriptedMachine> readers =
+                IntStream.range(20, 60).mapToObj(layer::liar).toList();
+        var refused = new AtomicInteger();
+        for (ScriptedMachine repairer : readers.subList(0, 20)) {
+            repairer.on(
+                    Pieces.class,
+                    (_, answer) -> refused.addAndGet(answer.pieces().isEmpty() ? 1 : 0));
+        }
+
+        for (int step = 0; step < 72 * SECONDS_AT_FULL_PACE; step++) {
+            readers.subList(0, 20).forEach(repairer -> ask(repairer, layer.ranked(0), request, 1));
+            readers.subList(20, 40).forEach(greedy -> ask(greedy, layer.ranked(0), request, 4));
+            layer.world.runFor((step + 1) * 1000 / 72 - step * 1000 / 72);
+            readers.forEach(ScriptedMachine::forgetReceived);
+        }
+
+        assertThat(layer.node(0).monitor().metric("reads_refused")).isPositive();
+        assertThat(refused).as("refusals to the honest repairers").hasValue(0);
     }
 
     private static void ask(ScriptedMachine reader, NodeId holder, PieceRequest request, int times) {
