@@ -19,6 +19,8 @@ import granary.runtime.ClientRuntime;
 import granary.runtime.NodeFiles;
 import granary.runtime.NodeHost;
 import granary.runtime.NodeProcess;
+import java.lang.annotation.Annotation;
+import java.lang.invoke.MethodHandles;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -41,7 +43,9 @@ final class ClassCacheTraining {
     private ClassCacheTraining() {}
 
     /** The only argument is an empty folder to work in. */
-    public static void main(String[] args) {
+    public static void main(String[] args) throws IllegalAccessException {
+        // The JVM of 25.0.3 leaves this class out if it finds it unlinked, and then crashes as it assembles the cache.
+        MethodHandles.lookup().ensureInitialized(Annotation.class);
         try (var network = LocalNetwork.create(Path.of(args[0]), PLAN)) {
             // The second incarnation of each node reads the first one's disk, as after a crash.
             live(network);
