@@ -24,3 +24,9 @@ Execution never waits for a pin. So a disk that falls behind by the whole log lo
 ## Tests
 
 `FloodedSnapshotTest`, which is also the original case, fails without the fix. `PinnedHeightsTest` compares two peers' pages with the true ones over 17,000 blocks, bounds the disk that they take, and shows that it is given back.
+
+## Attempts to break it
+
+- **A thin link.** With twelve peers sharing 3 MB/s, a snapshot arrived. At 1 MB/s and below none did, which is [B295](B295-thin-link.md). The cause is older than the pins.
+- **A wrong page, or a pin that outlives a restart or a snapshot.** None was found by reading. A replaced ledger releases its pins, a start deletes them, and the learner checks each page against the seal.
+- **Liars that keep changing their pins on a slow disk** were not run. Pins take turns, so an honest one has at least every fifth write. By that count a disk that writes under about 100 MB/s can still lose it under the flood above.

@@ -11,6 +11,7 @@ import granary.protocol.port.NodeIdentity;
 import granary.protocol.verify.Fault;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,16 +21,24 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches state sync chunks from other executors, with hedged requests. A late chunk is also requested from another
  * peer, so a peer that stalls costs a second and then only occupies its own two request slots. The caller bounds how
  * many chunks it wants at once.
+ *
+ * <p>On a slow link the answers share the bandwidth, and all come late together. So a peer whose answer comes after its
+ * request was given up is waited for longer from then on.
  */
 final class ChunkFetcher {
     private static final int REQUESTS_PER_PEER = 2;
     private static final long HEDGE_MILLIS = 1000;
     private static final long TIMEOUT_MILLIS = 8000;
+
+    /** This is less than the lease of a pinned height, which only the next request renews. */
+    private static final long LONGEST_TIMEOUT_MILLIS = 55_000;
+
     private static final long REST_AFTER_REFUSAL_MILLIS = 500;
     private static final long REST_AFTER_LIE_MILLIS = 30_000;
 
@@ -38,6 +47,11 @@ final class ChunkFetcher {
         final NodeId node;
         int requests;
         long restUntilMillis = Long.MIN_VALUE;
+        long timeoutMillis = TIMEOUT_MILLIS;
+
+        /** The latest request that timed out. */
+        @Nullable
+        GivenUp givenUp;
 
         Source(NodeId node) {
             this.node = node;
@@ -62,10 +76,14 @@ final class ChunkFetcher {
         }
     }
 
-    private record Request(Job job, Source source, long sentMillis, SortedMap<Integer, Bytes> parts) {}
+    private record GivenUp(long id, long sentMillis) {}
+
+    private record Request(
+            long id, Job job, Source source, long sentMillis, long deadlineMillis, SortedMap<Integer, Bytes> parts) {}
 
     private final Host host;
     private final List<Source> sources;
+    private final int faults;
     private final List<Job> jobs = new ArrayList<>();
     private final Map<Long, Request> requests = new LinkedHashMap<>();
     private long nextRequest;
@@ -78,6 +96,7 @@ final class ChunkFetcher {
         sources = identity.genesis().execution().nodesExcept(identity.self()).stream()
                 .map(Source::new)
                 .toList();
+        faults = identity.genesis().execution().faults();
         // Ids start at random, so that an answer to an earlier incarnation's request is not taken for a false answer.
         nextRequest = host.random().nextLong();
     }
@@ -116,9 +135,20 @@ final class ChunkFetcher {
         return host.clock().steadyMillis() - progressMillis;
     }
 
+    /** Returns how much longer than usual more than f peers are waited for. Liars alone cannot raise it. */
+    long slownessMillis() {
+        return sources.stream()
+                .map(source -> source.timeoutMillis - TIMEOUT_MILLIS)
+                .sorted(Comparator.reverseOrder())
+                .skip(faults)
+                .findFirst()
+                .orElse(0L);
+    }
+
     void receive(NodeId sender, Chunk chunk) {
         Request request = requests.get(chunk.request());
         if (request == null || !request.source.node.equals(sender)) {
+            waitLongerIfLate(sender, chunk.request());
             return;
         }
         request.parts.put(chunk.part(), chunk.bytes());
@@ -143,13 +173,25 @@ final class ChunkFetcher {
         long nowMillis = host.clock().steadyMillis();
         for (Iterator<Request> all = requests.values().iterator(); all.hasNext(); ) {
             Request request = all.next();
-            if (nowMillis - request.sentMillis > TIMEOUT_MILLIS) {
+            if (nowMillis > request.deadlineMillis) {
                 all.remove();
+                request.source.timeoutMillis = TIMEOUT_MILLIS;
+                request.source.givenUp = new GivenUp(request.id, request.sentMillis);
                 host.monitor().count("snapshot.stalled_requests", 1);
                 end(request, TIMEOUT_MILLIS);
             }
         }
         dispatch();
+    }
+
+    private void waitLongerIfLate(NodeId sender, long request) {
+        for (Source source : sources) {
+            if (source.node.equals(sender)
+                    && source.givenUp instanceof GivenUp(long id, long sentMillis)
+                    && id == request) {
+                source.timeoutMillis = Math.min(2 * (host.clock().steadyMillis() - sentMillis), LONGEST_TIMEOUT_MILLIS);
+            }
+        }
     }
 
     private static <T> Job job(ChunkQuery wanted, Function<byte[], T> check, Consumer<T> done) {
@@ -216,7 +258,15 @@ final class ChunkFetcher {
         job.asked.add(source);
         job.askedMillis = host.clock().steadyMillis();
         source.requests++;
-        requests.put(nextRequest, new Request(job, source, job.askedMillis, new TreeMap<>()));
+        requests.put(
+                nextRequest,
+                new Request(
+                        nextRequest,
+                        job,
+                        source,
+                        job.askedMillis,
+                        job.askedMillis + source.timeoutMillis,
+                        new TreeMap<>()));
         host.network().send(source.node, new ChunkRequest(nextRequest++, job.wanted));
     }
 }

@@ -192,7 +192,8 @@ public final class StateSyncClient {
         if (downloadMillis() > deadlineMillis) {
             deadlineMillis *= 2;
             abandonDownload();
-        } else if (fetcher.millisWithoutProgress() > limits.stallMillis || download.height() <= listener.height()) {
+        } else if (fetcher.millisWithoutProgress() > limits.stallMillis + fetcher.slownessMillis()
+                || download.height() <= listener.height()) {
             abandonDownload();
         }
     }
