@@ -114,7 +114,7 @@ public final class Gateway implements AutoCloseable {
                 new OriginPolicy(config.names(), config.origins()),
                 connections,
                 accessLog,
-                new DiskReserve(config.data().toFile()::getUsableSpace));
+                DiskReserve.of(config.data()));
         server = Javalin.create(javalin -> {
             configure(javalin);
             javalin.jetty.addConnector((jetty, http) -> connector(jetty, http, config.listen(), tls, connections));

@@ -7,6 +7,7 @@ import granary.gateway.access.TokenGrant;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,27 @@ class GatewaySharingTest extends SilentLedgerFixture {
         assertThat(code(send(signed("/v1/transfers/bulk?wait=1", LARGEST_BULK)
                         .setHeader("Authorization", "Bearer " + other))))
                 .isEqualTo("unanswered");
+    }
+
+    @Test
+    void aCallerWithNoPlaceGetsTheNextOneThatOthersGiveBack() throws IOException {
+        var stalled = new ArrayList<Socket>();
+        try {
+            while (stalled.size() < 8) {
+                String token = config.tokens()
+                        .create("sender-" + stalled.size(), TokenGrant.unlimited(Permission.SIGN), Optional.empty());
+                stalled.add(ask("POST /v1/payment-files?wait=3 HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100\r\n"
+                        + "Expect: 100-continue\r\nAuthorization: Bearer " + token));
+                assertThat(status(stalled.getLast())).as("it has a place").contains(" 100 ");
+            }
+
+            assertThat(code(send(signed("/v1/payment-files?wait=120", "<nonsense/>"))))
+                    .isEqualTo("bad-request");
+        } finally {
+            for (Socket socket : stalled) {
+                socket.close();
+            }
+        }
     }
 
     @Test

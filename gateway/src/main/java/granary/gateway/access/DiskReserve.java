@@ -1,5 +1,7 @@
 package granary.gateway.access;
 
+import java.io.File;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -16,6 +18,15 @@ public final class DiskReserve {
 
     public DiskReserve(LongSupplier freeBytes) {
         this.freeBytes = freeBytes;
+    }
+
+    /** A file system that tells no size, or cannot be asked, is not thereby full. Its writes will show whether it is. */
+    public static DiskReserve of(Path folder) {
+        File file = folder.toFile();
+        return new DiskReserve(() -> {
+            long free = file.getUsableSpace();
+            return free == 0 && file.getTotalSpace() == 0 ? Long.MAX_VALUE : free;
+        });
     }
 
     /** Returns whether the caller may have this much more kept for ever, and if so counts it. */

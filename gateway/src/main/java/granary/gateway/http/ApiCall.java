@@ -65,8 +65,7 @@ public final class ApiCall {
         this.context = context;
         this.maxBodyBytes = maxBodyBytes;
         this.share = share;
-        beganNanos =
-                ServletContextRequest.getServletContextRequest(context.req()).getHeadersNanoTime();
+        beganNanos = beganNanos(context);
         // A mistyped 'floor' that was ignored would quietly give a stale answer.
         context.queryParamMap().forEach((name, values) -> {
             if (!parameters.contains(name) || values.size() != 1) {
@@ -172,11 +171,25 @@ public final class ApiCall {
 
     /** Returns what remains of the caller's {@code wait}, which is never negative. */
     public Duration timeLeft() {
-        long seconds = queryNumber("wait").orElse((long) USUAL_WAIT_SECONDS);
+        return timeLeft(context, beganNanos);
+    }
+
+    /** Does the same for a request that has not been admitted yet. */
+    static Duration timeLeft(Context context) {
+        return timeLeft(context, beganNanos(context));
+    }
+
+    private static long beganNanos(Context context) {
+        return ServletContextRequest.getServletContextRequest(context.req()).getHeadersNanoTime();
+    }
+
+    private static Duration timeLeft(Context context, long beganNanos) {
+        String wait = context.queryParam("wait");
+        long seconds = wait == null ? USUAL_WAIT_SECONDS : number("wait", wait);
         if (seconds < 1 || seconds > MAX_WAIT_SECONDS) {
             throw Problem.BAD_REQUEST.because("'wait' must be 1 to " + MAX_WAIT_SECONDS + " seconds");
         }
-        Duration left = Duration.ofSeconds(seconds).minus(elapsed());
+        Duration left = Duration.ofSeconds(seconds).minusNanos(System.nanoTime() - beganNanos);
         return left.isNegative() ? Duration.ZERO : left;
     }
 

@@ -8,6 +8,7 @@ import granary.gateway.access.DiskReserve;
 import granary.gateway.access.FairConcurrencyLimit;
 import granary.gateway.access.MemoryBudget;
 import granary.gateway.access.NotGrantedException;
+import granary.gateway.access.OwnerPlaces;
 import granary.gateway.access.Permission;
 import granary.runtime.metrics.Exposition;
 import io.javalin.config.JavalinConfig;
@@ -40,7 +41,7 @@ public final class RequestAdmission {
     private final Map<RequestClass, FairConcurrencyLimit> places = new EnumMap<>(RequestClass.class);
 
     /** Half of each class's places may go to requests that depend on other banks, which share them as callers do. */
-    private final Map<RequestClass, FairConcurrencyLimit> ownersPlaces = new EnumMap<>(RequestClass.class);
+    private final Map<RequestClass, OwnerPlaces> ownersPlaces = new EnumMap<>(RequestClass.class);
 
     /** Serves one request. */
     public interface Action {
@@ -72,8 +73,7 @@ public final class RequestAdmission {
     public Handler admit(RequestClass requestClass, Action action, String... parameters) {
         FairConcurrencyLimit shared =
                 places.computeIfAbsent(requestClass, _ -> new FairConcurrencyLimit(requestClass.atOnce));
-        FairConcurrencyLimit owners =
-                ownersPlaces.computeIfAbsent(requestClass, _ -> new FairConcurrencyLimit(requestClass.atOnce / 2));
+        OwnerPlaces owners = ownersPlaces.computeIfAbsent(requestClass, _ -> new OwnerPlaces(requestClass.atOnce / 2));
         return context -> {
             RequestLogContext notes = RequestLogContext.of(context, authenticator);
             notes.enter(requestClass);
@@ -84,12 +84,14 @@ public final class RequestAdmission {
             }
             ApiCaller caller = notes.caller();
             EndPoint connection = connectionOf(context);
-            if (!shared.tryTake(caller.name())) {
+            if (!shared.tryTake(caller.name())
+                    && !shared.takeInTurn(
+                            caller.name(), ApiCall.timeLeft(context).dividedBy(2))) {
                 throw Problem.BUSY.because(
                         "this caller has its share of the " + requestClass.atOnce + " served at once");
             }
             long beganNanos = System.nanoTime();
-            try (var share = new RequestShare(memory.leaseFor(caller.name()), requestClass.baseBytes, owners)) {
+            try (var share = new RequestShare(caller.name(), memory, requestClass.baseBytes, owners)) {
                 connections.beginServing(connection);
                 share.hold(0);
                 var call = new ApiCall(context, requestClass.maxBodyBytes, share, List.of(parameters), this, notes);
@@ -114,7 +116,7 @@ public final class RequestAdmission {
      * loses its own connections, and keeps out nobody else's.
      */
     public Handler admitProbe(Action action) {
-        var nothing = new RequestShare(new MemoryBudget(0).leaseFor("probe"), 0, new FairConcurrencyLimit(0));
+        var nothing = new RequestShare("probe", new MemoryBudget(0), 0, new OwnerPlaces(0));
         return context -> {
             RequestLogContext notes = RequestLogContext.of(context, authenticator);
             notes.enter(RequestClass.PUBLIC);

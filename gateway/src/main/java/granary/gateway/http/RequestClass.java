@@ -27,7 +27,7 @@ public enum RequestClass {
     SIGNING(Permission.SIGN, 768, 64 << 10, 128 << 10),
     SIGNING_DRAFTS(Permission.SIGN, 24, 1 << 20, 2 << 20),
     BULK(Permission.SIGN, 12, 4 << 20, 4 << 20),
-    FILES(Permission.SIGN, 6, Pain001.MAX_BYTES, 4 << 20);
+    FILES(Permission.SIGN, 8, Pain001.MAX_BYTES, 4 << 20);
 
     final Permission needs;
     final int atOnce;

@@ -1,7 +1,7 @@
 package granary.gateway.http;
 
-import granary.gateway.access.FairConcurrencyLimit;
 import granary.gateway.access.MemoryBudget;
+import granary.gateway.access.OwnerPlaces;
 import java.net.URI;
 import java.util.HashSet;
 import java.util.Set;
@@ -11,13 +11,15 @@ import java.util.Set;
  * request's thread uses it.
  */
 public final class RequestShare implements AutoCloseable {
+    private final String caller;
     private final MemoryBudget.Lease memory;
     private final long baseBytes;
-    private final FairConcurrencyLimit waitingForOwners;
+    private final OwnerPlaces waitingForOwners;
     private final Set<String> owners = new HashSet<>();
 
-    RequestShare(MemoryBudget.Lease memory, long baseBytes, FairConcurrencyLimit waitingForOwners) {
-        this.memory = memory;
+    RequestShare(String caller, MemoryBudget budget, long baseBytes, OwnerPlaces waitingForOwners) {
+        this.caller = caller;
+        memory = budget.leaseFor(caller);
         this.baseBytes = baseBytes;
         this.waitingForOwners = waitingForOwners;
     }
@@ -37,7 +39,7 @@ public final class RequestShare implements AutoCloseable {
     /** Counts the request among those that depend on this route's owner, so that a slow one cannot take all places. */
     public void waitFor(URI owner) {
         String name = owner.toString();
-        if (!owners.contains(name) && !waitingForOwners.tryTake(name)) {
+        if (!owners.contains(name) && !waitingForOwners.tryTake(name, caller)) {
             throw Problem.BUSY.because("too many requests of this kind depend on the route's gateway at " + name);
         }
         owners.add(name);
@@ -46,7 +48,7 @@ public final class RequestShare implements AutoCloseable {
     @Override
     public void close() {
         memory.close();
-        owners.forEach(waitingForOwners::giveBack);
+        owners.forEach(owner -> waitingForOwners.giveBack(owner, caller));
     }
 
     static ProblemException noMemory() {

@@ -2,6 +2,7 @@ package granary.gateway.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,13 @@ class DiskReserveTest {
 
         assertThat(free.get()).isGreaterThanOrEqualTo(Math.min(diskBytes / 2, DiskReserve.RESERVE_BYTES) - STEP_BYTES);
         assertThat(reserve.tryStore("modest", STEP_BYTES)).isTrue();
+    }
+
+    /** Like ramfs and some FUSE file systems, this one reports no blocks at all. */
+    @Test
+    void aFileSystemThatTellsNoSizeIsNotTakenForFull() {
+        assertThat(DiskReserve.of(Path.of("/proc")).tryStore("payroll", STEP_BYTES))
+                .isTrue();
     }
 
     @Test
