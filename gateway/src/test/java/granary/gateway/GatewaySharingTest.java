@@ -7,16 +7,27 @@ import granary.gateway.access.TokenGrant;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** What one caller's requests may hold, and for how long. */
 class GatewaySharingTest extends SilentLedgerFixture {
     private static final String LARGEST_BULK = "{\"transfers\": [" + (TRANSFER + ",").repeat(9_999) + TRANSFER + "]}";
+
+    private final List<Socket> stalled = new ArrayList<>();
+
+    @AfterEach
+    void hangUp() throws IOException {
+        for (Socket socket : stalled) {
+            socket.close();
+        }
+    }
 
     @Test
     void aCallerWithPlacesLeftIsRefusedMemoryThatAnotherStillGets() {
@@ -40,30 +51,33 @@ class GatewaySharingTest extends SilentLedgerFixture {
 
     @Test
     void aCallerWithNoPlaceGetsTheNextOneThatOthersGiveBack() throws IOException {
-        var stalled = new ArrayList<Socket>();
-        try {
-            while (stalled.size() < 8) {
-                String token = config.tokens()
-                        .create("sender-" + stalled.size(), TokenGrant.unlimited(Permission.SIGN), Optional.empty());
-                stalled.add(ask("POST /v1/payment-files?wait=3 HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100\r\n"
-                        + "Expect: 100-continue\r\nAuthorization: Bearer " + token));
-                assertThat(status(stalled.getLast())).as("it has a place").contains(" 100 ");
-            }
-
-            assertThat(code(send(signed("/v1/payment-files?wait=120", "<nonsense/>"))))
-                    .isEqualTo("bad-request");
-        } finally {
-            for (Socket socket : stalled) {
-                socket.close();
-            }
+        List<String> senders = IntStream.range(0, 8)
+                .mapToObj(number -> config.tokens().create("sender-" + number, TokenGrant.unlimited(Permission.SIGN), Optional.empty()))
+                .toList();
+        for (String sender : senders) {
+            holdAPlaceForFiles(sender, 3);
         }
+
+        assertThat(code(send(signed("/v1/payment-files?wait=120", "<nonsense/>")))).isEqualTo("bad-request");
+    }
+
+    @Test
+    void aCallerThatIsOverItsShareCannotBeRefusedAsFastAsItAsks() throws IOException {
+        for (int place = 0; place < 6; place++) {
+            holdAPlaceForFiles(token(), 120);
+        }
+        long beganNanos = System.nanoTime();
+
+        assertThat(code(send(signed("/v1/payment-files", "<nonsense/>")))).isEqualTo("busy");
+
+        assertThat(Duration.ofNanos(System.nanoTime() - beganNanos)).isGreaterThanOrEqualTo(Duration.ofSeconds(1));
     }
 
     @Test
     void waitEndsARequestWhoseBodyNeverDoes() throws IOException {
         String head = "POST /v1/transactions?wait=1 HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100";
-        try (Socket stalled = ask(head, "\r\n\r\n{")) {
-            assertThat(status(stalled)).contains(" 503 ");
+        try (Socket endless = ask(head, "\r\n\r\n{")) {
+            assertThat(status(endless)).contains(" 503 ");
         }
     }
 
@@ -78,5 +92,12 @@ class GatewaySharingTest extends SilentLedgerFixture {
         }
 
         assertThat(slow).isNotDone();
+    }
+
+    /** The gateway asks for the body once the request has its place, and never gets it. */
+    private void holdAPlaceForFiles(String token, int seconds) throws IOException {
+        stalled.add(ask("POST /v1/payment-files?wait=" + seconds + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100\r\n"
+                + "Expect: 100-continue\r\nAuthorization: Bearer " + token));
+        assertThat(status(stalled.getLast())).contains(" 100 ");
     }
 }

@@ -35,6 +35,10 @@ public final class ProblemException extends RuntimeException {
         return new ProblemException(type, place + ": " + getMessage());
     }
 
+    boolean is(Problem problem) {
+        return type.equals(problem.type());
+    }
+
     public RetryAdvice retry() {
         return type.retry();
     }

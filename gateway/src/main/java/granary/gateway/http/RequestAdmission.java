@@ -37,6 +37,7 @@ public final class RequestAdmission {
     private final AccessLog log;
     private final DiskReserve disk;
     private final MemoryBudget memory = new MemoryBudget(MemoryCosts.BUDGET_BYTES);
+    private final RefusalPause refusals = new RefusalPause();
     private final RequestMetrics metrics = new RequestMetrics();
     private final Map<RequestClass, FairConcurrencyLimit> places = new EnumMap<>(RequestClass.class);
 
@@ -74,7 +75,7 @@ public final class RequestAdmission {
         FairConcurrencyLimit shared =
                 places.computeIfAbsent(requestClass, _ -> new FairConcurrencyLimit(requestClass.atOnce));
         OwnerPlaces owners = ownersPlaces.computeIfAbsent(requestClass, _ -> new OwnerPlaces(requestClass.atOnce / 2));
-        return context -> {
+        return refusals.around(context -> {
             RequestLogContext notes = RequestLogContext.of(context, authenticator);
             notes.enter(requestClass);
             requireRight(context, notes, requestClass);
@@ -107,7 +108,7 @@ public final class RequestAdmission {
                 connections.endServing(connection, caller);
                 metrics.served(requestClass, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos));
             }
-        };
+        });
     }
 
     /**
