@@ -90,4 +90,4 @@ The gateway lived, and the balance agreed. No full collection left more than 321
 The budget was then made 512 MiB, with 24 MiB kept for small requests, and the statements, the large trees, the largest bulks and the files of many elements were run again. The modest caller was always served,
 and no full collection left more than 376 MiB. **That run failed too:** under the large trees `/ready` said 200, but took up to 7.2 s. That is [B261](bugs/B261-large-trees-stall-the-probe.md).
 
-In an earlier run, three tokens that each kept sending two files to the silent route held all six places for files, and the modest caller's got 429. Several tokens together may do that, so the script now floods files from one, beside one file from a second.
+In an earlier run, three tokens that each kept sending two files to the silent route held all six places for files, and the modest caller's got 429. That is [B311](bugs/B311-three-tokens-hold-every-place.md). The script had only a smaller flood for a while, and now has both.

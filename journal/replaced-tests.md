@@ -751,3 +751,10 @@ So was that of the new `WayBackTest`, raised from 1.10 copies of each transfer t
 For B62, `PaddedCertificateTest` also gives `LaneUsage` the prices of an orderer that has received no acknowledgement. Its assertions are the same.
 For B58, ten files in `scripts/faults` name `view:76-85` in place of ten orderers. In `searched-member-hoards.csv` those are the same ten. The others had been chosen to
 lead in a row under an earlier genesis. `HoardingMembersTest.theAttacksOrderersLeadTenViewsInARow` reads the targets and no longer the text, and does so for all ten files.
+
+## The gateway's shares
+
+| Test | Change |
+|---|---|
+| `scripts/gateway-crowd`, the silent route | Its flood of files had been cut from three tokens to two after it failed. **A second reader found that weaker.** The gateway was [fixed](bugs/B311-three-tokens-hold-every-place.md), the flood is back, and a larger one is beside it |
+| `StatementMemoryIT.norCanAnotherBankWithItsTokenForARoute` | Its 128 transactions of 1 MiB had come to get 413, and so held nothing. **A second reader found that weaker.** They are now of the largest size, 64 KiB, and two more tokens then send 120 MiB more, so that it stalls 288 MiB of admissible bodies again |

@@ -21,3 +21,7 @@ A gateway that needs between 4 and 5 s to prove an answer now says 503.
 ## Tests
 
 `GatewayReadinessTest.aProbeIsAnsweredWithinFiveSecondsWhileTheClientIsBusy` failed before. `scripts/gateway-crowd` times the probe under each flood. The check *ready-in-time* of `scripts/nemesis` times the real answer.
+
+## Attempts to break it
+
+The deadline cannot count the time before a probe's head is read. A flood of refusals made that long enough to miss the 5 s, which is [B312](B312-refusals-take-the-processors.md).

@@ -19,3 +19,7 @@ Such a probe is answered only when its own read ends, or after 4 s.
 ## Tests
 
 `GatewayReadinessTest.aFloodOfReadsThatAreProvenDoesNotMakeTheGatewayUnready`, and [the same flood](../gateway-access.md#measured).
+
+## Attempts to break it
+
+The flood of reads was run again.

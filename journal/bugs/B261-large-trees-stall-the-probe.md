@@ -18,4 +18,8 @@ A large body can queue behind other callers' large bodies.
 
 ## Tests
 
-None shows the stall, and **the flood has not been run again since the fix.** `scripts/gateway-crowd --only 'large trees'` is the case.
+`LargeBodiesTest` counts the bodies that are being parsed, and fails without the turns. `scripts/gateway-crowd --only 'large trees'` is the case.
+
+## Attempts to break it
+
+The flood was run again. It caused no full collection, but `/ready` still took 5.8 s in one of two runs. The rest of the cause is [B312](B312-refusals-take-the-processors.md).

@@ -22,3 +22,7 @@ A caller that has asked for 5,462 transactions that have not run can ask for no 
 ## Tests
 
 `OutcomeLookupsIT` failed before. `OutcomeLookupsTest` has the return of places. `scripts/gateway-crowd` has the flood.
+
+## Attempts to break it
+
+Reading found nothing, and the flood of `scripts/gateway-crowd` was run again.

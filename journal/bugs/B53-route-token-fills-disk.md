@@ -29,3 +29,8 @@ A request that needs more than about 3,000 signatures, because its payers have d
 
 `InterbankIT.aTokenForARouteCannotFillItsOwnersDiskWithPaymentsThatItNeverMakes` failed before. `aBankThatMakesItsPaymentsHasMoreSignedThanItsAllowance` pays two of the largest files in a row.
 `RouteAllowancesTest` and `DiskReserveTest` have the rules. No real disk was filled.
+
+## Attempts to break it
+
+A disk that tells no size stopped all signing, which is [B313](B313-disk-of-unknown-size.md). On a small disk an honest caller is refused only once it has been charged as much as is left, so after about half of what was free.
+That stays, since such a caller cannot be told from one that is filling the disk.

@@ -52,13 +52,15 @@ class GatewaySharingTest extends SilentLedgerFixture {
     @Test
     void aCallerWithNoPlaceGetsTheNextOneThatOthersGiveBack() throws IOException {
         List<String> senders = IntStream.range(0, 8)
-                .mapToObj(number -> config.tokens().create("sender-" + number, TokenGrant.unlimited(Permission.SIGN), Optional.empty()))
+                .mapToObj(number -> config.tokens()
+                        .create("sender-" + number, TokenGrant.unlimited(Permission.SIGN), Optional.empty()))
                 .toList();
         for (String sender : senders) {
             holdAPlaceForFiles(sender, 3);
         }
 
-        assertThat(code(send(signed("/v1/payment-files?wait=120", "<nonsense/>")))).isEqualTo("bad-request");
+        assertThat(code(send(signed("/v1/payment-files?wait=120", "<nonsense/>"))))
+                .isEqualTo("bad-request");
     }
 
     @Test
@@ -96,8 +98,9 @@ class GatewaySharingTest extends SilentLedgerFixture {
 
     /** The gateway asks for the body once the request has its place, and never gets it. */
     private void holdAPlaceForFiles(String token, int seconds) throws IOException {
-        stalled.add(ask("POST /v1/payment-files?wait=" + seconds + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100\r\n"
-                + "Expect: 100-continue\r\nAuthorization: Bearer " + token));
+        stalled.add(
+                ask("POST /v1/payment-files?wait=" + seconds + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100\r\n"
+                        + "Expect: 100-continue\r\nAuthorization: Bearer " + token));
         assertThat(status(stalled.getLast())).contains(" 100 ");
     }
 }

@@ -24,7 +24,8 @@ final class RefusalPause {
                 handler.handle(context);
             } catch (ProblemException refusal) {
                 if (refusal.is(Problem.BUSY)) {
-                    pause(Collections.min(List.of(PAUSE, ApiCall.timeLeft(context).dividedBy(2))));
+                    pause(Collections.min(
+                            List.of(PAUSE, ApiCall.timeLeft(context).dividedBy(2))));
                 }
                 throw refusal;
             }
