@@ -91,3 +91,30 @@ The budget was then made 512 MiB, with 24 MiB kept for small requests, and the s
 and no full collection left more than 376 MiB. **That run failed too:** under the large trees `/ready` said 200, but took up to 7.2 s. That is [B261](bugs/B261-large-trees-stall-the-probe.md).
 
 In an earlier run, three tokens that each kept sending two files to the silent route held all six places for files, and the modest caller's got 429. That is [B311](bugs/B311-three-tokens-hold-every-place.md). The script had only a smaller flood for a while, and now has both.
+
+### With a queue for newcomers, and a pause before each refusal
+
+After [B310](bugs/B310-one-caller-holds-a-route.md), B311 and [B312](bugs/B312-refusals-take-the-processors.md), the whole script was run once, with its usual 10 s for each flood, against a new network of the same size. The load average was 60 to 90.
+
+| The flood | Payments | Median | Longest | Files | Look-ups | `/ready` said 200 |
+|---|---|---|---|---|---|---|
+| Nothing | 100 of 100 | 438 ms | 2,012 ms | 1 of 1 | 10 of 10 | 10 of 10, within 150 ms |
+| Reads | 100 of 100 | 7,172 ms | 10,386 ms | 1 of 1 | 10 of 10 | 10 of 10, within 4,157 ms |
+| Payments | 100 of 100 | 7,806 ms | 12,638 ms | 1 of 1 | 10 of 10 | 10 of 10, within 4,591 ms |
+| Bulks | 100 of 100 | 2,315 ms | 3,486 ms | 2 of 2 | 10 of 10 | 10 of 10, within 1,010 ms |
+| A bad token | 100 of 100 | 515 ms | 891 ms | 4 of 4 | 10 of 10 | 10 of 10, within 289 ms |
+| Connections | 100 of 100 | 350 ms | 564 ms | 5 of 5 | 10 of 10 | 10 of 10, within 59 ms |
+| Statements | 100 of 100 | 5,089 ms | 8,600 ms | 1 of 1 | 10 of 10 | 10 of 10, within 4,342 ms |
+| Stalled bodies | 100 of 100 | 2,942 ms | 5,234 ms | 2 of 2 | 10 of 10 | 10 of 10, within 2,637 ms |
+| Large trees | 100 of 100 | 496 ms | 1,637 ms | 3 of 3 | 10 of 10 | 10 of 10, within 293 ms |
+| The largest bulks | 100 of 100 | 2,124 ms | 4,105 ms | 2 of 2 | 10 of 10 | 10 of 10, within 566 ms |
+| Files of many elements | 100 of 100 | 361 ms | 807 ms | 4 of 4 | 10 of 10 | 10 of 10, within 205 ms |
+| Long attributes | 100 of 100 | 285 ms | 456 ms | 5 of 5 | 10 of 10 | 10 of 10, within 123 ms |
+| A silent route | 100 of 100 | 469 ms | 1,046 ms | 2 of 2 | 10 of 10 | 10 of 10, within 685 ms |
+| A silent route and three tokens | 100 of 100 | 617 ms | 1,393 ms | 3 of 3 | 10 of 10 | 10 of 10, within 1,132 ms |
+| Files from three tokens | 100 of 100 | 285 ms | 463 ms | 2 of 2 | 10 of 10 | 10 of 10, within 119 ms |
+| Look-ups | 100 of 100 | 294 ms | 589 ms | 5 of 5 | 10 of 10 | 10 of 10, within 52 ms |
+| Another site's page | 100 of 100 | 262 ms | 517 ms | 5 of 5 | 10 of 10 | 10 of 10, within 79 ms |
+| Unpaid signatures | 100 of 100 | 312 ms | 435 ms | 5 of 5 | 10 of 10 | 10 of 10, within 73 ms |
+
+**The run passed.** All 1,853 payments agreed with the balance. Under the floods of reads, payments and statements `/ready` came within a second of its limit, so a machine that is busier still could make it miss.
