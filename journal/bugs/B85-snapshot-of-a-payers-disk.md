@@ -27,8 +27,8 @@ What stays open:
 - **A snapshot that includes the memory.** Take two histories. In one the machine is paused. In the other it signs a payment, the network delays that, and the machine is
   rolled back. In both it goes on with the same bytes and sees the same ledger, so it does the same. If it signs the retry before the id window has passed, the second
   history pays twice. Nor can the two signings share an id, since an id holds its time and a key has none. No fix is possible short of five minutes' wait before each payment.
-- **A folder that pays, and goes back to before its first journal, all within that hour.** The brief check still finds what has settled. This could be closed by having every new folder wait,
-  which was not done. `up` makes its journals with the network, and is not affected.
+- **A folder that pays, and goes back to before its first journal, all within that hour.** That is mostly closed, and is now [B300](B300-restore-to-before-the-first-journal.md).
+  `up` makes its journals with the network, and is not affected.
 
 After a snapshot of memory, delete the journal's `mark-0` and `mark-1`, as [the manual](../../docs/gateway.md#restoring-a-journal) says.
 

@@ -39,6 +39,8 @@ import java.util.function.Function;
  * and the command line can share it.
  */
 final class FileJournal {
+    private static final String JOURNAL = "files";
+
     /** The file lock keeps out other processes, but not other threads. */
     private static final ReentrantLock THREADS = new ReentrantLock(true);
 
@@ -101,9 +103,10 @@ final class FileJournal {
                 if (lock.size() > 0 || OPENED.contains(folder)) {
                     requireJournal(folder);
                 }
-                try (PaymentJournal journal =
-                        PaymentJournal.open(folder, genesis, lock.size() == 0 && !neverPaid.vouches(genesis))) {
+                try (PaymentJournal journal = PaymentJournal.open(
+                        folder, genesis, lock.size() == 0 && !neverPaid.vouchesFor(JOURNAL, genesis))) {
                     if (lock.size() == 0) {
+                        neverPaid.spendOn(JOURNAL, genesis);
                         lock.write(ByteBuffer.wrap(new byte[] {'\n'}));
                         lock.force(true);
                         Folders.sync(lockFile.resolveSibling("."));

@@ -14,6 +14,8 @@ import java.nio.file.Path;
  * so that going back to a time before the first payment is noticed like any other restore.
  */
 public record PaymentsFolder(Path dir) {
+    private static final String JOURNAL = "pay";
+
     /** Creates the journal ahead of the first payment, so that every copy of {@code dir} has one and is noticed. */
     public void prepare(Genesis genesis) {
         if (Files.notExists(path()) && Files.notExists(trace())) {
@@ -42,10 +44,12 @@ public record PaymentsFolder(Path dir) {
                                     + " move %s away. Either way, what it lacks is then recovered from the ledger")
                             .formatted(folder, path()));
         }
+        var neverPaid = new NeverPaidFile(dir);
         PaymentJournal journal =
-                PaymentJournal.open(folder, genesis, hasHadAJournal() || !new NeverPaidFile(dir).vouches(genesis));
+                PaymentJournal.open(folder, genesis, hasHadAJournal() || !neverPaid.vouchesFor(JOURNAL, genesis));
         try {
             if (!hasHadAJournal()) {
+                neverPaid.spendOn(JOURNAL, genesis);
                 AtomicFile.write(trace(), "This folder has had a journal of payments. Keep this file.\n");
             }
             return journal;

@@ -1,7 +1,7 @@
 package granary.client.journal;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import granary.protocol.codec.Encodable;
@@ -46,17 +46,49 @@ public record MachineMemory(long boot, Path folder) {
      */
     public boolean note(String name, Path ownedFile, Encodable note) throws IOException {
         Path file = place(name);
-        if (Files.exists(file, NOFOLLOW_LINKS) && !isOwn(file, ownedFile)) {
+        if (Files.exists(file, NOFOLLOW_LINKS) ? !isOwn(file, ownedFile) : !create(file, ownedFile)) {
             return false;
         }
         // Unlike a channel, this stream is not closed by an interrupt.
-        try (OutputStream out = Files.newOutputStream(file, CREATE, WRITE, NOFOLLOW_LINKS)) {
+        try (OutputStream out = Files.newOutputStream(file, WRITE, NOFOLLOW_LINKS)) {
             out.write(note.encode());
             return true;
         } catch (IOException _) {
             if (Files.isRegularFile(file, NOFOLLOW_LINKS) && isOwn(file, ownedFile)) {
                 Files.delete(file);
             }
+            return false;
+        }
+    }
+
+    /** Notes that something has happened in this boot, as far as the machine can. */
+    void flag(String name) {
+        try {
+            Files.createFile(place(name));
+        } catch (IOException _) {
+            // It is there already, or no flag can be kept, which isUnflagged sees.
+        }
+    }
+
+    /** Whether the flag could have been raised, and has not been. */
+    boolean isUnflagged(String name) {
+        return Files.isWritable(folder) && Files.notExists(place(name), NOFOLLOW_LINKS);
+    }
+
+    /** A note that its writer kept for itself would count for nobody, and would take the place of the owner's. */
+    private static boolean create(Path file, Path ownedFile) throws IOException {
+        try {
+            Files.newOutputStream(file, CREATE_NEW, WRITE).close();
+        } catch (IOException _) {
+            return Files.exists(file, NOFOLLOW_LINKS) && isOwn(file, ownedFile);
+        }
+        try {
+            if (!isOwn(file, ownedFile)) {
+                Files.setAttribute(file, "unix:uid", Files.getAttribute(ownedFile, "unix:uid"), NOFOLLOW_LINKS);
+            }
+            return true;
+        } catch (IOException _) {
+            Files.delete(file);
             return false;
         }
     }
