@@ -706,6 +706,8 @@ For B196, the stranger in `JournalRecoveryTest` makes ids with its own key and c
 For B85, `aMachineThatCanRememberNothingGoesOnPaying` asserted the hole itself. Its successor asserts a refusal that names the cause, and a payment once the window has passed.
 For B170, the test of the journal alone signed what the gateway now refuses. `GatewayTest` and `RestoredJournalsIT` have the case instead. The requests with ids of their own in `GatewayIT`,
 `RestoredJournalsIT` and `scripts/nemesis` have keys that name those ids, and the same assertions. `BankFilesIT` also passes its `NeverPaidFile`, and the folders of `scripts/nemesis` and `SilentLedgerFixture` have one.
+A second reader found these changes for B196, B85 and B170 as strict, with no limit, timing or seed changed. The test for B196 has its own copy of `pay`'s filter, so it would not notice if `pay` lost it.
+For B300, the first test in `FirstJournalTest` founds its network through a helper, and is otherwise the same.
 For B85, the two tests of a snapshot in `JournalRecoveryTest` now take the machine's memory back too, with the same assertions. The case of the disk alone is a new test, which passes. A second reader found the two as strict.
 
 ## The check of the promises waits from the time that a journal names

@@ -33,4 +33,4 @@ What stays open:
 
 ## Attempts to break it
 
-Nobody else has tried yet.
+A second reader found nothing new by reading. The story of tokens in `scripts/nemesis` passed.

@@ -26,4 +26,5 @@ with none, and with the same. These replace the test that was expected to fail, 
 
 ## Attempts to break it
 
-Nobody else has tried yet. By reading: the same key and id with another payer is signed after a restore, and is answered `expired` where it would have been `key-reused`. It cannot run.
+A second reader found no way round the rule, by reading. The console and the TypeScript client send no `Idempotency-Key`, so it refuses neither. `scripts/check-integrating`, `scripts/smoke-clients` and a short run of `scripts/nemesis` passed.
+By reading: the same key and id with another payer is signed after a restore, and is answered `expired` where it would have been `key-reused`. It cannot run.

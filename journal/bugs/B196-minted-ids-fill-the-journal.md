@@ -26,4 +26,4 @@ Payments that were made before this change are not recognised after a restore.
 
 ## Attempts to break it
 
-Nobody else has tried yet.
+A second reader checked that `pay` and bank files pass their filters, of which the test has only a copy, and found nothing. Nobody has tried to guess ids on real processes.

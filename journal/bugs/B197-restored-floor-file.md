@@ -26,4 +26,4 @@ its folder's reads wait until the ledger is as high again as they have seen it, 
 
 ## Attempts to break it
 
-Nobody else has tried yet. A snapshot of the machine's memory takes the note back too, which is B85.
+A note that root had made counted for nobody ([B301](B301-roots-note-counts-for-nobody.md)). A real local network was stopped, moved and resumed, and then read and paid as before. A snapshot of the machine's memory takes the note back too, which is B85.

@@ -22,4 +22,4 @@ None.
 
 ## Attempts to break it
 
-Nobody else has tried yet.
+A second reader found nothing, by reading only.

@@ -54,3 +54,5 @@ After a snapshot of memory, delete the journal's `mark-0` and `mark-1`, as [the 
 - With a count of no bytes, as a full `/dev/shm` would leave it, a snapshot passed, and nothing warned of it. That is fixed.
 - Once a lost count had begun again from an old copy's number, a later snapshot was ahead of it and passed. So the count must now match, and begins again at random.
 - By reading: a kill between the two writes leaves the database ahead, which passes, and nothing was sent. Two journals have different secrets, and so different counts.
+- The word that a folder is new could be used again after a restore ([B300](B300-restore-to-before-the-first-journal.md)).
+- `scripts/smoke-release`, with its folders from the ceremony, and `scripts/check-integrating` passed with these rules. So did a minute of `scripts/nemesis`, which is too short for a restored journal to end its wait.
