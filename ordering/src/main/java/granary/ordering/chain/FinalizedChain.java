@@ -17,6 +17,7 @@ import granary.protocol.port.Writes;
 import granary.protocol.verify.Verified;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,10 @@ public final class FinalizedChain {
     private final Queue<BatchHeader> orderedByExpiry =
             new PriorityQueue<>(Comparator.comparingLong(BatchHeader::expiryMillis));
     private final List<BatchHeader> newlyOrdered = new ArrayList<>();
+
+    /** The blocks that are on their way to the disk, by height. */
+    private final Map<Long, Block> unwritten = new HashMap<>();
+
     private BlockHeader head;
     private Hash headDigest;
     private Reservations headReservations;
@@ -130,6 +135,11 @@ public final class FinalizedChain {
         return new FinalBlocks.OnDisk(disk);
     }
 
+    /** Returns the final block of that height if this node has it, even if it is not written yet. */
+    public @Nullable Block block(long height) {
+        return unwritten.containsKey(height) ? unwritten.get(height) : onDisk().block(height);
+    }
+
     /** The highest head that {@link #onDisk} is sure to show. */
     public long writtenHeight() {
         return writtenHeight;
@@ -176,8 +186,8 @@ public final class FinalizedChain {
         headFinalization = finalization;
         recent.add(blocks, finalization);
         long height = head.height();
-        store(blocks, writes.put(OrderingTable.FINALIZATIONS.key(height), finalization.encode()));
-        disk.write(writes, () -> writtenHeight = Math.max(writtenHeight, height));
+        writes.put(OrderingTable.FINALIZATIONS.key(height), finalization.encode());
+        store(blocks, writes, () -> writtenHeight = Math.max(writtenHeight, height));
     }
 
     /** Whether the segment holds the top block of the highest gap. */
@@ -255,8 +265,7 @@ public final class FinalizedChain {
             gaps.remove(gap.fromHeight());
             writes.delete(OrderingTable.GAPS.key(gap.fromHeight()));
         }
-        store(topBlocks, writes);
-        disk.write(writes, written);
+        store(topBlocks, writes, written);
     }
 
     private void open(Gap gap, Writes writes) {
@@ -264,14 +273,19 @@ public final class FinalizedChain {
         writes.put(OrderingTable.GAPS.key(gap.fromHeight()), gap.encode());
     }
 
-    private void store(List<Block> blocks, Writes writes) {
+    private void store(List<Block> blocks, Writes writes, Runnable written) {
         for (Block block : blocks) {
             writes.put(OrderingTable.FINAL_BLOCKS.key(block.height()), block.encode());
+            unwritten.put(block.height(), block);
             rememberBatches(block);
         }
         while (!orderedByExpiry.isEmpty() && orderedByExpiry.element().expiryMillis() <= head.timeMillis()) {
             ordered.remove(orderedByExpiry.remove().id());
         }
+        disk.write(writes, () -> {
+            blocks.forEach(block -> unwritten.remove(block.height()));
+            written.run();
+        });
     }
 
     private void rememberBatches(Block block) {

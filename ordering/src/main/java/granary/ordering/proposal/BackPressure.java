@@ -35,17 +35,18 @@ public final class BackPressure {
     /**
      * Returns the queue to which a leader adds reserved batches. It goes by nine executors of 13, so that every voter
      * agrees. But five make a seal, so it also believes what five have said for a second. Four of those may tell the
-     * voters otherwise, and so after a failed view only nine will do.
+     * voters otherwise, and so after a failed view only nine that still report will do.
      */
     UnexecutedWeight queueForLeader(Ancestry.Known tip, long view) {
-        boolean lastViewSucceeded = tip.parent().view() == view - 1;
-        long knownHeight = progress.heightKnownToAll();
-        return queueAbove(lastViewSucceeded ? Math.max(knownHeight, progress.steadyHeight()) : knownHeight, tip);
+        return mayHope(tip, view)
+                ? queueAbove(Math.max(progress.heightKnownToAll(), progress.steadyHeight()), tip)
+                : cautiousQueue(tip, view);
     }
 
     /** Returns the weight that a leader may add if it draws on the spare. */
-    long spareRoom(Ancestry.Known tip) {
-        return queueAbove(progress.heightKnownToAll(), tip).spareRoom();
+    long spareRoom(Ancestry.Known tip, long view) {
+        return (mayHope(tip, view) ? queueAbove(progress.heightKnownToAll(), tip) : cautiousQueue(tip, view))
+                .spareRoom();
     }
 
     /**
@@ -64,6 +65,25 @@ public final class BackPressure {
             queue.add(batch.disperser(), batch.weight());
         }
         return true;
+    }
+
+    /** Whether nothing suggests that voters know less of execution's progress than this leader does. */
+    private boolean mayHope(Ancestry.Known tip, long view) {
+        return lastViewSucceeded(tip, view) && progress.quorumStillReports();
+    }
+
+    /** A voter may have counted further back, so after a failed view nothing joins a queue whose start is unseen. */
+    private UnexecutedWeight cautiousQueue(Ancestry.Known tip, long view) {
+        long ranHeight = progress.heightStillToldToAll();
+        UnexecutedWeight queue = queueAbove(ranHeight, tip);
+        if (!lastViewSucceeded(tip, view) && !ordered.hasCountedAbove(ranHeight)) {
+            queue.fill();
+        }
+        return queue;
+    }
+
+    private static boolean lastViewSucceeded(Ancestry.Known tip, long view) {
+        return tip.parent().view() == view - 1;
     }
 
     private UnexecutedWeight queueAbove(long ranHeight, Ancestry.Known tip) {

@@ -72,7 +72,7 @@ public final class BlockBuilder {
                             certified,
                             usage,
                             pressure.queueForLeader(tip, view),
-                            pressure.spareRoom(tip))
+                            pressure.spareRoom(tip, view))
                     .select();
             if (allSignaturesAreValid(certificate.parts())) {
                 return Block.after(tip.parent(), view, timeMillis, certificate.build(), budget.closing());

@@ -58,7 +58,7 @@ final class OrderedWeights {
         }
     }
 
-    /** Returns the queue of the final batches above this height. */
+    /** Returns the queue of the final batches above this height. It counts as full while some of it is still to be read. */
     UnexecutedWeight above(long height) {
         readBackTo(height);
         var queue = new UnexecutedWeight(capacity);
@@ -68,17 +68,24 @@ final class OrderedWeights {
                         .takeWhile(batch -> batch.height() > height)
                         .mapToLong(Ordered::weight)
                         .sum()));
+        if (hasMoreToRead(height)) {
+            queue.fill();
+        }
         return queue;
     }
 
+    boolean hasCountedAbove(long height) {
+        return uncountedHeight <= Math.max(0, height);
+    }
+
     /** Whatever lies below the longest possible queue has run, even if no executor has said so yet. */
+    private boolean hasMoreToRead(long height) {
+        return !hasCountedAbove(height) && countedWeight < UnexecutedWeight.maxWeight(capacity);
+    }
+
     private void readBackTo(long height) {
-        for (int read = 0;
-                read < MAX_BLOCKS_READ_AT_ONCE
-                        && uncountedHeight > Math.max(0, height)
-                        && countedWeight < UnexecutedWeight.maxWeight(capacity);
-                read++) {
-            Block block = chain.onDisk().block(uncountedHeight);
+        for (int read = 0; read < MAX_BLOCKS_READ_AT_ONCE && hasMoreToRead(height); read++) {
+            Block block = chain.block(uncountedHeight);
             if (block == null) {
                 return;
             }

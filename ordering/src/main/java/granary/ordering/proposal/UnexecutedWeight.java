@@ -42,6 +42,14 @@ final class UnexecutedWeight {
         weight += added;
     }
 
+    /** Leaves no room in any window. */
+    void fill() {
+        weight += SHARED_WINDOW;
+        for (int member = 0; member < capacity.reservations().size(); member++) {
+            add(new MemberId(member), SHARED_WINDOW);
+        }
+    }
+
     long spareRoom() {
         return SPARE_WINDOW - weight;
     }
