@@ -754,6 +754,9 @@ For B62, `PaddedCertificateTest` also gives `LaneUsage` the prices of an orderer
 For B58, ten files in `scripts/faults` name `view:76-85` in place of ten orderers. In `searched-member-hoards.csv` those are the same ten. The others had been chosen to
 lead in a row under an earlier genesis. `HoardingMembersTest.theAttacksOrderersLeadTenViewsInARow` reads the targets and no longer the text, and does so for all ten files.
 
+A second reader found them as strict. No time, lie or seed changed, and `forged-void-and-stall.csv` now has ten orderers where it had eight. But the test checks only who lies, and not when.
+In `searched-one-machine.csv` the ten are silent from 4.1 s, and views 76 to 85 began at 3.2 s, so only about half of those views meet a silent leader. The waits that `HoardingMembersTest` bounds are the 99th percentile, as before, and not the longest.
+
 ## The gateway's shares
 
 | Test | Change |

@@ -40,3 +40,7 @@ The seed is 1 unless it is given. Only the last two rows, and the first figure o
 | `searched-one-machine.csv` | **7.0** |
 
 What still exceeds the bound is [B240](B240-room-in-the-certificate.md).
+
+## Attempts to break it
+
+`searched-one-machine.csv` was run again and traced, which is in [B240](B240-room-in-the-certificate.md). No window held the heavy member back in that trace. No fresh search was made.

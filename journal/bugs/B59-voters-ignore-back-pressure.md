@@ -29,3 +29,11 @@ not the view after it. An orderer that has heard from fewer than five executors 
 
 `LyingLeaderBackPressureTest` failed without the fix. `BackPressureTest` has five new cases: a member's own window, restarts, five executors alone, and
 flattered leaders with execution running and with execution out.
+
+## Attempts to break it
+
+Restarts during an outage of execution broke it in two ways, both now fixed. Restarted voters [refused honest leaders](B315-restarted-voters-refuse-honest-leaders.md),
+and restarted orderers [overlooked part of the queue](B316-queue-under-empty-blocks.md).
+
+No halt was found by reading: the honest leader that knows least of execution's progress always gets its votes. Wiped executors report a lower height to leaders and voters alike,
+and a wiped orderer counts the queue as full while it lacks blocks of it. Those two were only reasoned about.

@@ -22,8 +22,16 @@ batch behind thin junk for ten blocks. A flat price for each batch would be simp
 
 Each orderer goes through the acknowledgements of every final batch once more. The price is an
 estimate, and orderers may differ in it, which only affects the order of their own blocks. Junk that lying lanes scatter among honest holders still makes every batch of its tick dearer.
-Lying holders that show each leader dear acknowledgements, and the other orderers cheap ones, could have a lying lane billed too little. No test plays that.
+Lying holders that show each leader dear acknowledgements, and the other orderers cheap ones, can have a lying lane billed too little. No kept test plays that.
 
 ## Tests
 
 `PaddedCertificateTest` failed without the fix. It has three new cases of prices. `AcknowledgementTest` still shows that costly batches do not crowd out honest ones.
+
+## Attempts to break it
+
+Twenty lying holders sent their padded acknowledgements only to the next two of 13 leaders, for 14 lying lanes. The other orderers bill a missing acknowledgement as a bare signature.
+With 14 needless ids in each, an honest batch waited up to 388 ms to be ordered, against 92 ms when all orderers got them. With 24 it made no difference. So the bill can be dodged,
+and it cost three blocks here. That is one more way into [B240](B240-room-in-the-certificate.md), and it is not fixed.
+
+`ROOM_PER_PRICE` was not varied. In the trace of B240 it ranked a lane of thin junk at about 5,000, the heavy honest lane at 4,200 and an ordinary one at 2,100, so the heavy lane's margin is thin.
