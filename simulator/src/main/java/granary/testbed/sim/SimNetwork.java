@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,16 @@ public final class SimNetwork {
     @FunctionalInterface
     public interface Rule {
         void lift();
+    }
+
+    private record Held(
+            SimMessage envelope,
+            @Nullable SimIncarnation sender,
+            @Nullable SimIncarnation addressee) {
+        static Held of(SimMessage envelope) {
+            return new Held(
+                    envelope, envelope.from().incarnation(), envelope.to().incarnation());
+        }
     }
 
     SimNetwork(SimWorld world) {
@@ -78,24 +89,25 @@ public final class SimNetwork {
      * but not a client's: what a client sends or is sent belongs to one connection, which a new process never shares.
      */
     public Rule hold(Predicate<SimMessage> matches) {
-        record Held(
-                SimMessage envelope,
-                @Nullable SimIncarnation sender,
-                @Nullable SimIncarnation addressee) {}
         var held = new ArrayList<Held>();
-        Rule holding = drop(envelope -> matches.test(envelope)
-                && held.add(new Held(
-                        envelope, envelope.from().incarnation(), envelope.to().incarnation())));
+        Rule holding = drop(envelope -> matches.test(envelope) && held.add(Held.of(envelope)));
         return () -> {
             holding.lift();
-            for (Held one : held) {
-                SimMessage envelope = one.envelope();
-                if (isSamePeer(envelope.from(), one.sender()) && isSamePeer(envelope.to(), one.addressee())) {
-                    inject(envelope);
-                }
-            }
+            held.forEach(this::release);
             held.clear();
         };
+    }
+
+    /** Sends each message on after so many milliseconds, or at once if that is zero. Meanwhile it is as if held. */
+    public Rule delay(ToLongFunction<SimMessage> millis) {
+        return drop(envelope -> {
+            long delayMillis = millis.applyAsLong(envelope);
+            if (delayMillis > 0) {
+                Held held = Held.of(envelope);
+                world.after(delayMillis, () -> release(held));
+            }
+            return delayMillis > 0;
+        });
     }
 
     /** Replaces each message as it is sent with what the function returns, or loses it if that is null. */
@@ -147,6 +159,13 @@ public final class SimNetwork {
             observer.delivered(envelope);
         }
         envelope.to().deliver(receiver, sender, envelope.message());
+    }
+
+    private void release(Held held) {
+        SimMessage envelope = held.envelope();
+        if (isSamePeer(envelope.from(), held.sender()) && isSamePeer(envelope.to(), held.addressee())) {
+            inject(envelope);
+        }
     }
 
     private static boolean isSamePeer(SimProcess process, @Nullable SimIncarnation earlier) {

@@ -145,6 +145,13 @@ public final class SimNode extends SimProcess {
         rollBack(SimDisk.Copy.EMPTY);
     }
 
+    /** Its owner takes a faulty node back and restarts it on an empty disk. The checkers hold it to its word again. */
+    public void reclaim() {
+        replaceDisk(SimDisk.Copy.EMPTY);
+        markHonest();
+        start();
+    }
+
     /** Restarts the node on an earlier {@link SimDisk#copy}. */
     public void rollBack(SimDisk.Copy older) {
         replaceDisk(older);

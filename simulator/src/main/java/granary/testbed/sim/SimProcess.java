@@ -31,6 +31,7 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
     private @Nullable SimIncarnation incarnation;
     private boolean vanished;
     private boolean honest = true;
+    private boolean everFaulty;
     private long clockSkewMillis;
     private int slowdown = 1;
 
@@ -109,6 +110,12 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
     /** From now on the checkers expect nothing of this process, and if it throws, it only crashes. */
     public final void markFaulty() {
         honest = false;
+        everFaulty = true;
+    }
+
+    /** What such a process said while it was faulty may be held against it at any later time. */
+    public final boolean wasEverFaulty() {
+        return everFaulty;
     }
 
     public final boolean isHonest() {
@@ -174,6 +181,10 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
     /** Until its next life, peers notice its end only by its silence. */
     final void vanish() {
         vanished = true;
+    }
+
+    final void markHonest() {
+        honest = true;
     }
 
     final boolean hasVanished() {

@@ -77,7 +77,7 @@ final class FairBlame implements Observer {
     /** All of a member's clients have the same key, so the member answers for each of them. */
     private boolean mayBeAccused(Principal accused) {
         return switch (accused) {
-            case NodeId node -> !world.node(node).isHonest();
+            case NodeId node -> world.node(node).wasEverFaulty();
             case MemberId(int member) ->
                 world.processes().stream()
                         .anyMatch(process -> process instanceof SimClient<?> client

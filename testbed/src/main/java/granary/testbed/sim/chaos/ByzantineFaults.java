@@ -14,11 +14,10 @@ import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Makes nodes and clients Byzantine. They never recover, and go on lying after the other faults of a chaos run have
+ * Makes nodes and clients Byzantine. These never recover, and go on lying after the other faults of a chaos run have
  * ended.
  */
 final class ByzantineFaults {
@@ -64,13 +63,7 @@ final class ByzantineFaults {
     }
 
     static void tell(ChaosContext chaos, Lie lie) {
-        List<SimNode> liars = chaos.world().nodes(lie.layer()).stream()
-                .filter(node -> !node.isHonest())
-                .collect(Collectors.toCollection(ArrayList::new));
-        chaos.spend(lie.layer(), node -> {
-            node.markFaulty();
-            liars.add(node);
-        });
+        List<SimNode> liars = chaos.conspirators(lie.layer());
         Tactic tactic = Tactic.draw(lie, chaos.random());
         liars.forEach(liar -> chaos.adversary().begin(tactic, liar));
         if (isCostly(lie) || chaos.random().nextBoolean()) {

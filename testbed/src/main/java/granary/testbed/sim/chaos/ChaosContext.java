@@ -14,6 +14,7 @@ import granary.testbed.sim.ledger.Simulation;
 import granary.testbed.sim.ledger.Workload;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -35,6 +36,7 @@ final class ChaosContext {
     private final SimAdversary adversary;
     private final Set<Runnable> repairs = new LinkedHashSet<>();
     private final SortedMap<String, Long> fired = new TreeMap<>();
+    private final Set<SimNode> borrowedSeats = new HashSet<>();
     private boolean over;
 
     ChaosContext(Simulation ledger, Workload workload, List<Lie> lies) {
@@ -178,6 +180,22 @@ final class ChaosContext {
                                 : oneOf(affordable));
             }
         }
+    }
+
+    /** The layer's liars, with as many new ones as {@link #spend} takes. Those in borrowed seats keep to themselves. */
+    List<SimNode> conspirators(Layer layer) {
+        var liars = new ArrayList<>(world().nodes(layer));
+        liars.removeIf(node -> node.isHonest() || borrowedSeats.contains(node));
+        spend(layer, node -> {
+            node.markFaulty();
+            liars.add(node);
+        });
+        return liars;
+    }
+
+    /** The seats that a {@link MovingLiar} holds now. */
+    Set<SimNode> borrowedSeats() {
+        return borrowedSeats;
     }
 
     private static boolean isPromise(Message message) {

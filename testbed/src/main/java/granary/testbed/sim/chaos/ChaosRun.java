@@ -53,6 +53,7 @@ public final class ChaosRun {
     private final Workload workload;
 
     private final Optional<TradeWorkload> trading;
+    private final boolean hasSubtleLiars;
 
     /** What members do. A seed tells another story with each. */
     public enum WorkloadKind {
@@ -85,6 +86,8 @@ public final class ChaosRun {
         trading = business == WorkloadKind.EVERYTHING
                 ? Optional.of(new TradeWorkload(ledger, workload))
                 : Optional.empty();
+        // The seeds that were kept with plain transfers were found without these liars.
+        hasSubtleLiars = business == WorkloadKind.EVERYTHING && random.nextInt(3) == 0;
     }
 
     /** For adding an observer, or wrapping nodes, before the run. */
@@ -135,6 +138,12 @@ public final class ChaosRun {
         for (int strikes = length * random.nextInt(4, 25); strikes > 0; strikes--) {
             ChaosFault fault = chaos.oneOf(faults);
             chaos.later(random.nextLong(chaosMillis), () -> fault.strike(chaos));
+        }
+        if (hasSubtleLiars) {
+            // They come early, while the layers can still afford them.
+            for (SubtleFault fault : chaos.someOf(List.of(SubtleFault.values()), random.nextInt(1, 4))) {
+                chaos.later(random.nextLong(chaosMillis / 3), () -> fault.strike(chaos));
+            }
         }
         chaos.later(random.nextLong(chaosMillis), () -> ChaosFault.CRASH.strike(chaos));
         world.runFor(chaosMillis);

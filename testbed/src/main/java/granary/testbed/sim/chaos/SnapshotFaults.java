@@ -62,7 +62,7 @@ final class SnapshotFaults {
         }
     }
 
-    private static SimNetwork.Rule starve(ChaosContext chaos, SimNode learner) {
+    static SimNetwork.Rule starve(ChaosContext chaos, SimNode learner) {
         return chaos.world()
                 .links()
                 .drop(envelope -> envelope.to().equals(learner) && envelope.carries(StorageMessage.Pieces.class));
