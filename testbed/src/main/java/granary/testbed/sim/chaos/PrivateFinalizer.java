@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Orderers that keep their votes to finalize to themselves, and so can make finalizations that no honest orderer has.
- * They show one to a single orderer, their confidant, and to a single follower, and then fall silent for a time.
+ * They show one to a single orderer, their confidant, and to a single follower, and then fall silent, often for good.
  */
 final class PrivateFinalizer implements Observer {
     private final ChaosContext chaos;
@@ -143,14 +143,18 @@ final class PrivateFinalizer implements Observer {
         var finalization = new VoteCertificate(vote, CommitteeSignatures.of(signatures));
         var segment = new ChainSegment(List.of(block), List.of(), finalization);
         shown = segment;
-        silentUntilMillis = chaos.world().elapsedMillis() + 8 * chaos.durationMillis();
+        silentUntilMillis =
+                chaos.random().nextBoolean() ? Long.MAX_VALUE : chaos.world().elapsedMillis() + chaos.durationMillis();
         chaos.record("private-finalization", vote);
         // The liars' own rule withholds this one. It only lets the checkers know that the block is final.
         teller.send(confidant.id(), new OrderingMessage.Certified(finalization));
         tell(teller, confidant, new OrderingMessage.History(segment));
-        if (chaos.random().nextBoolean()) {
-            tell(teller, confidant, new OrderingMessage.Certified(finalization));
-        }
+        tell(teller, confidant, new OrderingMessage.Certified(finalization));
+        // Honest blocks are late, so that the confidant asks for history before it has fetched them one by one.
+        SimNetwork.Rule late = chaos.world()
+                .links()
+                .hold(envelope -> envelope.to().equals(confidant) && envelope.carries(OrderingMessage.BlockBody.class));
+        chaos.world().after(chaos.random().nextLong(1_000), late::lift);
         Layer followers = chaos.oneOf(List.of(Layer.STORAGE, Layer.EXECUTION));
         tell(teller, chaos.oneOf(chaos.world().nodes(followers)), new ChainMessage.Blocks(segment));
     }
