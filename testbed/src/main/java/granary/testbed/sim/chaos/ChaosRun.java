@@ -37,6 +37,9 @@ public final class ChaosRun {
     /** For each step of the recovery. That is three times the longest in 600 seeds. */
     private static final long RECOVERY_MILLIS = 60_000;
 
+    /** The seeds up to this one are a fixed test of every other fault, whose budget subtle liars would use up. */
+    static final long LAST_SEED_WITHOUT_SUBTLE_LIARS = 100;
+
     /** The last takes a snapshot at the least excuse. */
     private static final List<ExecutionTuning> TUNINGS = List.of(
             ExecutionTuning.STANDARD,
@@ -87,7 +90,8 @@ public final class ChaosRun {
                 ? Optional.of(new TradeWorkload(ledger, workload))
                 : Optional.empty();
         // The seeds that were kept with plain transfers were found without these liars.
-        hasSubtleLiars = business == WorkloadKind.EVERYTHING && random.nextInt(3) == 0;
+        hasSubtleLiars =
+                business == WorkloadKind.EVERYTHING && seed > LAST_SEED_WITHOUT_SUBTLE_LIARS && random.nextInt(3) == 0;
     }
 
     /** For adding an observer, or wrapping nodes, before the run. */

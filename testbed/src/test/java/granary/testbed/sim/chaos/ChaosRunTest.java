@@ -42,6 +42,17 @@ class ChaosRunTest {
     }
 
     @Test
+    void smallLedgersKeepEveryPromiseAmongSubtleLiars() {
+        long first = ChaosRun.LAST_SEED_WITHOUT_SUBTLE_LIARS + 1;
+        SeedSweep.Summary summary =
+                SeedSweep.of(first, 18, 2, seed -> new ChaosRun(seed, SizeDistribution.SMALL).run(), _ -> {});
+
+        assertThat(summary.failures()).map(RunReport::describe).isEmpty();
+        assertThat(summary.fired().keySet())
+                .containsAnyOf("withheld-finalize-vote", "late-answer", "old-offerers", "seat-taken");
+    }
+
+    @Test
     void ledgersOfSizesBetweenKeepEveryPromise() {
         assertThat(sweep(SizeDistribution.BETWEEN, 8, 2).failures())
                 .map(RunReport::describe)
