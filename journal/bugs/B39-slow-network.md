@@ -30,5 +30,14 @@ Lying leaders can cause that by misdating their blocks. A stalled orderer whose 
 `SlowNetworkTest` failed at 2.1 and 3.9 s before the fix. It now also saves and reads with one node of each layer down, at 3.99 s and at random delays up to that. At 3.99 s a transfer took 31 to 84 s.
 `ViewDeadlineTest.orderersAreNotReadyWhileViewsPassAndNoneIsFinalized` covers readiness, and `OldPromisesTest.afterSlowBlocksItSignsFurtherAheadAndWaitsLongerAfterARestore` the horizon.
 Twelve further simulated runs saved five transfers each, with up to 31 orderers of which ten were dead or never proposed. Nine of them restarted or wiped a node of each layer on the slow network, and all became `ready`.
-Nothing was run with real processes.
-Snapshots, statements and proofs of void batches have timeouts of their own, which were not tried on such a network.
+
+## Attempts to break it
+
+The ordeal `slow_network` passed on real processes, in one run with four nodes in each layer and messages of 2.6 s.
+
+The wait after a start still holds, by reading. The horizon is a function of the chain that never falls, whoever dates the blocks. It is written in the same batch as the followed block, and reset with it by a rewind.
+So a copy of the disk without that record is from before any slow block, and following the chain from there finds it again. A batch is still ordered only between its cut and its expiry, at most a lifetime apart,
+and a piece is still deleted only when the chain has passed that expiry. So neither deduplication nor retention depends on the horizon.
+
+In the simulator, at 3.99 s, reads and statements of a busy ledger were answered with all nodes up. Three things failed: [proofs of void batches](B305-void-proofs-on-a-slow-network.md) and [snapshots](B306-no-snapshot-on-a-slow-network.md),
+which are fixed, and [reads with a third of storage down](B307-seals-too-old-on-a-slow-network.md), which is open.

@@ -28,4 +28,8 @@ On an idle ledger with an orderer down, each leader sends every peer up to two c
 and fails with the planted bug `spoiled-turns-stretch-the-deadline`.
 
 A private finalization of one empty block is not shown. It can still fail the next view, if an uncertified batch expires in just that block, but it cannot stretch the deadline.
-The count assumes that one lying block spoils one honest turn. Liars in a row who each withhold a block leave more to fetch, and that was not searched.
+The count assumes that one lying block spoils one honest turn. That proved false.
+
+## Attempts to break it
+
+One succeeded: a liar that proposes late, and keeps its block from several leaders, spoils more than one honest turn. That is [B308](B308-liars-spoil-two-turns.md), which is open. Private finalizations were not tried again.

@@ -26,3 +26,8 @@ and blocks only once the chain has no gap.
 
 `MemoryWithoutFinalityTest.memoryDoesNotGrowWithTheNumberOfViews` failed before the fix. Two more cases there have an orderer fetch a run that its peers have mostly on disk alone, and check
 that an old vote is still known. No real process was run.
+
+## Attempts to break it
+
+By reading only, and none succeeded. A vote is in memory, among the unwritten values or on disk from the moment that it is signed, and is deleted only at or below the watermark. Both the check for a second vote and the check for a rollback look in all three places.
+Only one run of nullified views is remembered. So lying leaders that name a near parent and a deep one in turn can have the whole run read from disk again for every second proposal. That was not measured.

@@ -21,6 +21,7 @@ import java.util.function.Consumer;
  */
 public final class StateSyncClient {
     private static final long OFFER_WAIT_MILLIS = 2000;
+    private static final long MAX_OFFER_WAIT_MILLIS = 10_000;
 
     /** The first download may take this many times {@link Limits#stallMillis} in all. */
     private static final int FIRST_DEADLINE_STALLS = 4;
@@ -104,6 +105,9 @@ public final class StateSyncClient {
     /** How much longer the replay may pause for downloads, until this node has caught up. */
     private long pauseLeftMillis;
 
+    /** How long a survey waits. It doubles when no offer has come, because the network may be slow. */
+    private long offerWaitMillis;
+
     private long tickedMillis;
 
     public StateSyncClient(
@@ -181,6 +185,7 @@ public final class StateSyncClient {
 
     private void resetAllowances() {
         graceBlocks = 0;
+        offerWaitMillis = OFFER_WAIT_MILLIS;
         deadlineMillis = FIRST_DEADLINE_STALLS * limits.stallMillis;
         pauseLeftMillis = limits.stallMillis;
     }
@@ -232,7 +237,10 @@ public final class StateSyncClient {
      */
     private void considerOffers(Surveying survey) {
         if (survey.offers.size() > executors.faults()
-                || host.clock().steadyMillis() - survey.startedMillis > OFFER_WAIT_MILLIS) {
+                || host.clock().steadyMillis() - survey.startedMillis > offerWaitMillis) {
+            if (survey.offers.isEmpty()) {
+                offerWaitMillis = Math.min(2 * offerWaitMillis, MAX_OFFER_WAIT_MILLIS);
+            }
             survey.offers.stream()
                     .max(Comparator.comparingLong(offer -> offer.sealed().height()))
                     .filter(offer -> offer.sealed().height() - listener.height() > limits.lagBlocks / 2)

@@ -13,9 +13,11 @@ import granary.testbed.sim.SimConditions;
 import granary.testbed.sim.SimMessage;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
+import granary.testkit.KnownBug;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -156,6 +158,31 @@ class ViewDeadlineTest {
         assertThat(cluster.chain()).hasSizeGreaterThan(height + 20);
     }
 
+    /** Every honest message is within the delay bound. Each liar proposes late, and keeps its block from two leaders. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    @KnownBug(value = "B308", failsWith = "the longest deadline", controls = 1)
+    void liarsThatKeepTheirBlocksFromSeveralLeadersDoNotStretchIt(int victims) {
+        cluster.startLoad();
+        cluster.nextLeaders(7).subList(1, 3).forEach(SimNode::markFaulty);
+        cluster.world.links().drop(envelope -> {
+            boolean honest = envelope.from().isHonest();
+            if (honest || !isWithheld(envelope, victims)) {
+                long millis = honest ? 40 : envelope.carries(Proposal.class) ? 120 : 0;
+                cluster.world.after(
+                        envelope.from() == envelope.to() ? 0 : millis,
+                        () -> cluster.world.links().inject(envelope));
+            }
+            return true;
+        });
+        var deadlines = new LongSummaryStatistics();
+        cluster.every(50, () -> deadlines().forEach(deadlines::accept));
+
+        cluster.world.runFor(15_000);
+
+        assertThat(deadlines.getMax()).as("the longest deadline").isEqualTo(150);
+    }
+
     @Test
     void orderersAreNotReadyWhileViewsPassAndNoneIsFinalized() {
         SimNetwork.Rule loss = cluster.world
@@ -172,6 +199,15 @@ class ViewDeadlineTest {
         }
         loss.lift();
         cluster.awaitReady(cluster.orderers());
+    }
+
+    private boolean isWithheld(SimMessage envelope, int victims) {
+        return envelope.message() instanceof Proposal proposal
+                && LongStream.iterate(proposal.block().header().view() + 1, view -> view + 1)
+                        .mapToObj(cluster::leaderOf)
+                        .filter(SimNode::isHonest)
+                        .limit(victims)
+                        .anyMatch(leader -> leader == envelope.to());
     }
 
     private static boolean isDelayed(Cluster cluster, SimMessage envelope, Predicate<Block> isSlow, long millis) {

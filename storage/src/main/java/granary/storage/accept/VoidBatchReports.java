@@ -28,8 +28,11 @@ import java.util.TreeMap;
 public final class VoidBatchReports {
     private static final long ROUND_MILLIS = 1000;
 
-    /** An executor that gives no proof, or a false one, is asked nothing more until this long after it was asked. */
-    private static final long PROOF_TIMEOUT_MILLIS = 5000;
+    /**
+     * An executor that gives no proof, or a false one, is asked nothing more until this long after it was asked. The next
+     * request displaces the last, so this must outlast a request and an answer of four seconds each.
+     */
+    private static final long PROOF_TIMEOUT_MILLIS = 10_000;
 
     private record Request(SignedHeader batch, long untilMillis, boolean answered) {}
 

@@ -106,6 +106,25 @@ class SuspensionTest {
         assertThat(isOpen(new MemberId(0))).isTrue();
     }
 
+    /** An executor gives each proof only once, so one that is passed over is lost. */
+    @Test
+    void proofsCountWhenTheRequestAndTheAnswerTakeFourSecondsEach() {
+        giveProofs(executors.getFirst());
+        layer.world.links().drop(envelope -> {
+            boolean slow = envelope.carries(PieceRequest.class) || envelope.carries(Pieces.class);
+            if (slow) {
+                layer.world.after(3990, () -> layer.world.links().inject(envelope));
+            }
+            return slow;
+        });
+        List<MemberId> lanes = List.of(new MemberId(3), LANE);
+
+        lanes.forEach(lane -> report(executors.getFirst(), voidIn(lane, layer.world.wallMillis())));
+        layer.world.runFor(20_000);
+
+        assertThat(lanes).noneMatch(this::isOpen);
+    }
+
     private HandCut voidIn(Principal lane, long cutMillis) {
         BatchCode.Coded malformed = HandCut.code(layer).encode(BatchBytes.join(List.of(Bytes.wrap(new byte[9]))));
         return HandCut.in(layer, lane, malformed, cutMillis, cutMillis + layer.lifetimeMillis());
