@@ -20,6 +20,9 @@
   and is stored with the followed block, so the wait after a start still covers all that the node may have signed.
 - While blocks are that slow, dispersers and clients date batches by the wall clock, within what the chain allows.
 
+The links' own timeouts were too short as well. TCP now has 10 s to connect, where it had 2, and the keep-alive probes begin after 1 s, so that one is answered within the 10 s that end a link.
+No test in the suite has this. By hand, with every packet delayed by 4 s, a node's link came up in 20 s and a member's in 28 s, and both survived an idle minute.
+
 ## Cost
 
 A storage node has one new record on its disk. One that starts during or just after slow blocks waits up to 60 s of ledger time to be `ready`, in place of 35, and an unordered piece can then stay as long.

@@ -1,7 +1,7 @@
 # Numbered bugs
 
 Each file says how its bug showed, what caused it, how it was fixed, what that cost, and which test shows it. The numbers have gaps.
-[The known issues](../../README.md#known-issues) list every bug that is open, also those that have no file yet.
+[The known issues](../../README.md#known-issues) list every bug that is open.
 
 | | Bug | State |
 |---|---|---|
@@ -35,25 +35,44 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B28](B28-two-snapshots.md) | After three partitions every honest executor was refilling for ever | fixed |
 | [B29](B29-slow-snapshot.md) | Liars drip-fed a snapshot, and nothing was saved meanwhile | fixed |
 | [B30](B30-stale-offer.md) | One old offer made a wiped executor replay all history | fixed |
+| [B31](B31-flooded-snapshot.md) | One member's flood kept a snapshot from ever arriving | fixed |
 | [B32](B32-slow-indexer.md) | A lying indexer put off an honest one's repair | fixed |
 | [B33](B33-replay-memory.md) | A replay from genesis kept every batch in memory | fixed |
 | [B34](B34-repair-outrun.md) | One member, or peers' claims, kept storage nodes from ever being `ready` | fixed |
+| [B35](B35-starved-reads.md) | Three executors starved a member's reads | fixed |
+| [B36](B36-crowded-lane.md) | One restart of a disperser stopped a member with many processes | fixed |
+| [B37](B37-partly-suspended-lane.md) | A partly suspended lane stranded its member | fixed |
+| [B38](B38-reads-behind-a-backlog.md) | A backlog's results were fetched many times over, and reads timed out behind them | fixed |
+| [B39](B39-slow-network.md) | Nothing was saved once messages took two seconds | fixed |
 | [B40](B40-restore-from-backups.md) | Restoring more than a third of the orderers halted ordering for ever | open, wholly or in part |
 | [B41](B41-slow-certificate.md) | A stranger froze a node with a certificate that is slow to parse | fixed |
 | [B42](B42-relayed-handshake.md) | One faulty node relayed handshakes, locked a member out and cut honest links | fixed |
 | [B43](B43-half-closed-links.md) | Members that hung up full connections froze a node | fixed |
 | [B44](B44-pending-blocks-memory.md) | Blocks that were not final filled every orderer's heap | fixed |
+| [B45](B45-heavy-replies.md) | One executor's replies ran a client out of memory, and any member's frame stalled a node | fixed |
+| [B46](B46-unchecked-segments.md) | Unchecked segments filled a repairing storage node's heap | fixed |
 | [B47](B47-replaced-ledger.md) | A peer that did not read kept each replaced ledger in memory | fixed |
-| [B49](B49-statement-memory.md) | A token that only reads killed the gateway with four statements | open, wholly or in part |
+| [B48](B48-link-credential-for-ever.md) | One signature from an HSM connected for ever, and to any network | fixed |
+| [B49](B49-statement-memory.md) | A token that only reads killed the gateway with four statements | fixed |
 | [B50](B50-long-attribute.md) | Two payment files with a long attribute killed the gateway | fixed |
+| [B51](B51-slow-route.md) | Another bank's slow gateway held up every bank file, and had payments expire | fixed |
+| [B52](B52-outcome-lookups.md) | One reader stopped every caller's look-ups of outcomes | fixed |
+| [B53](B53-route-token-fills-disk.md) | A route's token could fill the disk that the journal is on | fixed |
 | [B54](B54-foreign-page-signs-a-route.md) | Another site's page could have a route's leg signed | fixed |
 | [B55](B55-follower-ends.md) | `follow` ended on the documented repair, and would have locked an HSM | fixed |
 | [B56](B56-valid-files-refused.md) | Three kinds of valid `pain.001` were refused | fixed |
+| [B57](B57-totals-and-false-acknowledgements.md) | Serving pieces had no total, and false acknowledgements went unblamed | fixed |
+| [B58](B58-hoarding-members.md) | Hoarding members held an honest member for twice the bound | fixed |
+| [B59](B59-voters-ignore-back-pressure.md) | Voters did not enforce back-pressure | fixed |
+| [B60](B60-liars-stretch-the-deadline.md) | Liars alone stretched the view's deadline | fixed |
+| [B61](B61-old-seal.md) | A new client that was shown an old seal paid its deadline twice | fixed |
+| [B62](B62-billed-padding.md) | A lying leader billed its padding to an honest lane | fixed |
 | [B63](B63-documented-limits.md) | The page of formats gave other limits for a certificate than the code | fixed |
+| [B64](B64-fast-clocks-end-holds.md) | Orderers that shared a fast clock ended holds early | fixed |
 | [B70](B70-new-journal-of-files-on-a-bare-mount-point.md) | A running gateway made a new journal of bank files while its disk was away | fixed |
 | [B75](B75-machine-snapshot.md) | An orderer whose whole machine goes back to a snapshot may vote twice | open, wholly or in part |
 | [B76](B76-unsent-vote-resent.md) | A fenced orderer sent a stored vote that contradicted one that it had sent | fixed |
-| [B80](B80-memory-for-each-view.md) | An orderer's memory grows with the views since the last finalization | open, wholly or in part |
+| [B80](B80-memory-for-each-view.md) | An orderer's memory grew with the views since the last finalization | fixed |
 | [B85](B85-snapshot-of-a-payers-disk.md) | A payer on a snapshot can sign again what the feeds have not shown it | open, wholly or in part |
 | [B86](B86-forgotten-outcomes-that-moved-nothing.md) | A restored journal cannot recover a key or a file that moved nothing | open, wholly or in part |
 | [B95](B95-paid-payment-rejected-for-another-reason.md) | A payment that had been made was rejected as if it had not | fixed |
@@ -78,15 +97,45 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B167](B167-restored-read-floor.md) | A restored gateway could show an older state than it had shown before | fixed |
 | [B168](B168-restore-unrevokes-tokens.md) | A restore of `gateway/` made revoked tokens valid again | fixed |
 | [B169](B169-whole-folder-unrevokes-tokens.md) | A restore of a member's whole folder makes revoked tokens valid again | open, wholly or in part |
-| [B170](B170-forgotten-key-with-its-own-id.md) | A forgotten key whose caller chose the id can pay again under another id | open, wholly or in part |
+| [B170](B170-forgotten-key-with-its-own-id.md) | A forgotten key whose caller chose the id could pay again under another id | fixed |
 | [B175](B175-failed-write-swallowed.md) | The XML writer went on after a failed write | fixed |
 | [B180](B180-resumed-from-memory.md) | A storage node that was resumed from a snapshot of its memory stayed `ready` | fixed |
 | [B181](B181-ready-before-links-break.md) | A storage node that is resumed from memory says `ready` until its links break | open, wholly or in part |
+| [B185](B185-busy-readers-blamed.md) | A member whose honest processes read at once was said to misbehave | fixed |
 | [B190](B190-abandoned-recovery-beside-a-quorum.md) | After an abandoned recovery, the command advised starting an orderer that was fenced too low | fixed |
 | [B195](B195-chance-id-passes-for-a-run.md) | `pay` took an ordinary transfer for a run that it had forgotten | fixed |
-| [B196](B196-minted-ids-fill-the-journal.md) | Any member can fill another's journal of `pay` | open, wholly or in part |
-| [B197](B197-restored-floor-file.md) | The commands' floor goes back with a restore | open, wholly or in part |
+| [B196](B196-minted-ids-fill-the-journal.md) | Any member could fill another's journal of `pay` | fixed |
+| [B197](B197-restored-floor-file.md) | The commands' floor went back with a restore | fixed |
 | [B198](B198-another-user-takes-the-count.md) | Another user could keep a journal from noticing a snapshot | fixed |
+| [B200](B200-ready-misses-its-five-seconds.md) | `/ready` misses its five seconds | fixed |
+| [B220](B220-memory-after-outage.md) | The clients' process grew to tens of gigabytes after an outage | fixed |
+| [B221](B221-crowded-lane-without-disperser.md) | A member with many processes got almost nothing saved while its disperser was down | fixed |
+| [B240](B240-room-in-the-certificate.md) | Some attacks still break the bound on the wait | open, wholly or in part |
+| [B260](B260-reads-make-the-gateway-unready.md) | One caller's flood of reads made `/ready` say 503 | fixed |
+| [B261](B261-large-trees-stall-the-probe.md) | A flood of large JSON trees stalled `/ready` for 7 s | fixed |
+| [B270](B270-recovery-outlives-its-gateway.md) | A closed gateway's recovery could open the journal of files again | fixed |
+| [B280](B280-unwanted-frames.md) | Replies that nobody had asked for took a client's thread | fixed |
+| [B281](B281-watched-backlog.md) | The outcomes of others' transactions filled a slow link with copies | fixed |
+| [B282](B282-reads-queue-behind-a-liar.md) | An executor that was never quite late starved a busy reader | fixed |
+| [B285](B285-moved-mark-seems-old.md) | A vote mark that came back from elsewhere seemed old | fixed |
+| [B286](B286-signer-trouble-costs-links.md) | Trouble with a member's signer cost more links than it had to | fixed |
+| [B287](B287-slow-clock-flickers.md) | An executor with a slow clock was `ready` only now and then | fixed |
+| [B295](B295-thin-link.md) | A snapshot never arrived over a thin link | fixed |
+| [B296](B296-crowded-follower.md) | Timed junk kept a follower from catching up | fixed |
+| [B297](B297-repairers-total.md) | The repairers' total was below the chain's pace | fixed |
+| [B298](B298-empty-class-cache.md) | The class cache was never made | fixed |
+| [B300](B300-restore-to-before-the-first-journal.md) | A folder that went back to before its first journal could pay again | open, wholly or in part |
+| [B301](B301-roots-note-counts-for-nobody.md) | One command by another user made a folder's reads wait until the next boot | fixed |
+| [B305](B305-void-proofs-on-a-slow-network.md) | Proofs of void batches were lost on a slow network | fixed |
+| [B306](B306-no-snapshot-on-a-slow-network.md) | An executor never took a snapshot once messages took over a second | fixed |
+| [B307](B307-seals-too-old-on-a-slow-network.md) | A busy ledger cannot be read when messages take nearly four seconds and storage nodes are down | open, wholly or in part |
+| [B308](B308-liars-spoil-two-turns.md) | Liars still stretch the view's deadline, by spoiling two honest turns each | open, wholly or in part |
+| [B310](B310-one-caller-holds-a-route.md) | One caller could keep every other from a route | fixed |
+| [B311](B311-three-tokens-hold-every-place.md) | Three tokens that kept asking held every place for files | fixed |
+| [B312](B312-refusals-take-the-processors.md) | Refusals took the processors, and `/ready` missed its five seconds | fixed |
+| [B313](B313-disk-of-unknown-size.md) | A disk that tells no size was taken for full | fixed |
+| [B315](B315-restarted-voters-refuse-honest-leaders.md) | Voters that restarted while execution was out refused honest leaders | fixed |
+| [B316](B316-queue-under-empty-blocks.md) | Restarted orderers overlooked a queue that lay under many empty blocks | fixed |
 
 ## What the fixes cost together
 
