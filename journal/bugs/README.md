@@ -153,3 +153,14 @@ c6cf5506 and 96030637 were timed alternately, three times each, on one quiet mac
 | Executors' processor time, s | 121 (119 to 128) | 123 (119 to 133) |
 
 The added syncs will cost more on a slower disk. Higher rates were not timed, and the gateway is not in this load: [B23](B23-bulk-signed-with-old-keys.md) has its cost.
+
+The later fixes were timed in the same way, as 161867cf against 4a2c7f4e. In the first pair the host kept back processors (339 and 530 s of waiting, against under 10), which gives the high ends of the ranges.
+
+| Median of three, and range | 161867cf | 4a2c7f4e |
+|---|---:|---:|
+| Median wait, ms | 203 (203 to 399) | 205 (203 to 1,400) |
+| p99, ms | 289 (274 to 863) | 285 (271 to 5,760) |
+| Worst member's p99, ms | 339 (298 to 1,090) | 356 (331 to 6,970) |
+| Orderers' cores | 6.0 (5.8 to 6.9) | 6.3 (6.1 to 7.1) |
+
+So on a quiet machine they cost orderers about 5% more work. Whether they also make a starved machine slower was not separated from the host's noise.
