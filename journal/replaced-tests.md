@@ -707,13 +707,18 @@ For B85, `aMachineThatCanRememberNothingGoesOnPaying` asserted the hole itself. 
 For B170, the test of the journal alone signed what the gateway now refuses. `GatewayTest` and `RestoredJournalsIT` have the case instead. The requests with ids of their own in `GatewayIT`,
 `RestoredJournalsIT` and `scripts/nemesis` have keys that name those ids, and the same assertions. `BankFilesIT` also passes its `NeverPaidFile`, and the folders of `scripts/nemesis` and `SilentLedgerFixture` have one.
 A second reader found these changes for B196, B85 and B170 as strict, with no limit, timing or seed changed. The test for B196 has its own copy of `pay`'s filter, so it would not notice if `pay` lost it.
-For B300, the first test in `FirstJournalTest` founds its network through a helper, and is otherwise the same.
+For B300, the first test in `FirstJournalTest` founds its network through a helper, and is otherwise the same. A second reader found it as strict: its four cases, its plan and its two assertions are unchanged.
 For B85, the two tests of a snapshot in `JournalRecoveryTest` now take the machine's memory back too, with the same assertions. The case of the disk alone is a new test, which passes. A second reader found the two as strict.
 
 ## The check of the promises waits from the time that a journal names
 
 A second reader compared these changes to `scripts/nemesis` with the code. The last three are as strict or stricter. The first is as strict once a journal has named its time.
-But a journal could take all of the 240 s to name one, on a healed ledger, and still be waited for. It now gets the same 135 s for that.
+But a journal could take all of the 240 s to name one, on a healed ledger, and still be waited for. So the whole wait was capped at 577 s, which allows 135 s for that.
+
+Another reader checked the cap. It is stricter than none, but **the end of a run is still weaker than it was,** in two ways:
+
+- The cap bounds only the sum. A journal that names its time after 239 s, and answers promptly then, still passes. The old rule gave it 240 s for everything. The extension is needed only after an outage, but every run gets it.
+- The ordeals now lie between the last storm and the end. So what that storm left unfinished has their ten minutes too, and their restarts of nodes could free it. Nodes must still be `ready` within 240 s. `--ordeals none` gives the old bound.
 
 | Change | Why it is as strict |
 |---|---|
@@ -763,3 +768,19 @@ In `searched-one-machine.csv` the ten are silent from 4.1 s, and views 76 to 85 
 |---|---|
 | `scripts/gateway-crowd`, the silent route | Its flood of files had been cut from three tokens to two after it failed. **A second reader found that weaker.** The gateway was [fixed](bugs/B311-three-tokens-hold-every-place.md), the flood is back, and a larger one is beside it |
 | `StatementMemoryIT.norCanAnotherBankWithItsTokenForARoute` | Its 128 transactions of 1 MiB had come to get 413, and so held nothing. **A second reader found that weaker.** They are now of the largest size, 64 KiB, and two more tokens then send 120 MiB more, so that it stalls 288 MiB of admissible bodies again |
+
+Another reader checked both.
+
+- `scripts/gateway-crowd` is **as strict, with its two floods together.** The first has the three tokens and two files each that B311 describes. The failing version was never committed, so it could not be compared.
+  Alone it would prove little now, since B310 raised the places for files from six to eight, and its six connections cannot fill them. The second has 24, and can.
+- `StatementMemoryIT` is **as strict** in its assertions and in the bytes that it offers. One token cannot send the old case any more. As before, it passes if every statement gets 429,
+  and it does not check how many stalled bodies the gateway holds. By the limits on places, at least 19 of the 112 for a route are refused. The new form was not seen to fail without the fix of B49.
+- The ordeal `crowded_memory` of `scripts/nemesis` **has the same fault, and was not mended.** Each of its tokens stalls 128 transactions of 1 MiB, which now get 413. So a token offers 80 MiB of admissible bodies, where it offered 208.
+
+## Blame of a liar's former seat
+
+`FairBlame` allowed blame and evidence only against a node that is faulty now. It now allows them against one that ever was, since `MovingLiar` gives seats back, and what a seat said earlier can be judged later.
+
+A second reader found it **the same for every earlier test, and weaker than its promise for those seats.** Only `MovingLiar` makes a node honest again, and no seed up to 100 draws it.
+But a seat that was given back can be blamed or convicted, unnoticed, for what it does honestly afterwards. A liar that keeps moving can so exempt its whole layer.
+`HonestVotes` still judges such a seat's votes. To be as strict, the checker would have to know when the message that is blamed was sent.
