@@ -1,29 +1,67 @@
 # The promises, checked on real processes
 
-These are the verdicts on [the frozen list](../docs/promise-list.md) for the code of **`161867cf`**. Somebody who wrote none of that code
-recorded and judged them with [`scripts/nemesis`](../scripts/nemesis/README.md). Of later commits only [a few ordeals](#on-later-commits) were tried.
+These are the verdicts on [the frozen list](../docs/promise-list.md) for the code of **`4a2c7f4e`**. Somebody who wrote none of that code, nor the check,
+recorded and judged them with [`scripts/nemesis`](../scripts/nemesis/README.md) of the same commit.
 
-**Four runs found no wrong answer, and no payment that was lost or made twice. None passed every check:** see [what failed](#what-failed).
+**Two runs found no wrong answer, and no payment that was lost or made twice. The run of seven passed every check, and the run of four failed two:** see [what failed](#what-failed).
 They are little evidence, since each had minutes of faults at about a hundred transactions a second. A promise that
 [a known issue](../README.md#known-issues) breaks is broken, whatever these runs show.
 
 ```sh
-run --seed 70511 --minutes 12 --size 7 --liars --sql --clocks     # the check as of 161867cf, which had no ordeals
-run --seed 70513 --minutes 5 --size 7 --liars --sql --clocks      # the check as of 475b8a10
-run --seed 70512 --minutes 0.5 --liars --cuts --stories unreachable_ledger,route     # a trial of the ordeals
-run --seed 70514 --minutes 0 --liars --stories none --ordeals crowded_lane,heavy_frames
+run --seed 90417 --minutes 6 --size 7 --liars --sql --clocks --doctor
+run --seed 90418 --minutes 3 --liars --cuts --clocks --roll wipe --doctor
 ```
 
-The machine had 32 cores and a load of up to 140. The counts here are of the two runs of seven, which placed 213,426 transactions that were judged one by one.
-Processes got 363 SIGKILLs. There were 21 empty, 8 old and 12 damaged disks, 3 folders swapped under a running node, 16 rounds of torn tails, and 40 spells of wrong clocks.
+They ran side by side, on 32 cores with a load of up to 170. The counts here are of both, which placed 220,293 transactions that were judged one by one.
+Processes got 177 SIGKILLs. There were 17 empty, 4 old and 4 damaged disks, 4 folders swapped under a running node, 10 rounds of torn tails, and 16 spells of wrong clocks.
 
 ## What failed
 
-No check was loosened, and none of these runs was repeated. In the trial, a mistake of the check's own ended `crowded_lane` before its fault, so the last run made up for it.
+No check was loosened, and neither run was repeated. Both bugs are new and open, and cost only time.
 
 | Check | What happened | Bug |
 |---|---|---|
-| *ready-in-time* | With no ledger, all 20 probes of `/ready` took over 5 s, and up to 5.8 s | [B200](bugs/B200-ready-misses-its-five-seconds.md), which is new |
+| *reads-are-not-starved* | A gateway that had just started on 2 Mbit/s answered 23 of 45 reads with 503 after 30 s. The run of seven passed, but its slowest such read took 23 s | [B325](bugs/B325-copies-of-pages-fill-a-slow-link.md) |
+| *ready-in-time* | Beside 300 strangers, 2 of 12 probes of `/ready` took 5.2 and 5.5 s | [B326](bugs/B326-ready-is-late-beside-strangers.md) |
+
+## Verdicts
+
+| Promises | In these runs |
+|---|---|
+| P1, P36 to P38 | Held on 60 true and altered files that `verify` judged, on payees' receipts, and on hostile references |
+| P2, P3, P25 to P31 | Held on every place and verdict, about 4,200 final balances, about 419,000 entries and 593 expiries of holds |
+| P4, P5, P76, P78 | Held: two audits from genesis agree with every honest executor. Deletion was not checked |
+| P6, P32 to P35, P56, P57 | Held on 39,667 reads, 1,659 pages, 1,226 statements and 10,848 events, and on the first reads of 19 restored gateways |
+| P7 | Held on 2,747 transactions that were made without a quorum |
+| P8, P10 | Held under lies, with their slow and selective variants |
+| P9, P12, P13, P19 | Not checked |
+| P11 | Held on minutes of history. The others' waits were not checked |
+| P14 | Held, also for 16 gateways of one member whose disperser restarted, and for a partly suspended lane |
+| P15, P16, P72 to P75, P80 | Held on those disks, on 154 starts and on 50 inspections. In the run of four, every disk of storage and execution was wiped in turn. Those of ordering were not, since it had a liar |
+| P17 | Held. The first new payment took at most 14 s |
+| P18 | **Broken** by B325, on a narrow link. After the storms it held, and no wait for `ready` took over 45 s. A transfer was saved with 3.4 s on every link |
+| P20, P21 | Held. No node exited by itself. A gateway did only when its journal could not be written |
+| P22 to P24, P50 to P55, P58 | Held on every answer, 547 conflicts that were never ordered, and 825 expiries. No outage outlasted the id window |
+| P39 to P44, P66 to P69 | Held, also on restored and damaged journals. All 34 callers that the end of a run waited for got their answers, and 10 were cut short |
+| P45, P46, P79 | Held. A slow route still paid both legs once. Two of four nettings were given up because a draft's window had closed, so they were judged only in part |
+| P47 to P49 | Held for strangers, on 6,142 checks of reads through a lying proxy, and on every log. No HSM was used |
+| P59 to P62, P64 | Held, with 455 checks of tokens' limits |
+| P63 | Held in every ordeal, though `crowded_memory` [is weaker than it was](replaced-tests.md#the-gateways-shares) |
+| P65 | **Broken** by B326. No answer was a false 200. The console was not checked |
+| P70, P71 | Held on about 11,100 rows |
+| P77 | Held. No honest node or member was blamed or convicted |
+
+The end of a run [waits longer than it once did](replaced-tests.md#the-check-of-the-promises-waits-from-the-time-that-a-journal-names). These verdicts do not rest on the longer wait for journals, since every story ended within 154 s of the 240.
+Of the requests that the storms left open, 25 ended over 200 s into the ordeals. The 18 latest were read, and each was of a caller that stays away for five minutes on purpose, and was answered within seconds of its return.
+
+## Earlier, on `161867cf`
+
+Four runs, with the seeds 70511 to 70514, placed over 213,000 transactions. They too found no wrong answer, and no payment that was lost or made twice. These checks failed.
+On `4a2c7f4e` each passed in the run of seven, except *slow-messages-are-saved*, which needs `--cuts` and passed in the run of four.
+
+| Check | What happened | Bug |
+|---|---|---|
+| *ready-in-time* | With no ledger, all 20 probes of `/ready` took over 5 s, and up to 5.8 s | [B200](bugs/B200-ready-misses-its-five-seconds.md) |
 | *only-liars-blamed* | In both runs of seven, executors logged that honest members were over their quota. No evidence names them | B185 |
 | *crowded-lane-recovers* | Three minutes after one restart of their disperser, 16 gateways saved 41 and 61 of 2,400 transfers within 10 s. Before it they saved all | B36 |
 | *suspended-lane-is-left* | Twice, a member with a healthy disperser saved nothing in two minutes | B37 |
@@ -35,34 +73,7 @@ No check was loosened, and none of these runs was repeated. In the trial, a mist
 
 The ordeals did not show B35, which needs three faulty executors where these had two, nor B45 or B49. Nothing aims at B31, B46, B47 or B48, and only the variants of `flood` at B57.
 
-## Verdicts
-
-| Promises | In these runs |
-|---|---|
-| P1, P36 to P38 | Held on 65 true and altered files that `verify` judged, on payees' receipts, and on hostile references |
-| P2, P3, P25 to P31 | Held on every place and verdict, about 4,200 final balances, about 407,000 entries and 542 expiries of holds |
-| P4, P5, P76, P78 | Held: two audits from genesis agree with every honest executor. Deletion was not checked |
-| P6, P32 to P35, P56, P57 | Held on 38,443 reads, 1,565 pages, 1,151 statements and 8,677 events, and on the first reads of 15 restored gateways |
-| P7 | Held on 10,536 transactions that were made without a quorum |
-| P8, P10 | Held under lies, with their slow and selective variants |
-| P9, P12, P13, P19 | Not checked |
-| P11 | Held on minutes of history. The others' waits were not checked |
-| P14 | No answer was wrong, but **a restart cost more than time** (B36, B37) |
-| P15, P16, P72 to P75, P80 | Held on those disks, on 292 starts and on 59 inspections. The disks were not replaced in turn |
-| P17 | Held. The first new payment took at most 20 s |
-| P18 | **Broken** by B36 to B39. After the storms it held, and no wait for `ready` took over 49 s |
-| P20, P21 | Held. No node exited by itself. A gateway did only when its journal could not be written |
-| P22 to P24, P50 to P55, P58 | Held on every answer, 463 conflicts that were never ordered, and 971 expiries. No outage outlasted the id window |
-| P39 to P44, P66 to P69 | Held, also on restored and damaged journals. All 29 callers that the end of a run waited for got their answers, and 12 were cut short |
-| P45, P46, P79 | Held. A slow route still paid both legs once |
-| P47 to P49 | Held for strangers, on 5,360 checks of reads through a lying proxy, and on every log. No HSM was used |
-| P59 to P62, P64 | Held, with 455 checks of tokens' limits |
-| P63 | **Broken** by B51 to B53 |
-| P65 | **Broken** by B200. No answer was a false 200. The console was not checked |
-| P70, P71 | Held on about 21,700 rows |
-| P77 | No honest node was blamed or convicted. **Honest members were blamed in logs** (B185) |
-
-## On later commits
+## On the commits between
 
 These runs had no storms, and all but the last had four nodes in each layer, so they are no verdict on those commits.
 
@@ -75,14 +86,13 @@ These runs had no storms, and all but the last had four nodes in each layer, so 
 
 ## That the check can fail
 
-`--doctor` forges the record at least once for each check. All 76 earlier forgeries were caught on the first record, and one or more for each of the nine new checks on later records.
-All of those but *gateway-survives* have also failed on a real bug. On earlier code the check showed B3, B5, B6, B10, B11, B13, B14, B15, B17, B18, B21, B22 and B23 on real processes.
+`--doctor` forges the record at least once for each check. Each of its 88 forgeries was caught on at least one of the two records, and none was missed.
+On earlier code the check showed the bugs above, and B3, B5, B6, B10, B11, B13, B14, B15, B17, B18, B21, B22 and B23, on real processes.
 It did not show B1, B2 or B7, which need messages to be held back at just the right moment, and it was not seen to show B4 or B12.
-[Its latest changes](replaced-tests.md#the-check-of-the-promises-waits-from-the-time-that-a-journal-names) have had no second reader.
 
 ## What it does not reach yet
 
-- The wiping of every disk in turn, which was last run on `1826569b`. Old disks in turn, and an outage that outlasts the id window, were last run on `08b20c03`.
+- The wiping of every orderer's disk in turn. Old disks in turn, and an outage that outlasts the id window, were last run on `08b20c03`.
 - Three faulty executors, a snapshot over a slow link, the heap of a repairing storage node, relayed handshakes, stolen certificates, and an account at its limit of holds.
 - Latency, bandwidth and the full size.
 - A real power cut, reboot or mount, a snapshot of a payer's whole disk or of memory, memos in a restored `pay`, an HSM, and the operators' joint recovery of ordering.
