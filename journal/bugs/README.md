@@ -136,6 +136,8 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B313](B313-disk-of-unknown-size.md) | A disk that tells no size was taken for full | fixed |
 | [B315](B315-restarted-voters-refuse-honest-leaders.md) | Voters that restarted while execution was out refused honest leaders | fixed |
 | [B316](B316-queue-under-empty-blocks.md) | Restarted orderers overlooked a queue that lay under many empty blocks | fixed |
+| [B325](B325-copies-of-pages-fill-a-slow-link.md) | Copies of feeds' pages fill a slow link | open, wholly or in part |
+| [B326](B326-ready-is-late-beside-strangers.md) | `/ready` misses its five seconds beside strangers on a starved machine | open, wholly or in part |
 
 ## What the fixes cost together
 
