@@ -137,8 +137,8 @@ def pay_csv(office, routed=False):
     return Payment(command(office, "pay", file, "--report", office.folder / "report.csv"), [payee])
 
 
-def pay_xml(office):
-    payer, payee = parties(office)
+def pay_xml(office, routed=False):
+    payer, payee = parties(office, routed)
     return Payment(command(office, "pay", office.write(bank_file(payer, payee), "xml"), "--report", office.folder / "report.xml"), [payee])
 
 
@@ -182,4 +182,4 @@ def gateway_file(office, routed=False):
 
 WAYS = {way.__name__: way for way in (account_import, gateway_bulk, gateway_trade, gateway_hold, gateway_signed, gateway_file, gateway_transfer, pay_csv, pay_xml,
                                       transfer, hold_place, hold_post, hold_release, asset_issue, asset_redeem, trade_submit)}
-WAYS |= {f"{way.__name__}_routed": lambda office, way=way: way(office, routed=True) for way in (transfer, gateway_transfer, gateway_bulk, gateway_file, pay_csv)}
+WAYS |= {f"{way.__name__}_routed": lambda office, way=way: way(office, routed=True) for way in (transfer, gateway_transfer, gateway_bulk, gateway_file, pay_csv, pay_xml)}
