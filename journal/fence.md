@@ -74,7 +74,7 @@ above its fence and the chain below it.
 - A fenced node needs n−f others, both to take H and to pass H+2. So it is one of the f faults until
   then. With four nodes, all three others must be up.
 - More than f disks lost at once leave too few to ask, and ordering halts for good. It does not fork.
-  Forcing the fence on every node after restoring backups does the same. The operators now have [a way back](bugs/B40-restore-from-backups.md), while f+1 disks are whole.
+  Forcing the fence on every node after restoring backups does the same. The operators now have [a way back](bugs/B40-restore-from-backups.md), while some disk holds the chain.
 - [The vote mark](bugs/B7-old-disk-fork.md) now shows any rollback of the data folder. What follows holds for a snapshot of the whole machine.
 - A rollback is noticed only if one of the first n−f−1 peers to answer shows a lost vote. Otherwise the node
   counts as a liar until the chain has passed those votes. Beside f real liars it can cause a fork

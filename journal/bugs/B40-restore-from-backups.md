@@ -1,4 +1,4 @@
-# B40. Restoring more than a third of the orderers halted ordering for ever (open from two thirds on)
+# B40. Restoring more than a third of the orderers halted ordering for ever (open if a final block may be on no disk)
 
 ## How it showed
 
@@ -14,7 +14,7 @@ No node can safely do with less by itself: the lost nodes and f liars may have m
 
 The operators can now vouch that nobody lies, by a joint recovery. All of them stop their orderers, and exchange reports (`node report`). A report
 says whether the disk is whole, by [its vote mark](B7-old-disk-fork.md), and the highest view of which it holds a certificate. With all n reports, `node recover`
-fences each orderer that is not whole through H, the highest of those views. It refuses unless more than f are whole, and also if n−f are.
+fences each orderer that is not whole through H, the highest of those views. It refuses if n−f are whole, and needs a survey unless more than f are.
 
 1. Every quorum has a whole orderer in it. That one stored a block's notarization before it voted to finalize it. So no view above H was finalized,
    and no transfer was saved there.
@@ -24,27 +24,44 @@ fences each orderer that is not whole through H, the highest of those views. It 
 
 A liar can break step 1 with a false report, and step 3 by keeping the forgotten votes. So this never happens unless the operators ask for it.
 
-**What stays open.** If n−f disks are lost, those orderers alone may have finalized a block, and a client may hold its receipt, while the other f were cut off.
-The disks that are left, and the backups, are then the same as if that block had never been proposed. Going on from them would put another block at its height.
-So no recovery from the orderers' data can promise to keep every saved transfer, and the command refuses. A recovery that takes the last blocks from the
-other layers was not attempted.
+**From two thirds on.** If n−f disks are lost, those orderers alone may have finalized a block, so steps 1 and 4 fail. `node survey` then asks every storage node and executor
+for the last block that it saw final. A node answers only while it has no link to an orderer and nothing unchecked. `FinalitySurvey` allows the recovery if all of these hold:
+
+5. One disk holds an unbroken chain up to the highest notarization on any disk, and the nullifications from there to H. That takes the place of step 4.
+6. That chain has the block that each node named. Those blocks are at or below H, so they stand by step 2.
+7. A transfer is saved only under a seal, which five executors sign after they have followed its block. They sign before they write, so a restart can make them forget. But one that has since
+   [covered its start](B2-wiped-holder-trusts-its-clock.md) has seen every block that was final before. If nine of the 13 say so, one of them has named a block at or above every saved one.
+
+A block above H may have been final among the lost orderers. No node that is left has seen it and nothing was saved in it, so another takes its height.
+
+**Lost marks.** A reboot can empty the marks' folders and restart the executors together, so that step 7 fails with all data whole. `node report --never-restored` lets an operator vouch for such a disk, which then counts
+in step 1, in place of step 7. It is refused if the data records a loss or a mark contradicts it. It lasts for one report, the orderer is still fenced through H, and steps 5 and 6 still apply.
+
+**What stays open.** Both cases need n−f lost disks.
+
+- A node has seen a final block that no orderer holds. Taking it from the other layers was looked at, and they do not have it: a storage node keeps the last header, and an executor the block's hash and results.
+  The hash covers the availability certificate, so the block cannot be made again. Another block at its height would contradict the receipts, and without it nobody can replay the ledger.
+  Keeping the chain in a second layer would narrow this, for 11 GB a day on each node, and was not built.
+- Five executors have restarted since the halt, and too few orderers can be vouched for. The five may have sealed a block that only the lost orderers held. Every disk and memory is then as if
+  it had never been proposed, while a client has its receipt. A sync before each attestation would narrow this to five lost executors' disks, and was not built.
 
 ## Cost
 
-Two commands, and nothing while the ledger runs. The recovery needs every orderer's operator, and trusts them all.
+Three commands, one pair of monitoring messages, and nothing while the ledger runs. The recovery needs every orderer's operator, and trusts them all. A survey also needs every storage node and executor to answer, and trusts them and
+the member that asks. Reports have five more fields.
 
 ## Tests
 
 - `RestoreFromBackupsTest` has the original case, with the operators' step added. It first checks that nothing goes on by itself. Its sweep loses up to 2f disks
   at random moments on a rough network, twice in each run, with the fewest survivors in the quorum.
-- `CeremonyIT` restores two of four real orderers, recovers with the commands, and then settles a transfer and passes the audit.
-- `RestoreFromBackupsTest.orderingGoesOnOnceTwoThirdsOfTheDisksAreRestored` is expected to fail.
-- So is `orderingGoesOnOnceTwoThirdsOfTheVoteMarksAreLost`, where the data is whole. Without its mark such a disk looks just like a backup, so a recovery that accepted it would accept the case above too.
-  The operators would have to vouch that no disk was restored, and no command lets them.
+- Its two cases with five of seven disks or marks lost were expected to fail, and pass with the survey. A second sweep loses two thirds or more, and must be refused if the others were cut off.
+- `RestoredOrderersTest` surveys real storage nodes and executors. In one case only the client still knows of a saved block, and the recovery is refused.
+- `CeremonyIT` restores two of four real orderers and recovers with the commands. It does so again with a third one's mark lost, after a survey, and then settles a transfer and passes the audit.
+- `RestoreFromBackupsTest.orderingGoesOnOnceEveryCopyOfAFinalBlockIsLost` is expected to fail.
 
 ## Attempts to break it
 
-A second reader found the four steps sound, and two holes in the procedure around them, which tests showed and which are fixed: [a report could be used again](B110-report-used-twice.md), and
+A second reader found the first four steps sound, and two holes in the procedure around them, which tests showed and which are fixed: [a report could be used again](B110-report-used-twice.md), and
 [an orderer passed for whole after an abandoned recovery](B111-recovered-passed-for-whole.md). The rest was by reading:
 
 - A report of another network is refused. Another orderer's stale report is caught only by the operators' comparing their views.

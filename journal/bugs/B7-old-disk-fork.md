@@ -56,7 +56,7 @@ A second reader found no second vote while the mark stays out of the restore. Th
 - A full or failing disk under the mark. The node halts and keeps its verdict, and a write of an ended incarnation cannot overtake its successor's.
 - A wrapper of the disk that forgets to pass the mark on. It throws as the node starts, so it cannot hide a loss.
 
-One cost is larger than the list above says. A lost mark counts as a lost disk in [a joint recovery](B40-restore-from-backups.md) too, so ordering halts for good if 21 orderers lose their marks at once, even with all
-their data whole. The key's folder must therefore not be one that a reboot empties.
+One cost is larger than the list above says. A lost mark counts as a lost disk in [a joint recovery](B40-restore-from-backups.md) too, so if 21 orderers lose their marks at once, ordering halts until their operators
+vouch for the data or survey the other layers. The key's folder must therefore not be one that a reboot empties.
 
 The simulator's charge for the mark did not stand, and [was restored](../replaced-tests.md#the-vote-marks-cost-in-the-simulator).

@@ -66,6 +66,7 @@ class CeremonyIT {
         aLostMachineIsReplaced(NodeId.ordering(1));
         aRestoredOrdererIsFenced(NodeId.ordering(2));
         halfTheOrderersLoseTheirDisksAndAllRecoverJointly();
+        threeOrderersLoseDataOrMarksAndAllRecoverAfterASurvey();
         assertThat(transfer("silo", "--from 3 --to 2 --amount 1", ExitCode.DONE))
                 .isEqualTo("settled");
         assertThat(granary("audit --timeout 150 --dir ~/mill").get("ok").asBoolean())
@@ -212,6 +213,38 @@ class CeremonyIT {
 
         start(orderer);
         awaitReady();
+    }
+
+    /** The first two go back to their backups, and the third loses only its mark. */
+    private void threeOrderersLoseDataOrMarksAndAllRecoverAfterASurvey() throws IOException, InterruptedException {
+        List<NodeId> orderers = IntStream.range(0, 4).mapToObj(NodeId::ordering).toList();
+        for (NodeId orderer : orderers) {
+            stop(orderer);
+        }
+        for (NodeId orderer : orderers.subList(0, 2)) {
+            DiskImage.delete(home(orderer).resolve("data"));
+            DiskImage.copy(home(orderer).resolve("backup"), home(orderer).resolve("data"));
+        }
+        DiskImage.delete(home(orderers.get(2)).resolve("mark"));
+        String reports = " ~/report-0.json ~/report-1.json ~/report-2.json ~/report-3.json";
+        for (NodeId orderer : orderers) {
+            granary(onOrderer("report", orderer) + " --out ~/report-" + orderer.index() + ".json");
+        }
+        granary(onOrderer("recover", orderers.getFirst()) + reports, ExitCode.BAD_INPUT);
+        granary("node survey --dir ~/mill --out ~/early-survey.json" + reports);
+
+        granary(onOrderer("report", orderers.getFirst()) + " --never-restored --out ~/untrue.json", ExitCode.BAD_INPUT);
+        granary(onOrderer("report", orderers.get(2)) + " --never-restored --out ~/report-2.json");
+        granary(
+                onOrderer("recover", orderers.getFirst()) + " --survey ~/early-survey.json" + reports,
+                ExitCode.BAD_INPUT);
+        granary("node survey --dir ~/mill --out ~/survey.json" + reports);
+        for (NodeId orderer : orderers) {
+            granary(onOrderer("recover", orderer) + " --survey ~/survey.json" + reports);
+        }
+        for (NodeId orderer : orderers) {
+            start(orderer);
+        }
     }
 
     private String onOrderer(String verb, NodeId orderer) {

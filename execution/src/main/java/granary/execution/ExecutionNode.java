@@ -216,6 +216,8 @@ public final class ExecutionNode implements NodeMachine {
             case ClientMessage.IndexRequest request ->
                 withReplica(current -> current.indexServer().ask(client, request));
             case OperatorMessage.RootsRequest request -> operators.roots(client, request);
+            case OperatorMessage.LastFinalRequest request ->
+                withReplica(_ -> follower.answer(request).ifPresent(seen -> operators.lastFinal(client, seen)));
             case OperatorMessage.EvidenceRequest request -> operators.evidence(client, request);
             default -> host.monitor().blame(client, Fault.UNEXPECTED_MESSAGE);
         }

@@ -210,6 +210,8 @@ public final class Samples {
                 new OperatorMessage.StatusRequest(3),
                 new OperatorMessage.Status(3, NodeStatus.ready(2), new TreeMap<>(Map.of("view", 4L))),
                 new OperatorMessage.RootsRequest(4, 0),
+                new OperatorMessage.LastFinalRequest(6),
+                new OperatorMessage.LastFinal(6, 7, Hash.ZERO, true),
                 new OperatorMessage.Roots(4, List.of(attestation)),
                 new OperatorMessage.RecordsRequest(6, 1),
                 new OperatorMessage.Records(6, SEAL, List.of(RECEIPT.block())),

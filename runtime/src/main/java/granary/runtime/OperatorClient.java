@@ -9,6 +9,8 @@ import granary.protocol.message.ChainMessage.TipRequest;
 import granary.protocol.message.Message;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
+import granary.protocol.message.OperatorMessage.LastFinal;
+import granary.protocol.message.OperatorMessage.LastFinalRequest;
 import granary.protocol.message.OperatorMessage.Records;
 import granary.protocol.message.OperatorMessage.RecordsRequest;
 import granary.protocol.message.OperatorMessage.Roots;
@@ -67,6 +69,11 @@ public final class OperatorClient implements AutoCloseable {
         return ask(orderer, TipRequest::new, Tip.class, timeout);
     }
 
+    /** A storage node or an executor answers this only while it has no link to any orderer. */
+    public CompletableFuture<LastFinal> lastFinal(NodeId node, Duration timeout) {
+        return ask(node, LastFinalRequest::new, LastFinal.class, timeout);
+    }
+
     public CompletableFuture<EvidenceItem> evidence(NodeId node, int index, Duration timeout) {
         return ask(node, request -> new EvidenceRequest(request, index), EvidenceItem.class, timeout);
     }
@@ -120,6 +127,7 @@ public final class OperatorClient implements AutoCloseable {
                 case Roots roots -> answer(sender, roots.request(), message);
                 case Records records -> answer(sender, records.request(), message);
                 case Tip tip -> answer(sender, tip.nonce(), message);
+                case LastFinal seen -> answer(sender, seen.request(), message);
                 case EvidenceItem item -> answer(sender, item.request(), message);
                 default -> host.network().unwanted(sender);
             }

@@ -15,6 +15,7 @@ import granary.protocol.message.ExecutionMessage.Voided;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
+import granary.protocol.message.OperatorMessage.LastFinalRequest;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesOffered;
@@ -107,6 +108,8 @@ public final class StorageNode implements NodeMachine {
             case PiecesOffered offer -> receiver.onOffer(sender, offer);
             case PieceRequest request -> server.onRequest(sender, request);
             case EvidenceRequest request when sender instanceof ClientId client -> evidence.onRequest(client, request);
+            case LastFinalRequest request
+            when sender instanceof ClientId client -> retention.onLastFinalRequest(client, request);
             case Submit submit when sender instanceof ClientId client -> disperser.onSubmit(client, submit);
             default -> {
                 if (sender instanceof NodeId node) {

@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
             NodeRunCommand.class,
             NodeFenceCommand.class,
             NodeRecoveryCommands.Report.class,
+            NodeRecoveryCommands.Survey.class,
             NodeRecoveryCommands.Recover.class
         })
 public final class NodeCommand extends BaseCommand {}

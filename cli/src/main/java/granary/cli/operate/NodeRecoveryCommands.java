@@ -1,14 +1,18 @@
 package granary.cli.operate;
 
+import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
+import granary.member.ceremony.FinalitySurveyFile;
 import granary.member.ceremony.RecoveryReportFile;
 import granary.member.node.NodeConfig;
+import granary.ordering.vote.FinalitySurvey;
 import granary.ordering.vote.JointRecovery;
 import granary.ordering.vote.JointRecovery.Plan;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.message.OperatorMessage.LastFinal;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.UnreadableDataException;
@@ -21,16 +25,20 @@ import granary.runtime.disk.ReadOnlyDisk;
 import granary.runtime.disk.VoteMarkFile;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The {@code node report} and {@code node recover} commands are the two steps of a {@link JointRecovery}. */
+/** The {@code node report}, {@code node survey} and {@code node recover} commands are the steps of a {@link JointRecovery}. */
 final class NodeRecoveryCommands {
     private NodeRecoveryCommands() {}
 
@@ -47,22 +55,79 @@ final class NodeRecoveryCommands {
         @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where to write the report.")
         Path out;
 
+        @Option(
+                names = "--never-restored",
+                description =
+                        "Vouch that only the vote mark was lost: the data is the very data on which the orderer last voted."
+                                + " If that is untrue, saved transfers can be lost.")
+        boolean vouches;
+
         @Override
         public Integer call() {
             var orderer = StoppedOrderer.configuredIn(config);
-            JointRecovery.Report report = orderer.report();
+            JointRecovery.Report report = orderer.report(vouches);
+            if (vouches && !report.vouched() && !report.whole()) {
+                throw new SetupException("cannot vouch for " + report.node()
+                        + ": its data records a loss, or its vote mark is there and does not match the data");
+            }
             RecoveryReportFile.write(orderer.genesis(), report, Instant.now(), out);
             common.print(
                     new TreeMap<>(Map.of(
                             "node", report.node().toString(),
                             "certified_view", report.certifiedView(),
+                            "vouched", report.vouched(),
                             "whole", report.whole())),
                     "%s %s, and has reached view %d. Keep it stopped until you have run 'node recover'."
                             .formatted(
                                     report.node(),
-                                    report.whole() ? "is whole" : "has lost data",
+                                    report.whole() ? "is whole" : report.vouched() ? "is vouched for" : "has lost data",
                                     report.certifiedView()));
             return ExitCode.DONE;
+        }
+    }
+
+    @Command(
+            name = "survey",
+            description = {
+                "Ask every storage node and executor for the last final block that it saw, for 'node recover'.",
+                "It is needed if two thirds of the orderers have lost data. One member runs it, while all orderers are stopped."
+            })
+    static final class Survey extends BaseCommand implements Callable<Integer> {
+        /** A node answers only once it has found its links to the orderers broken, which may take 10 s. */
+        private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+        @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where to write the survey.")
+        Path out;
+
+        @Parameters(arity = "1..*", paramLabel = "REPORT", description = "The reports of all orderers.")
+        List<Path> files;
+
+        @Override
+        public Integer call() {
+            try (LedgerAccess network = LedgerAccess.open(common.dir())) {
+                Genesis genesis = network.genesis();
+                List<JointRecovery.Report> reports = reportsIn(files, genesis);
+                FinalitySurvey survey = ask(network);
+                Plan.FenceThrough plan = allowed(JointRecovery.plan(genesis, reports, survey));
+                FinalitySurveyFile.write(genesis, reports, survey, Instant.now(), out);
+                common.print(
+                        Map.of("view", plan.view()),
+                        "Ordering can go on after view %d. Send %s to every orderer's operator."
+                                .formatted(plan.view(), out));
+                return ExitCode.DONE;
+            }
+        }
+
+        private static FinalitySurvey ask(LedgerAccess network) {
+            var answers = new ConcurrentSkipListMap<NodeId, LastFinal>();
+            List<CompletableFuture<Void>> asked = FinalitySurvey.nodesIn(network.genesis()).stream()
+                    .map(node -> network.operator()
+                            .lastFinal(node, TIMEOUT)
+                            .thenAccept(seen -> answers.put(node, seen))
+                            .exceptionally(_ -> null))
+                    .toList();
+            asked.forEach(CompletableFuture::join);
+            return new FinalitySurvey(answers);
         }
     }
 
@@ -77,21 +142,27 @@ final class NodeRecoveryCommands {
         @Option(names = "--config", required = true, paramLabel = "FILE", description = "The orderer's TOML file.")
         Path config;
 
+        @Option(names = "--survey", paramLabel = "FILE", description = "What 'node survey' wrote for these reports.")
+        @Nullable
+        Path survey;
+
         @Parameters(arity = "1..*", paramLabel = "REPORT", description = "The reports of all orderers, yours included.")
         List<Path> files;
 
         @Override
         public Integer call() {
             var orderer = StoppedOrderer.configuredIn(config);
-            List<JointRecovery.Report> reports = files.stream()
-                    .map(file -> RecoveryReportFile.read(orderer.genesis(), Instant.now(), file))
-                    .toList();
-            Plan.FenceThrough plan =
-                    switch (JointRecovery.plan(orderer.genesis().ordering(), reports)) {
-                        case Plan.FenceThrough allowed -> allowed;
-                        case Plan.Refused(String reason) -> throw new SetupException("cannot recover: " + reason);
-                    };
-            JointRecovery.Report own = orderer.report();
+            Genesis genesis = orderer.genesis();
+            List<JointRecovery.Report> reports = reportsIn(files, genesis);
+            Plan.FenceThrough plan = allowed(
+                    survey == null
+                            ? JointRecovery.plan(genesis.ordering(), reports)
+                            : JointRecovery.plan(
+                                    genesis,
+                                    reports,
+                                    FinalitySurveyFile.read(genesis, reports, Instant.now(), survey)));
+            JointRecovery.Report own = orderer.report(
+                    reports.stream().anyMatch(report -> report.node().equals(orderer.node()) && report.vouched()));
             if (!reports.contains(own)) {
                 throw new SetupException(
                         "cannot recover: " + own.node() + " has run, been recovered or changed since its report");
@@ -107,6 +178,19 @@ final class NodeRecoveryCommands {
         }
     }
 
+    private static List<JointRecovery.Report> reportsIn(List<Path> files, Genesis genesis) {
+        return files.stream()
+                .map(file -> RecoveryReportFile.read(genesis, Instant.now(), file))
+                .toList();
+    }
+
+    private static Plan.FenceThrough allowed(Plan plan) {
+        return switch (plan) {
+            case Plan.FenceThrough allowed -> allowed;
+            case Plan.Refused(String reason) -> throw new SetupException("cannot recover: " + reason);
+        };
+    }
+
     private record StoppedOrderer(NodeFiles files, Genesis genesis, NodeId node) {
         static StoppedOrderer configuredIn(Path config) {
             NodeFiles files = NodeConfig.read(config).files();
@@ -117,13 +201,13 @@ final class NodeRecoveryCommands {
             return new StoppedOrderer(files, identity.genesis(), identity.self());
         }
 
-        JointRecovery.Report report() {
+        JointRecovery.Report report(boolean operatorVouches) {
             Path database = ReadOnlyDisk.databaseIn(files.dataDir());
             if (database == null) {
                 throw new SetupException(files.dataDir() + " holds no data. Start the node once, and stop it again");
             }
             try (var disk = ReadOnlyDisk.open(database)) {
-                return JointRecovery.Report.of(genesis, node, disk, stampInMark());
+                return JointRecovery.Report.of(genesis, node, disk, stampInMark(), operatorVouches);
             } catch (DiskFailedException | DiskDamagedException | UnreadableDataException | IllegalStateException e) {
                 throw new SetupException("cannot read the data of " + node + ": " + e.getMessage(), e);
             }

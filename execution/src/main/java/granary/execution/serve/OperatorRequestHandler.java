@@ -7,6 +7,7 @@ import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.message.OperatorMessage;
+import granary.protocol.message.OperatorMessage.LastFinal;
 import granary.protocol.port.Host;
 
 /** Serves this node's attestations and stored evidence to operators, even when the node has halted. */
@@ -24,6 +25,16 @@ public final class OperatorRequestHandler {
         this.archive = archive;
         evidence = new EvidenceServer(host, evidenceStore);
         pagesOut = new MemoryQuota(genesis.members().size(), PAGES_OUT_PER_MEMBER, PAGES_OUT_PER_MEMBER, 0);
+    }
+
+    /** Before this start the node may have run higher blocks than its follower has seen since. */
+    public void lastFinal(ClientId client, LastFinal followed) {
+        LastFinal seen = archive.blocks()
+                .lastRecord()
+                .filter(ran -> ran.height() > followed.height())
+                .map(ran -> new LastFinal(followed.request(), ran.height(), ran.block(), followed.complete()))
+                .orElse(followed);
+        host.network().send(client, seen);
     }
 
     public void roots(ClientId client, OperatorMessage.RootsRequest request) {

@@ -1,13 +1,16 @@
 package granary.member.ceremony;
 
+import granary.ordering.chain.HeldChain;
 import granary.ordering.vote.JointRecovery.Report;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.VoteMark.Stamp;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 
 /** Reads and writes the file that carries one stopped orderer's report to the other operators of a joint recovery. */
 public final class RecoveryReportFile {
@@ -19,38 +22,64 @@ public final class RecoveryReportFile {
             int orderer,
             long certifiedView,
             boolean whole,
+            boolean vouched,
             long markIncarnation,
             long markCount,
+            long notarizedView,
+            boolean unbroken,
+            long finalHeight,
+            List<String> blocksAbove,
             long madeAtMillis) {}
 
     private RecoveryReportFile() {}
 
     public static void write(Genesis genesis, Report report, Instant now, Path file) {
-        PublicFiles.writeJson(
-                file,
-                new Document(
-                        genesis.network().toString(),
-                        report.node().index(),
-                        report.certifiedView(),
-                        report.whole(),
-                        report.marked().incarnation(),
-                        report.marked().count(),
-                        now.toEpochMilli()));
+        PublicFiles.writeJson(file, documentOf(genesis, report, now));
+    }
+
+    static Document documentOf(Genesis genesis, Report report, Instant now) {
+        return new Document(
+                genesis.network().toString(),
+                report.node().index(),
+                report.certifiedView(),
+                report.whole(),
+                report.vouched(),
+                report.marked().incarnation(),
+                report.marked().count(),
+                report.held().notarizedView(),
+                report.held().unbroken(),
+                report.held().finalHeight(),
+                report.held().above().stream().map(Hash::toString).toList(),
+                now.toEpochMilli());
+    }
+
+    static Hash hash(String hex) {
+        return Hash.at(PublicFiles.bytes(hex, Hash.BYTES, "a block's hash"), 0);
     }
 
     public static Report read(Genesis genesis, Instant now, Path file) {
-        return PublicFiles.readJson(file, "report", Document.class, document -> {
-            MalformedException.require(
-                    document.network().equals(genesis.network().toString()), "it is for another network");
-            MalformedException.require(genesis.ordering().has(document.orderer()), "it is no orderer's");
-            MalformedException.require(
-                    Instant.ofEpochMilli(document.madeAtMillis()).isAfter(now.minus(LIFETIME)),
-                    "it is over a day old. Its operator must make a new one");
-            return new Report(
-                    NodeId.ordering(document.orderer()),
-                    document.certifiedView(),
-                    document.whole(),
-                    new Stamp(document.markIncarnation(), document.markCount()));
-        });
+        return PublicFiles.readJson(file, "report", Document.class, document -> reportIn(document, genesis, now));
+    }
+
+    static Report reportIn(Document document, Genesis genesis, Instant now) {
+        MalformedException.require(
+                document.network().equals(genesis.network().toString()), "it is for another network");
+        MalformedException.require(genesis.ordering().has(document.orderer()), "it is no orderer's");
+        MalformedException.require(
+                Instant.ofEpochMilli(document.madeAtMillis()).isAfter(now.minus(LIFETIME)),
+                "it is over a day old. Its operator must make a new one");
+        return new Report(
+                NodeId.ordering(document.orderer()),
+                document.certifiedView(),
+                document.whole(),
+                document.vouched(),
+                new Stamp(document.markIncarnation(), document.markCount()),
+                new HeldChain(
+                        document.notarizedView(),
+                        document.unbroken(),
+                        document.finalHeight(),
+                        document.blocksAbove().stream()
+                                .map(RecoveryReportFile::hash)
+                                .toList()));
     }
 }

@@ -8,6 +8,8 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.message.OrderingMessage.CertificatesRequest;
 import granary.protocol.port.Disk;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +69,23 @@ public final class BlockTree {
         return openView > view
                 ? missingCertificateOf(openView)
                 : ancestors.downFrom(view, requireNonNull(notarized(view)));
+    }
+
+    /** Describes what a leader could build on from this disk alone. */
+    public HeldChain held() {
+        long notarizedView = Math.max(chain.head().view(), certificates.highestNotarizedView());
+        if (!(tip() instanceof Ancestry.Known known) || chain.missingBlocks() > 0) {
+            return new HeldChain(notarizedView, false, 0, List.of());
+        }
+        var above = new ArrayList<Hash>();
+        long view = known.parent().view();
+        for (Hash digest = known.parent().digest(); view > chain.head().view(); ) {
+            above.add(digest);
+            BlockHeader header = requireNonNull(pending.get(view, digest)).header();
+            view = header.parentView();
+            digest = header.parent();
+        }
+        return new HeldChain(notarizedView, true, chain.head().height(), above.reversed());
     }
 
     /**

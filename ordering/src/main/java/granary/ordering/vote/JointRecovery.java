@@ -1,6 +1,7 @@
 package granary.ordering.vote;
 
 import granary.ordering.chain.BlockTree;
+import granary.ordering.chain.HeldChain;
 import granary.ordering.chain.OrderingTable;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
@@ -10,6 +11,8 @@ import granary.protocol.port.DiskHeader;
 import granary.protocol.port.VoteMark.Stamp;
 import granary.protocol.port.Writes;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -25,6 +28,8 @@ import java.util.random.RandomGenerator;
  *   <li>Above H they may vote anew. The votes that they forgot there are in no stored certificate, and went from every
  *       memory when the orderers stopped.
  * </ul>
+ *
+ * <p>With f or fewer whole, a {@link FinalitySurvey} of the other layers must take the place of the first rule.
  */
 public final class JointRecovery {
     private JointRecovery() {}
@@ -33,21 +38,32 @@ public final class JointRecovery {
      * What one stopped orderer's disk holds.
      *
      * @param whole whether it has lost nothing, or has since recovered all that it lost
+     * @param vouched whether it lacks only its vote mark, and its operator has said that the data was never restored.
+     *     It is fenced all the same
      * @param marked the stamp in its vote mark. A recovery or a vote changes that, so the report fits only until then
      */
-    public record Report(NodeId node, long certifiedView, boolean whole, Stamp marked) {
+    public record Report(
+            NodeId node, long certifiedView, boolean whole, boolean vouched, Stamp marked, HeldChain held) {
         /** Reads a stopped orderer's disk. One that has no vote mark must be given a {@link #freshStamp} first. */
         public static Report of(Genesis genesis, NodeId node, Disk disk, Stamp marked) {
+            return of(genesis, node, disk, marked, false);
+        }
+
+        /** The operator's word counts only if nothing on the disk or in the mark speaks against it. */
+        public static Report of(Genesis genesis, NodeId node, Disk disk, Stamp marked, boolean operatorVouches) {
             var tree = BlockTree.on(disk, genesis);
             long fence = OrderingTable.FENCE.number(disk);
             boolean hasRefilled = fence == 0
                     || (tree.chain().head().view() >= fence && tree.chain().missingBlocks() == 0);
-            boolean whole = DiskHeader.isOn(disk, genesis, node)
-                    && OrderingTable.LOSS.number(disk) == 0
-                    && StampRange.on(disk).admits(marked)
-                    && hasRefilled
-                    && !awaitsStart(marked);
-            return new Report(node, tree.certificates().highestView(), whole, marked);
+            boolean knowsOfNoLoss = DiskHeader.isOn(disk, genesis, node) && OrderingTable.LOSS.number(disk) == 0;
+            StampRange stamps = StampRange.on(disk);
+            boolean whole = knowsOfNoLoss && stamps.admits(marked) && hasRefilled && !awaitsStart(marked);
+            // The fence of an abandoned recovery says nothing about the data, and must not keep it from the next one.
+            boolean vouched = operatorVouches
+                    && knowsOfNoLoss
+                    && awaitsStart(marked)
+                    && (hasRefilled || awaitsStart(stamps.latest()));
+            return new Report(node, tree.certificates().highestView(), whole, vouched, marked, tree.held());
         }
     }
 
@@ -58,7 +74,22 @@ public final class JointRecovery {
         record Refused(String reason) implements Plan {}
     }
 
+    /** Plans from the orderers' disks alone. */
     public static Plan plan(Committee orderers, List<Report> reports) {
+        return plan(
+                orderers,
+                reports,
+                whole -> Optional.of(
+                        "only %d orderers are whole, and the others may have finalized a block that no disk holds. Run 'node survey'"
+                                .formatted(whole)));
+    }
+
+    /** The survey must have been made after the reports, and before any orderer started again. */
+    public static Plan plan(Genesis genesis, List<Report> reports, FinalitySurvey survey) {
+        return plan(genesis.ordering(), reports, _ -> survey.objectionTo(genesis, reports));
+    }
+
+    private static Plan plan(Committee orderers, List<Report> reports, LongFunction<Optional<String>> withFewWhole) {
         List<NodeId> reported = reports.stream().map(Report::node).sorted().toList();
         if (!reported.equals(orderers.nodes())) {
             return new Plan.Refused("it needs one report from each of the %d orderers, and has those of %s"
@@ -77,10 +108,9 @@ public final class JointRecovery {
                     "%d orderers are whole, which is a quorum. %sStart them all, and the others will recover unaided"
                             .formatted(whole, first));
         }
-        if (whole <= orderers.faults()) {
-            return new Plan.Refused(
-                    "only %d orderers are whole, and it needs %d. The others may have finalized a block that no disk holds"
-                            .formatted(whole, orderers.faults() + 1));
+        Optional<String> objection = whole <= orderers.faults() ? withFewWhole.apply(whole) : Optional.empty();
+        if (objection.isPresent()) {
+            return new Plan.Refused(objection.get());
         }
         return new Plan.FenceThrough(
                 reports.stream().mapToLong(Report::certifiedView).max().orElseThrow());

@@ -18,6 +18,8 @@ import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ExecutionMessage.Progress;
 import granary.protocol.message.Message;
+import granary.protocol.message.OperatorMessage.LastFinal;
+import granary.protocol.message.OperatorMessage.LastFinalRequest;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
@@ -25,6 +27,7 @@ import granary.testbed.byzantine.plan.Tactic;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimAdversary;
+import granary.testbed.sim.SimClient;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
@@ -48,6 +51,7 @@ final class Cluster {
     private final List<Block> chain = new ArrayList<>();
     private final Map<Hash, Long> offeredMillis = new HashMap<>();
     private final Map<Hash, Long> orderedMillis = new HashMap<>();
+    private final SimClient<Follower> following;
     private boolean loaded;
     private long executedHeightLimit = Long.MAX_VALUE;
 
@@ -71,7 +75,7 @@ final class Cluster {
                 .map(world::scripted)
                 .toList();
         keepReportingProgress();
-        world.startClient(0, Follower::new);
+        following = world.startClient(0, Follower::new);
         awaitReady(orderers());
     }
 
@@ -113,6 +117,11 @@ final class Cluster {
 
     List<Block> chain() {
         return chain;
+    }
+
+    /** What the follower would answer in a survey. All orderers must be down. */
+    LastFinal lastFinal() {
+        return following.machine().follower.answer(new LastFinalRequest(0)).orElseThrow();
     }
 
     ScriptedMachine holder(int index) {

@@ -60,6 +60,10 @@ final class ChainTipQuery {
         return view >= viewAtStart;
     }
 
+    boolean isChecking() {
+        return !checking.isEmpty();
+    }
+
     void askUntilQuorumAnswers() {
         if (!hasQuorum()) {
             orderers.nodes().stream()

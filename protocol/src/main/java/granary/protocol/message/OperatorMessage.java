@@ -1,5 +1,6 @@
 package granary.protocol.message;
 
+import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Signed;
 import granary.protocol.state.Attestation;
@@ -38,6 +39,16 @@ public sealed interface OperatorMessage extends Message {
 
     /** The records above that height and up to the seal's, in rising order: as many of the newest as are in memory. */
     record Records(long request, Seal seal, List<ProvenBlock> blocks) implements OperatorMessage {}
+
+    /** Asks a storage node or an executor how far it has seen the chain. It answers only while no orderer can tell it more. */
+    record LastFinalRequest(long request) implements OperatorMessage {}
+
+    /**
+     * The highest block that the node knows to be final.
+     *
+     * @param complete whether that also covers every block that it saw before it last started
+     */
+    record LastFinal(long request, long height, Hash block, boolean complete) implements OperatorMessage {}
 
     /** Asks for the item of evidence at this place in the node's list. */
     record EvidenceRequest(long request, int index) implements OperatorMessage {}

@@ -79,9 +79,9 @@ public record Direction(End from, End to) {
 
     private boolean carriesOperator(Envelope envelope) {
         return switch (envelope.getOperator().getKindCase()) {
-            case STATUS, EVIDENCE_ITEM -> to == End.MEMBER;
+            case STATUS, EVIDENCE_ITEM, LAST_FINAL -> to == End.MEMBER;
             case ROOTS, RECORDS -> is(End.EXECUTOR, End.MEMBER);
-            case STATUS_REQUEST, ROOTS_REQUEST, RECORDS_REQUEST, EVIDENCE_REQUEST -> true;
+            case STATUS_REQUEST, ROOTS_REQUEST, RECORDS_REQUEST, EVIDENCE_REQUEST, LAST_FINAL_REQUEST -> true;
             case STATE_REQUEST, OWN_STATE, KIND_NOT_SET -> true;
         };
     }

@@ -6,11 +6,14 @@ import static granary.protocol.wire.ProtobufFields.unpack;
 import static granary.protocol.wire.ProtobufFields.unpackAll;
 import static granary.protocol.wire.ProtobufFields.unpackIfAny;
 
+import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
+import granary.protocol.message.OperatorMessage.LastFinal;
+import granary.protocol.message.OperatorMessage.LastFinalRequest;
 import granary.protocol.message.OperatorMessage.OwnState;
 import granary.protocol.message.OperatorMessage.Records;
 import granary.protocol.message.OperatorMessage.RecordsRequest;
@@ -53,6 +56,13 @@ final class OperatorWire {
                         .setRecords(Operator.Records.newBuilder()
                                 .setSeal(pack(seal))
                                 .addAllBlocks(packAll(blocks)));
+            case LastFinalRequest(var request) -> out.setRequest(request).setLastFinalRequest(true);
+            case LastFinal(var request, var height, var block, var complete) ->
+                out.setRequest(request)
+                        .setLastFinal(Operator.LastFinal.newBuilder()
+                                .setHeight(height)
+                                .setBlock(pack(block))
+                                .setComplete(complete));
             case EvidenceRequest(var request, var index) ->
                 out.setRequest(request).setEvidenceRequest(index);
             case EvidenceItem(var request, var evidence) ->
@@ -75,6 +85,13 @@ final class OperatorWire {
                         request,
                         unpack(in.getRecords().getSeal(), Seal::read),
                         unpackAll(in.getRecords().getBlocksList(), ProvenBlock::read));
+            case LAST_FINAL_REQUEST -> new LastFinalRequest(request);
+            case LAST_FINAL ->
+                new LastFinal(
+                        request,
+                        in.getLastFinal().getHeight(),
+                        unpack(in.getLastFinal().getBlock(), Hash::read),
+                        in.getLastFinal().getComplete());
             case EVIDENCE_REQUEST -> new EvidenceRequest(request, in.getEvidenceRequest());
             case EVIDENCE_ITEM -> new EvidenceItem(request, unpackIfAny(in.getEvidenceItem(), Evidence::read));
             case KIND_NOT_SET -> throw ProtobufFields.unknownKind();

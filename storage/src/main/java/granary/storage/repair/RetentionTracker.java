@@ -3,8 +3,10 @@ package granary.storage.repair;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.follow.ChainFollower;
+import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChainMessage;
+import granary.protocol.message.OperatorMessage.LastFinalRequest;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
@@ -63,6 +65,10 @@ public final class RetentionTracker {
     public void receive(NodeId orderer, ChainMessage message) {
         follower.receive(orderer, message);
         review();
+    }
+
+    public void onLastFinalRequest(ClientId client, LastFinalRequest request) {
+        follower.answer(request).ifPresent(seen -> host.network().send(client, seen));
     }
 
     public void review() {

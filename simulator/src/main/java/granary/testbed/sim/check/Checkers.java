@@ -2,6 +2,7 @@ package granary.testbed.sim.check;
 
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.protocol.state.Attestation;
@@ -18,6 +19,7 @@ import java.util.Optional;
 
 /** Sets every checker to watch a world in which all seats are filled, and offers what they know to be true. */
 public final class Checkers {
+    private final OrderingCheckers ordering;
     private final OneChain chain;
     private final DispersedBatches batches;
     private final ReferenceExecution model;
@@ -31,7 +33,7 @@ public final class Checkers {
         Verifier verifier = world.keys().verifier();
         batches = new DispersedBatches(verifier);
         world.observe(batches);
-        var ordering = new OrderingCheckers(world, EnumSet.allOf(OrderingCheckers.Excuse.class));
+        ordering = new OrderingCheckers(world, EnumSet.allOf(OrderingCheckers.Excuse.class));
         chain = ordering.chain;
         ordered = ordering.ordered;
         model = new ReferenceExecution(world.genesis(), world.keys().accounts());
@@ -52,6 +54,11 @@ public final class Checkers {
 
     public OneChain chain() {
         return chain;
+    }
+
+    /** See {@link OrderingCheckers#onJointRecovery}. */
+    public void onJointRecovery(List<NodeId> recovered, long view) {
+        ordering.onJointRecovery(recovered, view);
     }
 
     public ReferenceExecution model() {

@@ -1,0 +1,26 @@
+package granary.ordering.chain;
+
+import granary.protocol.crypto.Hash;
+import java.util.List;
+
+/**
+ * The blocks that one orderer's disk holds.
+ *
+ * @param notarizedView the highest view of which it knows a notarized block
+ * @param unbroken whether it holds that block, all its ancestors, and a nullification of every later view that it knows.
+ *     Otherwise it names no block
+ * @param finalHeight the height of its highest final block
+ * @param above the digests of the blocks from there up to the notarized one
+ */
+public record HeldChain(long notarizedView, boolean unbroken, long finalHeight, List<Hash> above) {
+    public HeldChain {
+        above = List.copyOf(above);
+    }
+
+    /** The block must be final. Only one block of each height is, so up to the final height its digest need not be compared. */
+    public boolean includesFinal(long height, Hash digest) {
+        return height <= finalHeight
+                || (height - finalHeight <= above.size()
+                        && above.get((int) (height - finalHeight - 1)).equals(digest));
+    }
+}

@@ -1,0 +1,92 @@
+package granary.ordering.vote;
+
+import static java.util.Objects.requireNonNull;
+
+import granary.ordering.chain.HeldChain;
+import granary.ordering.vote.JointRecovery.Report;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.OperatorMessage.LastFinal;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+
+/**
+ * The last final block that each storage node and executor has seen, asked while all orderers are stopped. It allows a
+ * {@link JointRecovery} with so few whole orderers that the others may have finalized a block without them. If all three
+ * rules hold, such a block never had an effect, and another may take its height.
+ *
+ * <ul>
+ *   <li>One disk holds an unbroken chain up to the highest notarization and certificate on any disk. So a leader can build
+ *       on it, and every later block extends it.
+ *   <li>Every storage node and executor has answered, and that chain has the block that each one named.
+ *   <li>No saved block can have been forgotten. A transfer is saved only under a seal, so it is enough that every quorum
+ *       of executors has one whose answer is complete. It is also enough that more than f orderers are whole or vouched
+ *       for, since no view above their certificates was then finalized.
+ * </ul>
+ */
+public record FinalitySurvey(SortedMap<NodeId, LastFinal> answers) {
+    private static final String LET_THEM_EXCHANGE =
+            "Start all orderers for a minute, so that they pass on what they hold, and begin again with new reports";
+
+    /** Returns the nodes that must answer. */
+    public static List<NodeId> nodesIn(Genesis genesis) {
+        return Stream.concat(genesis.storage().nodes().stream(), genesis.execution().nodes().stream())
+                .toList();
+    }
+
+    Optional<String> objectionTo(Genesis genesis, List<Report> reports) {
+        List<NodeId> silent = nodesIn(genesis).stream()
+                .filter(node -> !answers.containsKey(node))
+                .toList();
+        if (!silent.isEmpty()) {
+            return Optional.of(silent + " did not answer. Each must be running, and have no link to any orderer");
+        }
+        List<HeldChain> chains = chainsToBuildOn(reports);
+        if (chains.isEmpty()) {
+            return Optional.of("no orderer holds the whole chain up to the last notarized block. " + LET_THEM_EXCHANGE);
+        }
+        for (NodeId node : nodesIn(genesis)) {
+            LastFinal seen = requireNonNull(answers.get(node));
+            if (chains.stream().noneMatch(chain -> chain.includesFinal(seen.height(), seen.block()))) {
+                return Optional.of(
+                        "%s has seen block %d final, and no orderer holds it. Only a later copy of an orderer's data can help"
+                                .formatted(node, seen.height()));
+            }
+        }
+        return whyABlockMayBeForgotten(genesis, reports);
+    }
+
+    /** They all end on the same block. */
+    private static List<HeldChain> chainsToBuildOn(List<Report> reports) {
+        long certifiedView =
+                reports.stream().mapToLong(Report::certifiedView).max().orElseThrow();
+        long notarizedView = reports.stream()
+                .mapToLong(report -> report.held().notarizedView())
+                .max()
+                .orElseThrow();
+        return reports.stream()
+                .filter(report -> report.certifiedView() == certifiedView)
+                .map(Report::held)
+                .filter(held -> held.unbroken() && held.notarizedView() == notarizedView)
+                .toList();
+    }
+
+    private Optional<String> whyABlockMayBeForgotten(Genesis genesis, List<Report> reports) {
+        Committee executors = genesis.execution();
+        long unsure = executors.nodes().stream()
+                .filter(node -> !requireNonNull(answers.get(node)).complete())
+                .count();
+        long current = reports.stream()
+                .filter(report -> report.whole() || report.vouched())
+                .count();
+        return unsure < executors.quorum() || current > genesis.ordering().faults()
+                ? Optional.empty()
+                : Optional.of(
+                        ("%d executors have not caught up since they last started, and may have sealed a block and forgotten it. "
+                                        + "Only %d orderers are whole or vouched for, and without the executors it needs %d")
+                                .formatted(unsure, current, genesis.ordering().faults() + 1));
+    }
+}

@@ -1,0 +1,143 @@
+package granary.testbed.scenario.attack;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.client.answer.Answer;
+import granary.ordering.vote.FinalitySurvey;
+import granary.ordering.vote.JointRecovery;
+import granary.ordering.vote.JointRecovery.Plan;
+import granary.ordering.vote.JointRecovery.Report;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.ChainMessage;
+import granary.protocol.message.OperatorMessage.LastFinal;
+import granary.protocol.message.OperatorMessage.LastFinalRequest;
+import granary.protocol.port.VoteMark.Stamp;
+import granary.protocol.transaction.Transaction;
+import granary.testbed.sim.ScriptedMachine;
+import granary.testbed.sim.SimDisk;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimWorld;
+import granary.testbed.sim.ledger.Simulation;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Three of four orderers are restored from backups, and their operators survey real storage nodes and executors. */
+class RestoredOrderersTest {
+    private final Simulation ledger = Simulation.small(1);
+    private final SimWorld world = ledger.world();
+    private final List<SimNode> lost = ledger.ordering().subList(0, 3);
+    private final SimNode survivor = ledger.ordering().getLast();
+    private final List<SimDisk.Copy> backups =
+            lost.stream().map(node -> node.disk().copy()).toList();
+    private final Transaction transfer = ledger.transfer(0, 1, 5);
+
+    @Test
+    void theLedgerGoesOnAndKeepsTheSavedTransfer() {
+        Answer.Saved saved = ledger.save(transfer);
+        long balance = ledger.balance(1);
+        restoreAndStop();
+        ledger.execution().getFirst().restart();
+
+        var plan = (Plan.FenceThrough) plan();
+        ledger.checkers().onJointRecovery(lost.stream().map(SimNode::id).toList(), plan.view());
+        for (SimNode node : lost) {
+            Stamp fresh = JointRecovery.freshStamp(world.random());
+            node.disk().tamper(JointRecovery.writes(world.genesis(), node.id(), plan, fresh));
+            node.voteMark().replace(fresh);
+        }
+        ledger.start();
+
+        assertThat(ledger.save(transfer).receipt().height())
+                .isEqualTo(saved.receipt().height());
+        ledger.save(ledger.transfer(2, 1, 7));
+        ledger.execution().getLast().wipe();
+        ledger.awaitReady();
+        assertThat(ledger.balance(1)).isEqualTo(balance + 7);
+    }
+
+    @Test
+    void itIsRefusedIfATransferWasSavedWithoutTheSurvivor() {
+        world.links().isolate(List.of(survivor));
+        ledger.save(transfer);
+        restoreAndStop();
+
+        assertRefused("no orderer holds it");
+    }
+
+    /** No node knows of the block any more, but the client has its receipt. */
+    @Test
+    void itIsRefusedIfTheExecutorsMayHaveForgottenWhatTheySealed() {
+        world.links().isolate(List.of(survivor));
+        world.links()
+                .drop(sent -> sent.message() instanceof ChainMessage
+                        && ledger.storage().contains(sent.to()));
+        ledger.save(transfer);
+        restoreAndStop();
+        ledger.execution().forEach(SimNode::wipe);
+
+        assertRefused("may have sealed a block and forgotten it");
+    }
+
+    @Test
+    void anExecutorThatHasRestartedStillNamesTheLastBlockThatItRan() {
+        long height = ledger.save(transfer).receipt().height();
+        restoreAndStop();
+        SimNode executor = ledger.execution().getFirst();
+        executor.disk().writeBack();
+        executor.restart();
+
+        assertThat(survey().answers().get(executor.id())).matches(seen -> seen.height() >= height && !seen.complete());
+    }
+
+    @Test
+    void nobodyAnswersWhileAnOrdererCanStillTellItOfABlock() {
+        lost.forEach(SimNode::crash);
+
+        assertThat(survey().answers()).isEmpty();
+    }
+
+    @Test
+    void itIsRefusedWithoutTheAnswerOfOneStorageNode() {
+        ledger.save(transfer);
+        restoreAndStop();
+        ledger.storage().getLast().crash();
+
+        assertRefused("did not answer");
+    }
+
+    private void restoreAndStop() {
+        lost.forEach(node -> node.replaceDisk(backups.get(node.id().index())));
+        world.runFor(2000);
+        survivor.crash();
+    }
+
+    private void assertRefused(String reason) {
+        assertThat(plan())
+                .isInstanceOfSatisfying(
+                        Plan.Refused.class,
+                        refused -> assertThat(refused.reason()).contains(reason));
+    }
+
+    private Plan plan() {
+        List<Report> reports = ledger.ordering().stream()
+                .map(node -> Report.of(
+                        world.genesis(),
+                        node.id(),
+                        node.disk().inspect(),
+                        Objects.requireNonNull(node.voteMark().stamp())))
+                .toList();
+        return JointRecovery.plan(world.genesis(), reports, survey());
+    }
+
+    private FinalitySurvey survey() {
+        var answers = new TreeMap<NodeId, LastFinal>();
+        ScriptedMachine operator =
+                world.scriptedClient(4).on(LastFinal.class, (node, seen) -> answers.put((NodeId) node, seen));
+        world.runFor(5000);
+        operator.sendToAll(FinalitySurvey.nodesIn(world.genesis()), new LastFinalRequest(1));
+        world.runFor(1000);
+        return new FinalitySurvey(answers);
+    }
+}
