@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -60,11 +61,18 @@ class CeremonyIT {
             }
         }
         assertThat(awaitReady().valueStream().mapToLong(CeremonyIT::diskLosses)).containsOnly(0L);
+        // This takes a minute of ledger time, so it runs beside the next steps, none of which touches a storage node.
+        CompletableFuture<JsonNode> confirmed =
+                CompletableFuture.supplyAsync(() -> granary("status --confirm --dir ~/silo"));
 
         membersSpendWithTheirOwnKeysAlone();
         whatTwoMembersMustSignGoesFromFolderToFolder();
         aLostMachineIsReplaced(NodeId.ordering(1));
         aRestoredOrdererIsFenced(NodeId.ordering(2));
+        assertThat(confirmed.join().get("nodes").valueStream())
+                .filteredOn(node -> node.get("layer").asString().equals("storage"))
+                .hasSize(MEMBERS.size())
+                .allMatch(node -> node.get("state").asString().equals("ready"));
         halfTheOrderersLoseTheirDisksAndAllRecoverJointly();
         threeOrderersLoseDataOrMarksAndAllRecoverAfterASurvey();
         assertThat(transfer("silo", "--from 3 --to 2 --amount 1", ExitCode.DONE))

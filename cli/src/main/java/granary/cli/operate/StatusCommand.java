@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,13 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
             description = "Print where your own nodes serve their metrics, as a file for Prometheus.")
     boolean targets;
 
+    @Option(
+            names = "--confirm",
+            description =
+                    "Show a storage node as ready only once it has outlasted all that was signed before this question."
+                            + " That takes a minute. Use it before you wipe or restore a storage node.")
+    boolean confirm;
+
     @Option(names = "--every", paramLabel = "SECONDS", description = "Ask again this often, until interrupted.")
     int everySeconds;
 
@@ -50,7 +58,14 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
             }
             while (true) {
                 Instant asked = Instant.now();
-                List<NodeReport> reports = network.status();
+                Optional<List<NodeReport>> answered = ask(network);
+                if (answered.isEmpty()) {
+                    common.print(
+                            Map.of("confirmed", false),
+                            "Nothing is confirmed, because the chain has stalled or no quorum of orderers answered.");
+                    return ExitCode.UNKNOWN;
+                }
+                List<NodeReport> reports = answered.get();
                 Map<String, Object> status = asJson(network, reports, metrics);
                 status.put("asked_at_ms", asked.toEpochMilli());
                 common.print(status, forPeople(network, reports));
@@ -60,6 +75,14 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
                 Thread.sleep(Duration.between(Instant.now(), asked.plusSeconds(everySeconds)));
             }
         }
+    }
+
+    private Optional<List<NodeReport>> ask(LedgerAccess network) throws InterruptedException {
+        if (!confirm) {
+            return Optional.of(network.status());
+        }
+        common.progress("Waiting until all that storage has signed so far is ordered or has expired.");
+        return ConfirmedStatus.of(network);
     }
 
     static Map<String, Object> asJson(LedgerAccess network, List<NodeReport> reports, boolean withMetrics) {

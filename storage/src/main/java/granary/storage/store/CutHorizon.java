@@ -24,6 +24,11 @@ public record CutHorizon(boolean afterSlowBlock, long slowMillis) implements Enc
 
     static final CutHorizon FIRST = new CutHorizon(false, Long.MIN_VALUE);
 
+    /** Whatever a node signs, having followed the chain to some block, expires at most this long after that block. */
+    public static long longestPromiseMillis(Timing timing) {
+        return Math.max(LEAD_MILLIS, timing.batchLifetimeMillis()) + timing.batchLifetimeMillis();
+    }
+
     static CutHorizon read(LayoutReader in) {
         return new CutHorizon(in.flag(), in.i64());
     }

@@ -62,8 +62,12 @@ class ResumedMemoryTest {
         assertThat(layer.world.reaches(() -> !node.isReady(), 5000)).isFalse();
     }
 
-    /** The paused node is the snapshot, and its twin is the life that it forgets. That life used up its connections. */
     private Certified signAndForget() {
+        return signAndForget(layer, node);
+    }
+
+    /** The paused node is the snapshot, and its twin is the life that it forgets. That life used up its connections. */
+    static Certified signAndForget(StorageLayer layer, SimNode node) {
         node.pause();
         SimNetwork.Rule away = layer.world.links().isolate(List.of(node));
         SimNode twin = node.startTwin();

@@ -1,0 +1,86 @@
+package granary.cli.operate;
+
+import granary.cli.folder.LedgerAccess;
+import granary.localnet.NodeReport;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.follow.LedgerTimeWait;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Layer;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.verify.Verifier;
+import granary.runtime.ClientRuntime;
+import granary.storage.store.CutHorizon;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Takes a storage node for ready only on evidence that is newer than the question. A node that is resumed from a snapshot
+ * of its memory cannot know what it has signed since. But all that was signed before the question has been ordered or has
+ * expired by a certain block, and a node that is ready at or above that block has each piece for which the chain names it.
+ */
+final class ConfirmedStatus {
+    private static final Duration LONGEST_WAIT = Duration.ofMinutes(5);
+
+    /** Storage nodes fetch blocks twice a second, so they are asked again this often while one has not reached the block. */
+    private static final int TRIES = 10;
+
+    private static final Duration BETWEEN_TRIES = Duration.ofSeconds(1);
+
+    private ConfirmedStatus() {}
+
+    /** Returns nothing if the chain has not come far enough in time. */
+    static Optional<List<NodeReport>> of(LedgerAccess network) throws InterruptedException {
+        Optional<BlockHeader> passed = awaitExpiryOfPromises(network);
+        if (passed.isEmpty()) {
+            return Optional.empty();
+        }
+        long height = passed.get().height();
+        List<NodeReport> reports = network.status();
+        for (int tries = 1; tries < TRIES && !asOf(height, reports).equals(reports); tries++) {
+            Thread.sleep(BETWEEN_TRIES);
+            reports = network.status();
+        }
+        return Optional.of(asOf(height, reports));
+    }
+
+    static List<NodeReport> asOf(long height, List<NodeReport> reports) {
+        return reports.stream()
+                .map(report -> report.node().layer() == Layer.STORAGE && report.isReady() && report.height() < height
+                        ? unconfirmed(report, height)
+                        : report)
+                .toList();
+    }
+
+    private static Optional<BlockHeader> awaitExpiryOfPromises(LedgerAccess network) {
+        Genesis genesis = network.genesis();
+        var verifier = new Verifier(genesis, Ed25519.SCHEME);
+        long spanMillis = CutHorizon.longestPromiseMillis(genesis.timing());
+        var passed = new CompletableFuture<Optional<BlockHeader>>();
+        try (var runtime = new ClientRuntime(1)) {
+            var _ = runtime.host(
+                    genesis,
+                    network.clientKey(network.defaultMember()),
+                    node -> node.layer() == Layer.ORDERING,
+                    host -> new LedgerTimeWait(
+                            verifier, host, spanMillis, block -> passed.complete(Optional.of(block))));
+            return passed.completeOnTimeout(Optional.empty(), LONGEST_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+        }
+    }
+
+    private static NodeReport unconfirmed(NodeReport report, long height) {
+        return new NodeReport(
+                report.node(),
+                report.pid(),
+                report.dataDir(),
+                report.address(),
+                NodeStatus.State.CATCHING_UP.toString(),
+                report.height(),
+                "it says that it is ready, but has not followed the chain to height " + height,
+                report.metrics());
+    }
+}
