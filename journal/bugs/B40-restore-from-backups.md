@@ -1,4 +1,4 @@
-# B40. Restoring more than a third of the orderers halted ordering for ever (open if a final block may be on no disk)
+# B40. Restoring more than a third of the orderers halted ordering for ever (open if a block may be on no disk)
 
 ## How it showed
 
@@ -37,13 +37,15 @@ A block above H may have been final among the lost orderers. No node that is lef
 **Lost marks.** A reboot can empty the marks' folders and restart the executors together, so that step 7 fails with all data whole. `node report --never-restored` lets an operator vouch for such a disk, which then counts
 in step 1, in place of step 7. It is refused if the data records a loss or a mark contradicts it. It lasts for one report, the orderer is still fenced through H, and steps 5 and 6 still apply.
 
-**What stays open.** Both cases need n−f lost disks.
+**What stays open.** Each case needs n−f lost disks.
 
 - A node has seen a final block that no orderer holds. Taking it from the other layers was looked at, and they do not have it: a storage node keeps the last header, and an executor the block's hash and results.
   The hash covers the availability certificate, so the block cannot be made again. Another block at its height would contradict the receipts, and without it nobody can replay the ledger.
   Keeping the chain in a second layer would narrow this, for 11 GB a day on each node, and was not built.
 - Five executors have restarted since the halt, and too few orderers can be vouched for. The five may have sealed a block that only the lost orderers held. Every disk and memory is then as if
   it had never been proposed, while a client has its receipt. A sync before each attestation would narrow this to five lost executors' disks, and was not built.
+- A disk holds the notarization of a block that no disk holds, and that nobody saw final. Going on would be safe if that certificate were deleted everywhere, so this refusal is not forced. It was kept, because a recovery that
+  deletes nothing can always be begun again. It came in 2 of 600 runs on a rough network, both with one survivor.
 
 ## Cost
 
@@ -54,10 +56,10 @@ the member that asks. Reports have five more fields.
 
 - `RestoreFromBackupsTest` has the original case, with the operators' step added. It first checks that nothing goes on by itself. Its sweep loses up to 2f disks
   at random moments on a rough network, twice in each run, with the fewest survivors in the quorum.
-- Its two cases with five of seven disks or marks lost were expected to fail, and pass with the survey. A second sweep loses two thirds or more, and must be refused if the others were cut off.
+- Its two cases with five of seven disks or marks lost were expected to fail, and pass with the survey. A second sweep loses two thirds or more, and must be refused if the others were cut off. A third cuts the power and loses every mark. They ran on 1,200 and 500 seeds, and lost no final block.
 - `RestoredOrderersTest` surveys real storage nodes and executors. In one case only the client still knows of a saved block, and the recovery is refused.
 - `CeremonyIT` restores two of four real orderers and recovers with the commands. It does so again with a third one's mark lost, after a survey, and then settles a transfer and passes the audit.
-- `RestoreFromBackupsTest.orderingGoesOnOnceEveryCopyOfAFinalBlockIsLost` is expected to fail.
+- `RestoreFromBackupsTest.orderingGoesOnOnceEveryCopyOfAFinalBlockIsLost` is expected to fail, and so is its twin for a notarized block.
 
 ## Attempts to break it
 
