@@ -784,3 +784,7 @@ Another reader checked both.
 A second reader found it **the same for every earlier test, and weaker than its promise for those seats.** Only `MovingLiar` makes a node honest again, and no seed up to 100 draws it.
 But a seat that was given back can be blamed or convicted, unnoticed, for what it does honestly afterwards. A liar that keeps moving can so exempt its whole layer.
 `HonestVotes` still judges such a seat's votes. To be as strict, the checker would have to know when the message that is blamed was sent.
+
+## Giving back a place at an owner
+
+`OwnerPlaces.giveBack` now takes all of a request's owners, for [B391](bugs/B391-file-with-many-routes.md). `OwnerPlacesTest.placesThatAreGivenBackCanBeTakenAgain` passes a list of its one owner, and is otherwise the same.

@@ -70,6 +70,10 @@ public final class Gateway implements AutoCloseable {
     private static final int MAX_CONNECTIONS = 4096;
 
     private static final int MAX_BEING_SET_UP = 512;
+
+    /** Linux doubles this. Left to itself, it takes megabytes of answers for each caller that reads none of them. */
+    private static final int SEND_BUFFER_BYTES = 128 << 10;
+
     private static final String CONSOLE = "/granary/gateway/console";
 
     private final PaymentJournal journal;
@@ -250,6 +254,7 @@ public final class Gateway implements AutoCloseable {
         connector.setPort(listen.port());
         // With the usual queue of 50, a burst of connections costs some callers a second or more.
         connector.setAcceptQueueSize(MAX_CONNECTIONS);
+        connector.setAcceptedSendBufferSize(SEND_BUFFER_BYTES);
         connector.addEventListener(connections);
         // The table sees a socket only once it has been set up, and a flood can be accepted faster than that.
         jetty.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS + MAX_BEING_SET_UP, connector));

@@ -65,7 +65,7 @@ public final class FairConcurrencyLimit {
     }
 
     /** Returns how many more places the caller could take, if nobody else took or gave back any. */
-    synchronized int roomFor(String caller) {
+    private int roomFor(String caller) {
         return Math.max(0, Math.ceilDiv(2 * free - held.getOrDefault(caller, 0), 3));
     }
 

@@ -5,6 +5,7 @@ import granary.protocol.register.LeafRange;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -18,6 +19,9 @@ public final class GatewayReadiness {
     /** The client's timeout runs on the client's thread, which callers can keep busy. This one does not. */
     private static final Duration ANSWER_WITHIN = Duration.ofSeconds(4);
 
+    /** A busy gateway needs the most slack, and is the likeliest to have proven another's read by then. */
+    private static final Duration FIRST_LOOK_AFTER = Duration.ofSeconds(1);
+
     /** A probe that waits holds memory and a thread, even once its connection has been closed. */
     static final int MAX_WAITING = 512;
 
@@ -27,6 +31,14 @@ public final class GatewayReadiness {
     private boolean before;
     private int waiting;
     private volatile long provenNanos = System.nanoTime() - TIMEOUT.toNanos();
+
+    /** The count of proven reads, and when it was last looked at. */
+    private long countedReads;
+
+    private long countedNanos = provenNanos;
+
+    /** Some caller's read was proven after this time. */
+    private long othersProvenNanos = provenNanos;
 
     public GatewayReadiness(GranaryClient client) {
         this(() -> client.read(LeafRange.of(0), TIMEOUT), client::freshReads);
@@ -51,14 +63,25 @@ public final class GatewayReadiness {
      */
     CompletableFuture<Boolean> check(Duration elapsed) {
         long readsBefore = freshReads.getAsLong();
-        return sharedCheck()
+        BooleanSupplier othersProven = () -> freshReads.getAsLong() > readsBefore;
+        CompletableFuture<Boolean> answer = sharedCheck()
                 .copy()
                 .completeOnTimeout(false, ANSWER_WITHIN.minus(elapsed).toNanos(), TimeUnit.NANOSECONDS)
-                .thenApply(proven -> proven || freshReads.getAsLong() > readsBefore);
+                .thenApply(proven -> proven || othersProven.getAsBoolean());
+        if (!answer.isDone()) {
+            CompletableFuture.delayedExecutor(FIRST_LOOK_AFTER.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
+                    .execute(() -> {
+                        if (othersProven.getAsBoolean()) {
+                            answer.complete(true);
+                        }
+                    });
+        }
+        return answer;
     }
 
     /** A probe for which there is no room to wait is told at once whether an answer was proven in the last 5 s. */
     private synchronized CompletableFuture<Boolean> sharedCheck() {
+        countOthersReads();
         if (latest.isDone()) {
             before = latest.join();
             waiting = 0;
@@ -70,10 +93,24 @@ public final class GatewayReadiness {
             });
         }
         if (waiting == MAX_WAITING) {
-            return CompletableFuture.completedFuture(System.nanoTime() - provenNanos < TIMEOUT.toNanos());
+            return CompletableFuture.completedFuture(isRecent(provenNanos) || isRecent(othersProvenNanos));
         }
         waiting++;
         return latest;
+    }
+
+    private void countOthersReads() {
+        long nowNanos = System.nanoTime();
+        long reads = freshReads.getAsLong();
+        if (reads > countedReads) {
+            othersProvenNanos = countedNanos;
+        }
+        countedReads = reads;
+        countedNanos = nowNanos;
+    }
+
+    private static boolean isRecent(long nanos) {
+        return System.nanoTime() - nanos < TIMEOUT.toNanos();
     }
 
     /** Returns the result of the last check that has ended. */

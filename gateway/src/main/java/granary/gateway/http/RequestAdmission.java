@@ -38,6 +38,7 @@ public final class RequestAdmission {
     private final DiskReserve disk;
     private final MemoryBudget memory = new MemoryBudget(MemoryCosts.BUDGET_BYTES);
     private final RefusalPause refusals = new RefusalPause();
+    private final StrangerLimits strangers = new StrangerLimits();
     private final RequestMetrics metrics = new RequestMetrics();
     private final Map<RequestClass, FairConcurrencyLimit> places = new EnumMap<>(RequestClass.class);
 
@@ -64,7 +65,8 @@ public final class RequestAdmission {
 
     public void addTo(JavalinConfig javalin) {
         javalin.routes.before(context -> {
-            var _ = RequestLogContext.of(context, authenticator);
+            strangers.admit(
+                    context, RequestLogContext.of(context, authenticator).caller());
             browsers.inspect(context);
         });
         javalin.requestLogger.http((context, millis) -> ended(context, Math.round(millis)));

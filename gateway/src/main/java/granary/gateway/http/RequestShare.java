@@ -39,7 +39,10 @@ public final class RequestShare implements AutoCloseable {
     /** Counts the request among those that depend on this route's owner, so that a slow one cannot take all places. */
     public void waitFor(URI owner) {
         String name = owner.toString();
-        if (!owners.contains(name) && !waitingForOwners.tryTake(name, caller)) {
+        boolean counted = owners.isEmpty()
+                ? waitingForOwners.tryTake(name, caller)
+                : owners.contains(name) || waitingForOwners.tryAdd(name, caller);
+        if (!counted) {
             throw Problem.BUSY.because("too many requests of this kind depend on the route's gateway at " + name);
         }
         owners.add(name);
@@ -48,7 +51,9 @@ public final class RequestShare implements AutoCloseable {
     @Override
     public void close() {
         memory.close();
-        owners.forEach(owner -> waitingForOwners.giveBack(owner, caller));
+        if (!owners.isEmpty()) {
+            waitingForOwners.giveBack(owners, caller);
+        }
     }
 
     static ProblemException noMemory() {

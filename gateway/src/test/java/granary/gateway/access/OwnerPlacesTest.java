@@ -2,6 +2,7 @@ package granary.gateway.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,6 +16,19 @@ class OwnerPlacesTest {
         assertThat(takeAll(places, "south", "greedy")).isGreaterThanOrEqualTo(2);
 
         assertThat(places.tryTake("south", "modest")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 6, 384})
+    void oneCallerWithManyRoutesCannotKeepAnotherFromAnyOfThem(int count) {
+        for (int wanted = 0; wanted <= 12; wanted++) {
+            var places = new OwnerPlaces(count);
+            for (int owner = 0; owner < 12; owner++) {
+                takeAll(places, "bank " + owner, "greedy");
+            }
+
+            assertThat(places.tryTake("bank " + wanted, "modest")).isTrue();
+        }
     }
 
     @ParameterizedTest
@@ -34,7 +48,7 @@ class OwnerPlacesTest {
         var places = new OwnerPlaces(count);
         int taken = takeAll(places, "south", "payroll");
         for (int place = 0; place < taken; place++) {
-            places.giveBack("south", "payroll");
+            places.giveBack(List.of("south"), "payroll");
         }
 
         assertThat(takeAll(places, "south", "payroll")).isEqualTo(taken);

@@ -51,4 +51,29 @@ class GatewayReadinessTest {
 
         assertThat(List.of(during.join(), after.join())).containsExactly(true, false);
     }
+
+    @Test
+    void strangersProbesBesideAFloodOfProvenReadsDoNotMakeTheGatewayUnready() {
+        var othersReads = new AtomicLong(7);
+        var readiness = new GatewayReadiness(CompletableFuture::new, othersReads::get);
+        for (int probe = 0; probe < GatewayReadiness.MAX_WAITING; probe++) {
+            var _ = readiness.check();
+        }
+        assertThat(readiness.check()).as("with only reads of unknown age").isCompletedWithValue(false);
+
+        othersReads.incrementAndGet();
+
+        assertThat(readiness.check()).isCompletedWithValue(true);
+    }
+
+    /** This probe has a day until its deadline, so only the other read can end its wait. */
+    @Test
+    void aProbeDoesNotWaitForItsDeadlineOnceAnothersReadIsProven() {
+        var othersReads = new AtomicLong();
+        var readiness = new GatewayReadiness(CompletableFuture::new, othersReads::incrementAndGet);
+
+        assertThat(readiness.check(Duration.ofDays(-1)))
+                .succeedsWithin(Duration.ofSeconds(30))
+                .isEqualTo(true);
+    }
 }
