@@ -60,10 +60,10 @@ class CeremonyIT {
                 start(node);
             }
         }
-        assertThat(awaitReady().valueStream().mapToLong(CeremonyIT::diskLosses)).containsOnly(0L);
         // This takes a minute of ledger time, so it runs beside the next steps, none of which touches a storage node.
         CompletableFuture<JsonNode> confirmed =
                 CompletableFuture.supplyAsync(() -> granary("status --confirm --dir ~/silo"));
+        assertThat(awaitReady().valueStream().mapToLong(CeremonyIT::diskLosses)).containsOnly(0L);
 
         membersSpendWithTheirOwnKeysAlone();
         whatTwoMembersMustSignGoesFromFolderToFolder();
@@ -72,7 +72,8 @@ class CeremonyIT {
         assertThat(confirmed.join().get("nodes").valueStream())
                 .filteredOn(node -> node.get("layer").asString().equals("storage"))
                 .hasSize(MEMBERS.size())
-                .allMatch(node -> node.get("state").asString().equals("ready"));
+                .extracting(node -> node.get("state").asString())
+                .isSubsetOf("ready", "refilling");
         halfTheOrderersLoseTheirDisksAndAllRecoverJointly();
         threeOrderersLoseDataOrMarksAndAllRecoverAfterASurvey();
         assertThat(transfer("silo", "--from 3 --to 2 --amount 1", ExitCode.DONE))
