@@ -1,6 +1,6 @@
-# B308: liars still stretch the view's deadline, by spoiling two honest turns each
+# B308: liars still stretched the view's deadline, by spoiling two honest turns each
 
-This bug is open. It is what remains of [B60](B60-liars-stretch-the-deadline.md).
+This is what remained of [B60](B60-liars-stretch-the-deadline.md).
 
 ## How it showed
 
@@ -9,7 +9,7 @@ In 12 of 16 runs the deadline rose from 150 ms to between 375 and 550 ms.
 
 ## Cause
 
-`FailedTurns` assumes that a liar spoils only its own turn and the next, and that it is seen to have made the block on which the next builds. Neither holds.
+`FailedTurns` assumed that a liar spoils only its own turn and the next, and that it is seen to have made the block on which the next builds. Neither holds.
 
 - A late block's view is both nullified and notarized. An orderer that was not sent the block leaves the view by the nullification, and learns of the block only from the next proposal.
   It fetches the certificate and then the block, and is still fetching when its own turn begins. That turn's two suspects are both honest.
@@ -17,13 +17,28 @@ In 12 of 16 runs the deadline rose from 150 ms to between 375 and 550 ms.
 
 ## Fix
 
-One attempt failed, and was undone. A leader showed everybody the notarization of a parent whose view was also nullified, and a late notarization made its leader a suspect.
-The deadline was then stretched for less of the time in most runs with messages of 40 ms, but it still rose in 12 of the 16. A third suspect for each turn is no cure, because 3f + 1 orderers do not make f + 1 such groups.
+Failed turns no longer prove that the network is slow. They only make an orderer measure it, by timing an echo from each peer (`DelayProbe`). An echo waits for no third party, so a liar can make
+only itself late, and the deadline may stretch once more than f peers are. For a cause that no echo shows, it may also stretch when two laps, and at least 32 turns, have finalized nothing (`StretchGrounds`).
+[The bound on the wait](../../docs/bounded-wait.md#the-deadline) has the whole rule. [B350](B350-leader-waits-for-a-nullified-block.md) removes the way in which liars came closest to such a stall.
+
+An earlier attempt failed, and was undone. It blamed the leader of a late notarization as well, and the deadline still rose in 12 of the 16 runs.
 
 ## Cost
 
-Each faulty leader's turn can take up to the stretched deadline, so the bound on the wait does not hold against this attack. Safety does not depend on the deadline.
+Orderers have two new messages, `EchoRequest` and `Echo`. They are sent only while more than f turns have failed in two laps: at most one to each peer in a view, and one in a lap to a peer that is late.
+A slow network stretches the deadline a view or two later than before.
+
+Slowness that echoes do not show to more than f peers no longer stretches the deadline while some views are finalized. Slow checks of signatures are an example, and so are a few slow orderers whose votes liars make necessary.
+If such a cause stops the chain, it does so for two laps, which is about 10 s among 31, and again after every 32 laps. After such a stall liars can keep the deadline stretched for those 32 laps.
+
+Liars can still spoil an honest turn or two after their own, if fetching their block takes most of the deadline: that is [B351](B351-voters-fetch-a-liars-block.md).
 
 ## Tests
 
-`ViewDeadlineTest.liarsThatKeepTheirBlocksFromSeveralLeadersDoNotStretchIt` is expected to fail. In its control the liars are as late, and withhold nothing.
+`ViewDeadlineTest.liarsThatKeepTheirBlocksFromSeveralLeadersDoNotStretchIt` failed before the fix. It passes with the echoes alone, and its attack stretched nothing with 60 other seeds.
+`MeasuredDelayTest` has a stronger attack, whose liars also abstain and lie in their echoes, and fails with the planted bug `deadline-stretched-unmeasured`. It also covers slow disks, slow links between other orderers, and the stall.
+
+In 48 runs of 30 s, with 7 to 13 orderers and honest links of 30 or 36 ms, liars in random seats proposed late, withheld their blocks and abstained. The deadline never rose, and the longest run without a finalization was 11 views.
+With links of 40 or 44 ms, a vote and its sync can take more than the 50 ms of the delay bound. The deadline did rise in some such runs, when the liars also sent no echoes.
+
+The ordeal `slow_network` passed on real processes, with four nodes in each layer, and so did 200 chaos runs.

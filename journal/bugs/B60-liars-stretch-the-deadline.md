@@ -32,4 +32,4 @@ The count assumes that one lying block spoils one honest turn. That proved false
 
 ## Attempts to break it
 
-One succeeded: a liar that proposes late, and keeps its block from several leaders, spoils more than one honest turn. That is [B308](B308-liars-spoil-two-turns.md), which is open. Private finalizations were not tried again.
+One succeeded: a liar that proposes late, and keeps its block from several leaders, spoils more than one honest turn. That is [B308](B308-liars-spoil-two-turns.md), which is fixed. Private finalizations were not tried again.

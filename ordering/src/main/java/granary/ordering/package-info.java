@@ -7,13 +7,14 @@
  * Each view has a leader and three kinds of vote, and n-f votes of one kind make a certificate.
  *
  * <ol>
- *   <li>The leader proposes a block on the highest notarized one, when {@code ProposalSchedule} says that it is due. Its
+ *   <li>The leader proposes a block on the highest notarized one, when {@code ProposalSchedule} says that it is due. If
+ *       it lacks that block, it passes over nullified views to one that it holds. Its
  *       {@code BlockBuilder} certifies batches from the {@code AcknowledgementPool}, within the reservations and the
  *       {@code BackPressure}.
  *   <li>A node votes to <b>notarize</b> the leader's first proposal, if its parent is notarized, every view between is
  *       nullified ({@code BlockTree}), and its contents pass ({@code ProposalValidator}).
  *   <li>It votes to <b>nullify</b> the view when {@code LeaderFailureDetector} gives up on it, mostly at the {@code ViewDeadline}.
- *       It may still notarize after that.
+ *       It may still notarize after that. The deadline stretches only if honest nodes prove slow ({@code StretchGrounds}).
  *   <li>Any certificate opens the next view. On a notarization it votes to <b>finalize</b>, unless it nullified. If
  *       another certificate ends a view in which it has not voted, it casts the same vote, to show that it is alive.
  *   <li>A finalization commits the block and all its ancestors ({@code FinalizedChain}).

@@ -172,6 +172,8 @@ public final class Samples {
                 new OrderingMessage.BlockBody(BLOCK_1),
                 new OrderingMessage.HistoryRequest(1, 2),
                 new OrderingMessage.History(SEGMENT),
+                new OrderingMessage.EchoRequest(7),
+                new OrderingMessage.Echo(7, 3, 12, true),
                 new OrderingMessage.StartRequest(0),
                 new OrderingMessage.StartAnswer(-7, true, List.of(FINALIZATION), List.of(vote)),
                 new ChainMessage.BlocksRequest(1),

@@ -10,6 +10,7 @@ import granary.protocol.message.OrderingMessage.CertificatesRequest;
 import granary.protocol.port.Disk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * that a finalization covers.
  */
 public final class BlockTree {
+    /** The certificates of so many views are in memory. */
+    private static final int MAX_VIEWS_PASSED_OVER = 64;
+
     private final FinalizedChain chain;
     private final PendingBlocks pending;
     private final CertificateStore certificates;
@@ -86,6 +90,22 @@ public final class BlockTree {
             digest = header.parent();
         }
         return new HeldChain(notarizedView, true, chain.head().height(), above.reversed());
+    }
+
+    /**
+     * Returns the highest block that this node holds and may build on, if the tip itself is missing. A notarized block
+     * whose view was also nullified need not be extended. Byzantine voters can make one in private, and show each leader
+     * its notarization just as the turn begins.
+     */
+    public Optional<Ancestry.Known> heldBelowTip() {
+        long lowestView = Math.max(certificates.finalizedView(), certificates.highestView() - MAX_VIEWS_PASSED_OVER);
+        for (long view = certificates.highestView(); view > lowestView && certificates.isNullified(view); view--) {
+            Hash block = notarized(view - 1);
+            if (block != null && ancestors.downFrom(view - 1, block) instanceof Ancestry.Known known) {
+                return Optional.of(known);
+            }
+        }
+        return Optional.empty();
     }
 
     /**

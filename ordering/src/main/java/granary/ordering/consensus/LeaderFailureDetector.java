@@ -87,7 +87,7 @@ final class LeaderFailureDetector {
     void onEnded(ViewState viewState, Vote certified) {
         if (viewState.dueMillis != ViewState.NEVER) {
             deadline.onTurn(
-                    viewState.leader,
+                    viewState,
                     Math.max(0, timer.nowMillis() - viewState.dueMillis),
                     certified.choice() != Vote.Choice.NULLIFY);
             host.monitor().gauge("view_deadline_millis", deadline.millis());

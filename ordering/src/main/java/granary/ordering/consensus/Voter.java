@@ -7,6 +7,7 @@ import granary.ordering.proposal.ProposalSchedule;
 import granary.ordering.proposal.ProposalValidator;
 import granary.ordering.sync.BackfillClient;
 import granary.ordering.view.DeadlineTimer;
+import granary.ordering.view.DelayProbe;
 import granary.ordering.view.ViewState;
 import granary.ordering.vote.VoteBroadcaster;
 import granary.ordering.vote.VoteSigner;
@@ -18,6 +19,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.verify.Fault;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Applies Simplex's rules for proposing and voting. Each rule is evaluated again after every change, and casts at most
@@ -34,6 +36,7 @@ final class Voter {
     private final ProposalValidator validator;
     private final ProposalSchedule schedule;
     private final LeaderFailureDetector failureDetector;
+    private final DelayProbe probe;
     private final BackfillClient backfill;
     private final VoteBroadcaster broadcaster;
     private final BlockBuilder builder;
@@ -49,6 +52,7 @@ final class Voter {
             ProposalValidator validator,
             ProposalSchedule schedule,
             LeaderFailureDetector failureDetector,
+            DelayProbe probe,
             BackfillClient backfill,
             VoteBroadcaster broadcaster,
             BlockBuilder builder) {
@@ -59,6 +63,7 @@ final class Voter {
         this.validator = validator;
         this.schedule = schedule;
         this.failureDetector = failureDetector;
+        this.probe = probe;
         this.backfill = backfill;
         this.broadcaster = broadcaster;
         this.builder = builder;
@@ -75,8 +80,12 @@ final class Voter {
         justNullified.forEach(this::notarizeLate);
         if (voteSigner.maySignIn(viewState.view)) {
             if (!voteSigner.hasCast(Choice.NOTARIZE, viewState.view)) {
-                proposeIfDue(viewState, tip);
-                explainWait(viewState, tip);
+                if (viewState.leader.equals(self)) {
+                    parentFor(tip).ifPresent(parent -> {
+                        proposeIfDue(viewState, parent);
+                        explainWait(viewState, parent);
+                    });
+                }
                 notarizeIfValid(viewState);
             }
             nullifyIfLeaderFailed(viewState, tip);
@@ -103,11 +112,13 @@ final class Voter {
                         Vote.toFinalize(notarization.view(), notarization.vote().block())));
     }
 
-    private void proposeIfDue(ViewState viewState, Ancestry tip) {
-        if (viewState.leader.equals(self)
-                && !voteSigner.hasCast(Choice.NULLIFY, viewState.view)
+    private Optional<Ancestry.Known> parentFor(Ancestry tip) {
+        return tip instanceof Ancestry.Known known ? Optional.of(known) : tree.heldBelowTip();
+    }
+
+    private void proposeIfDue(ViewState viewState, Ancestry.Known known) {
+        if (!voteSigner.hasCast(Choice.NULLIFY, viewState.view)
                 && tree.chain().knowsLiveBatches()
-                && tip instanceof Ancestry.Known known
                 && (needsDescendant(known) || timer.hasCome(schedule.dueFromUs(known)))) {
             Block block = builder.next(known, viewState.view, needsDescendant(known));
             tree.pending().hold(block);
@@ -119,11 +130,9 @@ final class Voter {
      * A voter that lacks this leader's highest finalization may think that a batch is waiting, and give up on the view.
      * Byzantine voters can make a finalization and show it to the leader alone.
      */
-    private void explainWait(ViewState viewState, Ancestry tip) {
-        if (viewState.leader.equals(self)
-                && !viewState.waitExplained
+    private void explainWait(ViewState viewState, Ancestry.Known known) {
+        if (!viewState.waitExplained
                 && !voteSigner.hasCast(Choice.NOTARIZE, viewState.view)
-                && tip instanceof Ancestry.Known known
                 && schedule.isIdle(known)
                 && !allKnowWhatIsOrdered()) {
             viewState.waitExplained = true;
@@ -206,6 +215,10 @@ final class Voter {
     }
 
     private void cast(Vote vote) {
-        voteSigner.cast(vote, broadcaster::release);
+        long castMillis = timer.nowMillis();
+        voteSigner.cast(vote, signed -> {
+            probe.onVoteSynced(timer.nowMillis() - castMillis);
+            broadcaster.release(signed);
+        });
     }
 }

@@ -8,11 +8,11 @@ import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether more of the recent turns have missed the deadline in genesis than f Byzantine leaders can account for.
+ * Decides whether so many of the recent turns have missed the deadline in genesis that the network may be slow.
  *
  * <p>A Byzantine leader can spoil its own turn. It can also spoil the turn that builds on its block, by keeping the block
  * or its notarization from some orderers, who must then fetch it. So a failed turn has two suspects. Of more than f
- * failed turns that share no suspect, one had only honest suspects, and was slow because the network is.
+ * failed turns that share no suspect, one had only honest suspects. An earlier leader may still have spoiled it.
  */
 final class FailedTurns {
     /** The order of leaders changes with each lap, so a second one pairs the suspects in another way. */
@@ -51,7 +51,7 @@ final class FailedTurns {
     }
 
     /** The finding holds for a lap, because how many failures share no suspect also depends on which is counted first. */
-    boolean showSlowNetwork() {
+    boolean suggestSlowNetwork() {
         return turn <= slowThroughTurn;
     }
 

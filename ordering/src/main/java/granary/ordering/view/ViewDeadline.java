@@ -6,7 +6,7 @@ import java.util.Arrays;
 
 /**
  * The adaptive view timeout: how long a leader has from when its block is due until the block is notarized. It has the
- * value in genesis unless more turns have failed than f Byzantine leaders can account for ({@link FailedTurns}). It then
+ * value in genesis unless honest nodes have proved too slow for that ({@link StretchGrounds}). It then
  * follows the time that honest leaders take. While every view fails there is no such time, and it doubles.
  */
 public final class ViewDeadline {
@@ -28,15 +28,15 @@ public final class ViewDeadline {
     private final long leastMillis;
     private final int faults;
     private final long[] lastTurnMillis;
-    private final FailedTurns failedTurns;
+    private final StretchGrounds grounds;
     private long millis;
     private int failuresInARow;
 
-    public ViewDeadline(Genesis genesis) {
+    public ViewDeadline(Genesis genesis, DelayProbe probe) {
         leastMillis = genesis.timing().viewDeadlineMillis();
         faults = genesis.ordering().faults();
         lastTurnMillis = new long[genesis.ordering().size()];
-        failedTurns = new FailedTurns(genesis.ordering(), leastMillis);
+        grounds = new StretchGrounds(genesis, probe);
         millis = leastMillis;
     }
 
@@ -46,8 +46,9 @@ public final class ViewDeadline {
      * @param tookMillis the time until the view was notarized or nullified, which exceeds the deadline if that was
      *     missed
      */
-    public void onTurn(NodeId leader, long tookMillis, boolean notarized) {
-        failedTurns.onTurn(leader, tookMillis, notarized);
+    public void onTurn(ViewState ended, long tookMillis, boolean notarized) {
+        grounds.onTurn(ended, tookMillis, notarized);
+        NodeId leader = ended.leader;
         long beforeMillis = lastTurnMillis[leader.index()];
         boolean recovered = notarized && tookMillis < leastMillis;
         lastTurnMillis[leader.index()] = Math.max(
@@ -55,7 +56,7 @@ public final class ViewDeadline {
                 recovered || beforeMillis < LONG_TURN_MILLIS ? 0 : beforeMillis - beforeMillis / 16);
         boolean missed = tookMillis >= millis;
         failuresInARow = notarized && !missed ? 0 : failuresInARow + 1;
-        if (missed && failuresInARow > faults && failedTurns.showSlowNetwork()) {
+        if (missed && failuresInARow > faults && grounds.hold()) {
             // Every leader is taken to need twice as long, until its next turn shows otherwise.
             long guessMillis = Math.min(2 * millis, MAX_GUESSED_TURN_MILLIS);
             Arrays.setAll(lastTurnMillis, index -> Math.max(lastTurnMillis[index], guessMillis));
@@ -67,6 +68,10 @@ public final class ViewDeadline {
     public void onLateNotarization(NodeId leader, long tookMillis) {
         lastTurnMillis[leader.index()] = Math.max(lastTurnMillis[leader.index()], tookMillis);
         adapt();
+    }
+
+    public void onFinalized() {
+        grounds.onFinalized();
     }
 
     public long millis() {
@@ -85,7 +90,7 @@ public final class ViewDeadline {
 
     private void adapt() {
         long[] rising = Arrays.stream(lastTurnMillis).sorted().toArray();
-        long honestMillis = failedTurns.showSlowNetwork() ? rising[rising.length - 1 - faults] : 0;
+        long honestMillis = grounds.hold() ? rising[rising.length - 1 - faults] : 0;
         millis = Math.clamp(honestMillis + honestMillis / 4, leastMillis, MAX_MILLIS);
     }
 }

@@ -13,7 +13,6 @@ import granary.testbed.sim.SimConditions;
 import granary.testbed.sim.SimMessage;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
-import granary.testkit.KnownBug;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
@@ -161,7 +160,6 @@ class ViewDeadlineTest {
     /** Every honest message is within the delay bound. Each liar proposes late, and keeps its block from two leaders. */
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
-    @KnownBug(value = "B308", failsWith = "the longest deadline", controls = 1)
     void liarsThatKeepTheirBlocksFromSeveralLeadersDoNotStretchIt(int victims) {
         cluster.startLoad();
         cluster.nextLeaders(7).subList(1, 3).forEach(SimNode::markFaulty);

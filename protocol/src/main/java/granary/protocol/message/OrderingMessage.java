@@ -35,6 +35,18 @@ public sealed interface OrderingMessage extends Message {
 
     record History(ChainSegment segment) implements OrderingMessage {}
 
+    /** Asks for an {@link Echo}, to measure the delay to a peer. */
+    record EchoRequest(long number) implements OrderingMessage {}
+
+    /**
+     * Answers an {@link EchoRequest} at once.
+     *
+     * @param syncMillis how long the sender's disk took over its last vote
+     * @param proposedView the view of the last proposal that the sender has sent since it started, or zero
+     * @param findsDelay whether more than f of the sender's own peers were late with their echoes
+     */
+    record Echo(long number, long syncMillis, long proposedView, boolean findsDelay) implements OrderingMessage {}
+
     /** Begins the rollback check of a node that has just started. The nonce is new in each incarnation. */
     record StartRequest(long nonce) implements OrderingMessage {}
 

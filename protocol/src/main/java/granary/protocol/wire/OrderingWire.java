@@ -16,6 +16,8 @@ import granary.protocol.message.OrderingMessage.BlockRequest;
 import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.CertificatesRequest;
 import granary.protocol.message.OrderingMessage.Certified;
+import granary.protocol.message.OrderingMessage.Echo;
+import granary.protocol.message.OrderingMessage.EchoRequest;
 import granary.protocol.message.OrderingMessage.History;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
 import granary.protocol.message.OrderingMessage.Proposal;
@@ -46,6 +48,13 @@ final class OrderingWire {
                         .setFromHeight(fromHeight)
                         .setThroughHeight(throughHeight));
             case History(var segment) -> out.setHistory(pack(segment));
+            case EchoRequest(long number) -> out.setEchoRequest(number);
+            case Echo(long number, long syncMillis, long proposedView, boolean findsDelay) ->
+                out.setEcho(Ordering.Echo.newBuilder()
+                        .setNumber(number)
+                        .setSyncMillis(syncMillis)
+                        .setProposedView(proposedView)
+                        .setFindsDelay(findsDelay));
             case StartRequest(long nonce) -> out.setStartRequest(nonce);
             case StartAnswer(long nonce, boolean intact, var certificates, var yourVotes) ->
                 out.setStartAnswer(Ordering.StartAnswer.newBuilder()
@@ -75,10 +84,16 @@ final class OrderingWire {
                         in.getHistoryRequest().getFromHeight(),
                         in.getHistoryRequest().getThroughHeight());
             case HISTORY -> new History(unpack(in.getHistory(), ChainSegment::read));
+            case ECHO_REQUEST -> new EchoRequest(in.getEchoRequest());
+            case ECHO -> decode(in.getEcho());
             case START_REQUEST -> new StartRequest(in.getStartRequest());
             case START_ANSWER -> decode(in.getStartAnswer());
             case KIND_NOT_SET -> throw ProtobufFields.unknownKind();
         };
+    }
+
+    private static Echo decode(Ordering.Echo in) {
+        return new Echo(in.getNumber(), in.getSyncMillis(), in.getProposedView(), in.getFindsDelay());
     }
 
     private static StartAnswer decode(Ordering.StartAnswer in) {

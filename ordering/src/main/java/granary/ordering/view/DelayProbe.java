@@ -1,0 +1,135 @@
+package granary.ordering.view;
+
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.OrderingMessage.Echo;
+import granary.protocol.message.OrderingMessage.EchoRequest;
+import granary.protocol.port.Host;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures whether honest messages exceed the delay bound, by timing an echo from each peer. An echo waits for no third
+ * party, so a Byzantine node can make only itself late. If more than f peers are late, an honest message was.
+ */
+public final class DelayProbe {
+    /** A late peer is asked again after one lap, so a lasting delay is found again before it is forgotten. */
+    private static final int KEPT_LAPS = 2;
+
+    /** What is known of one peer. Turns are counted as this node sees them end. */
+    private static final class Timings {
+        long askedTurn;
+        long askedMillis = ViewState.NEVER;
+
+        /** The answer to the open request, if it came in time. */
+        @Nullable
+        Echo echo;
+
+        long proposedView;
+        long lateTurn = Long.MIN_VALUE;
+
+        /** When the peer was last late, or said that more than f of its own peers are. */
+        long slowTurn = Long.MIN_VALUE;
+    }
+
+    private final NodeId self;
+    private final Host host;
+    private final int faults;
+    private final int lapTurns;
+    private final long roundTripMillis;
+    private final Map<NodeId, Timings> peers = new LinkedHashMap<>();
+    private long turn;
+    private long firstView;
+    private long ownProposedView;
+    private long ownSyncMillis;
+
+    public DelayProbe(Genesis genesis, NodeId self, Host host) {
+        this.self = self;
+        this.host = host;
+        faults = genesis.ordering().faults();
+        lapTurns = genesis.ordering().size();
+        roundTripMillis = 2L * genesis.timing().delayMillis();
+        genesis.ordering().nodesExcept(self).forEach(peer -> peers.put(peer, new Timings()));
+    }
+
+    public void onRequest(NodeId peer, EchoRequest request) {
+        if (host.network().hasRoom(peer)) {
+            boolean findsDelay = areManyRecent(timings -> timings.lateTurn);
+            host.network().send(peer, new Echo(request.number(), ownSyncMillis, ownProposedView, findsDelay));
+        }
+    }
+
+    /** A vote is synced before it leaves and an echo is not, so the last sync at each end is added. */
+    public void onEcho(NodeId peer, Echo echo) {
+        Timings timings = peers.get(peer);
+        if (timings != null && timings.askedMillis != ViewState.NEVER && timings.askedTurn == echo.number()) {
+            long tookMillis = host.clock().steadyMillis() - timings.askedMillis + ownSyncMillis;
+            if (echo.syncMillis() <= roundTripMillis - tookMillis) {
+                timings.echo = echo;
+            }
+        }
+    }
+
+    public void onProposal(NodeId leader, long view) {
+        Timings timings = peers.get(leader);
+        if (timings != null) {
+            timings.proposedView = Math.max(timings.proposedView, view);
+        } else if (leader.equals(self)) {
+            ownProposedView = Math.max(ownProposedView, view);
+        }
+    }
+
+    public void onVoteSynced(long tookMillis) {
+        ownSyncMillis = tookMillis;
+    }
+
+    /** Judges the requests whose time is up. New ones are sent only in doubt, so a healthy network carries none. */
+    void onTurn(long view, boolean inDoubt) {
+        if (turn++ == 0) {
+            firstView = view;
+        }
+        long nowMillis = host.clock().steadyMillis();
+        peers.forEach((peer, timings) -> {
+            if (timings.askedMillis < nowMillis - roundTripMillis) {
+                judge(timings);
+            }
+            if (inDoubt && timings.askedMillis == ViewState.NEVER && timings.lateTurn <= turn - lapTurns) {
+                timings.askedTurn = turn;
+                timings.askedMillis = nowMillis;
+                host.network().send(peer, new EchoRequest(turn));
+                host.monitor().count("echo.requests", 1);
+            }
+        });
+    }
+
+    /** A peer's word counts too, because the slow links may all be between other nodes. */
+    boolean showsDelay() {
+        return areManyRecent(timings -> timings.slowTurn);
+    }
+
+    /**
+     * A block may be slow where an echo is quick. The peer sent its last proposal before its echo, so that is due by now
+     * as well, unless it was sent before this node took part.
+     */
+    private void judge(Timings timings) {
+        Echo echo = timings.echo;
+        if (echo == null || echo.proposedView() > Math.max(timings.proposedView, firstView)) {
+            timings.lateTurn = turn;
+            timings.slowTurn = turn;
+        } else if (echo.findsDelay()) {
+            timings.slowTurn = turn;
+        }
+        timings.askedMillis = ViewState.NEVER;
+        timings.echo = null;
+    }
+
+    private boolean areManyRecent(ToLongFunction<Timings> turnOf) {
+        long oldTurn = turn - (long) KEPT_LAPS * lapTurns;
+        return peers.values().stream()
+                        .filter(timings -> turnOf.applyAsLong(timings) > oldTurn)
+                        .count()
+                > faults;
+    }
+}
