@@ -13,7 +13,6 @@ A leader went by reports from before the outage, and supposed that every voter h
 
 A report counts as known to all only while its executor goes on reporting. After a failed view, and whenever fewer than five executors have reported in the last four seconds,
 a leader goes by the ninth fastest of those that have. If the last view failed and it has not counted the queue back to that height, it proposes an empty block, since a voter may have counted further.
-No test shows the need for that last rule.
 
 ## Cost
 
@@ -23,3 +22,4 @@ Four liars and one honest executor can still fail a view, but not the next one t
 ## Tests
 
 `RestartsWithoutExecutionTest.votersThatHaveHeardFromNoExecutorFailNoView` and `liarsThatReportOnlyToSomeOrderersCannotFailTwoViewsInARow` failed without the fix.
+`leadersThatHaveCountedLessThanTheirVotersCannotFailTwoViewsInARow` covers the empty block, and fails with the planted bug `leader-adds-to-an-uncounted-queue`.

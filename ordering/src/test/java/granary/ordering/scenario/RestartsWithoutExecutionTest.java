@@ -71,6 +71,39 @@ class RestartsWithoutExecutionTest {
                 .allMatch(block -> block.header().view() - block.header().parentView() <= 2);
     }
 
+    /**
+     * Execution starts again from the first block. A member's old batches fill its window, but they lie below the longest
+     * possible queue, where the orderers that restarted do not read.
+     */
+    @Test
+    void leadersThatHaveCountedLessThanTheirVotersCannotFailTwoViewsInARow() {
+        var light = new MemberId(1);
+        long longestQueue = 32_768
+                + cluster.world.genesis().capacity().reservations().stream()
+                        .mapToLong(perSecond -> Math.min(16_384, 2L * perSecond))
+                        .sum();
+        order(light, 17_000);
+        order(MEMBER, longestQueue + 2000);
+        cluster.stallExecutionAt(0);
+        restart(cluster.orderers().subList(0, 2));
+        long failedBefore = failedViewsOnceSettled();
+        int height = cluster.chain().size();
+
+        cluster.offer(cluster.batches.next(light, 1));
+        cluster.world.runFor(10_000);
+
+        assertThat(cluster.failedViews()).as("voters refused the batch").isGreaterThan(failedBefore);
+        assertThat(cluster.chain().subList(height, cluster.chain().size()))
+                .hasSizeGreaterThan(30)
+                .allMatch(block -> block.header().view() - block.header().parentView() <= 2);
+    }
+
+    private void order(MemberId member, long weight) {
+        for (long ordered = 0; ordered < weight; ordered += 1000) {
+            cluster.awaitOrdered(cluster.offer(cluster.batches.next(member, 1000)));
+        }
+    }
+
     /** More than any window is ordered and run, and then the first so many executors are heard no more. */
     private void runThenSilence(int executors) {
         for (int batch = 0; batch < 40; batch++) {
