@@ -788,3 +788,12 @@ But a seat that was given back can be blamed or convicted, unnoticed, for what i
 ## Giving back a place at an owner
 
 `OwnerPlaces.giveBack` now takes all of a request's owners, for [B391](bugs/B391-file-with-many-routes.md). `OwnerPlacesTest.placesThatAreGivenBackCanBeTakenAgain` passes a list of its one owner, and is otherwise the same.
+
+## The word that a folder is new
+
+Since [B300](bugs/B300-restore-to-before-the-first-journal.md), neither a ledger's youth nor a file that is written by hand says that a folder is new.
+
+| Test | Change |
+|---|---|
+| `FirstJournalTest` | It gives the word through `NeverPaidFile`. The copy of the word is now a real one, in another folder. The case of a reboot no longer has a boot time to set, so it empties the memory, with and without a new boot |
+| `Terminal.ofMember`, `HsmGatewayIT`, `SilentLedgerFixture`, `scripts/nemesis`, `scripts/disk-sweep` | The new folders that they put together are given the word in the new way. No assertion changed |

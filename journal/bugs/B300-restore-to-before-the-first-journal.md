@@ -1,7 +1,5 @@
 # B300: a folder that went back to before its first journal could pay again
 
-**Fixed for a restore in place, and for any copy of `never-paid`. Open for a copy elsewhere in a ledger's first hour.**
-
 ## How it showed
 
 By argument in [B85](B85-snapshot-of-a-payers-disk.md), and then in a test of the folder. Within an hour of the ledger's founding or of `never-paid`, the journals of `pay` and of files were made, and
@@ -13,22 +11,23 @@ The word that a folder is new came back with the folder, and could be used any n
 
 ## Fix
 
-The word serves once. Before a first journal signs, `NeverPaidFile` raises a flag in the machine's memory, under the folder's path and its network. A reboot takes the flags, so a word from before it has lapsed.
-A `never-paid` that was changed more than 15 s after the time in it is a copy, and says nothing.
+At first the word served once, by a flag in the machine's memory. That left it good wherever the flag was out of sight: in another place, or after `/dev/shm` was emptied.
 
-What stays open needs the flag to be out of sight with no reboot: the folder is in another place or on another machine, or `/dev/shm` was emptied, as in a new container. The ledger must also be less than an hour old,
-or `never-paid` must come back with its change time, as on a snapshot. The brief check still finds what has settled. The first could be closed by having the ceremony write `never-paid`, and
-no longer believing a ledger's youth. That was not tried.
+Now the word itself is in the machine's memory, and a ledger's youth says nothing. `NeverPaidFile` makes one note for each journal and one for the floor, named after the folder's path and
+the random content of `never-paid`. The first use deletes its note before anything is signed. Whatever loses sight of the notes loses the word, and so recovers.
+
+Whoever makes new keys gives the word: `up` and `ceremony init`. `ceremony join` does not, since a copy from before it would join again. The operator gives it with `ceremony never-paid`.
 
 ## Cost
 
-A first journal waits its five minutes if the machine has rebooted since the word, if `never-paid` was copied or given to another user, or if `/dev/shm` cannot be written. Each first journal leaves an empty file there.
+A first journal waits its five minutes, and reads the feeds from the first block, unless the word was given in that place, in that boot and within the hour. So does a folder that was put together by hand on a new ledger.
+Writing `never-paid` by hand no longer works. A word that is never used leaves three files of 8 bytes in `/dev/shm`.
 
 ## Tests
 
-`FirstJournalTest.aFolderThatGoesBackToBeforeItsFirstJournalsRecoversThoughTheWordIsRecent` and `aCopyOfTheOperatorsWordVouchesForNothing` failed without the fix. `aRebootEndsTheWordSinceTheMachineForgetsItsUse` has the third rule.
-`aCopyInAnotherPlaceRecoversThoughTheLedgerIsRecent` is expected to fail.
+`FirstJournalTest.aCopyInAnotherPlaceRecoversThoughTheLedgerIsRecent` was expected to fail, and now passes. `aFolderThatGoesBackToBeforeItsFirstJournalsRecoversThoughTheWordIsRecent` and
+`aCopyOfTheOperatorsWordVouchesForNothing` have a restore in place and a copy of the word. `theWordEndsWithTheMachinesMemoryWhichForgetsItsUse` has a reboot and an emptied memory.
 
 ## Attempts to break it
 
-Nobody else has tried yet.
+Nobody else has tried yet. By reading: an operator who gives the word for a restored folder is believed. So is the first folder, within its hour, after a copy of it has paid. That is paying from two folders.

@@ -19,7 +19,7 @@ All that the journal was compared with lay on the same disk.
 - `MachineMemory` is what a snapshot of a disk cannot take back. Each signing stores the id of the machine's boot and a count in the database, and notes the count
   in `/dev/shm` before anything is sent. A journal from another boot, or whose count differs or is gone, recovers as a copy does, and counts on from a random number. A kill changes neither.
   If `/dev/shm` is full or cannot be written, every opening counts as a restore, and the refusal says why.
-- A folder with no journal may have gone back to before its first. So a first journal of `pay` or of files recovers from the first block, unless the ledger is less than an hour old, or the
+- A folder with no journal may have gone back to before its first. So a first journal of `pay` or of files recovers from the first block, unless its maker or the
   operator has said within the hour that the folder is new (`NeverPaidFile`). The gateway's journal of keys is made with its tokens, so no earlier caller gets in until the operator hands out new ones.
 
 What stays open:
@@ -27,8 +27,8 @@ What stays open:
 - **A snapshot that includes the memory.** Take two histories. In one the machine is paused. In the other it signs a payment, the network delays that, and the machine is
   rolled back. In both it goes on with the same bytes and sees the same ledger, so it does the same. If it signs the retry before the id window has passed, the second
   history pays twice. Nor can the two signings share an id, since an id holds its time and a key has none. No fix is possible short of five minutes' wait before each payment.
-- **A folder that pays, and goes back to before its first journal, all within that hour.** That is mostly closed, and is now [B300](B300-restore-to-before-the-first-journal.md).
-  `up` makes its journals with the network, and is not affected.
+
+A folder that pays, and goes back to before its first journal, all within that hour, was [B300](B300-restore-to-before-the-first-journal.md).
 
 After a snapshot of memory, delete the journal's `mark-0` and `mark-1`, as [the manual](../../docs/gateway.md#restoring-a-journal) says.
 
@@ -37,7 +37,7 @@ After a snapshot of memory, delete the journal's `mark-0` and `mark-1`, as [the 
 - **After every reboot or power cut, and in each move of a container to another machine, a journal signs nothing new for 5 minutes and 5 s from its first use. It then needs an indexer.**
   The gateway's reads wait about 5 s.
 - **So does each new container, and each logout where `systemd-logind` has `RemoveIPC`.** Without a usable `/dev/shm`, `pay` and bank files pay nothing, and another user who fills it can cause that.
-- A new folder on an older ledger needs `never-paid`, or else reads all the feeds from the first block.
+- A new folder needs `ceremony never-paid` unless it was made within the hour, or else reads all the feeds from the first block.
 - Opening a copy of a journal on the same machine can cost the original that wait.
 - Each journal leaves a file of 16 bytes in `/dev/shm` until the next boot, and each group of signings and each rise of the floor writes it. The gateway's systemd unit no longer has `RemoveIPC`.
 

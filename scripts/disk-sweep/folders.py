@@ -153,7 +153,7 @@ class Office:
             shutil.copy(file, self.folder)
         for name, purpose in (("member.key", "client"), ("accounts.key", "account")):
             write_key(self.folder / name, ledger.seed(purpose, BANK))
-        (self.folder / "never-paid").write_text(f"{int(time.time())}\n")
+        subprocess.run([GRANARY, "ceremony", "never-paid", "--dir", self.folder], check=True, capture_output=True)
         self.disk = Disk(self.home / "plan")
 
     def write(self, text, suffix):

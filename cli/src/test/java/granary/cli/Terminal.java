@@ -1,5 +1,7 @@
 package granary.cli;
 
+import java.time.Instant;
+import granary.client.journal.NeverPaidFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.terminal.ExitCode;
@@ -56,6 +58,7 @@ record Terminal(Path dir) {
         Files.copy(network.genesisFile(), dir.resolve("genesis.json"));
         KeyFile.create(dir.resolve("member.key"), network.keys().clientSeed(member));
         KeyFile.create(dir.resolve("accounts.key"), KeyFile.newSecret());
+        assertThat(new NeverPaidFile(dir).declare(Instant.now())).isTrue();
         return new Terminal(dir);
     }
 

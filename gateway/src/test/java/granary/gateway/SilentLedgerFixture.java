@@ -1,5 +1,7 @@
 package granary.gateway;
 
+import java.time.Instant;
+import granary.client.journal.NeverPaidFile;
 import granary.client.interbank.RouteFile;
 import granary.client.sign.Wallet;
 import granary.gateway.http.Json;
@@ -60,7 +62,7 @@ abstract class SilentLedgerFixture {
     @BeforeEach
     void start() throws IOException {
         Files.writeString(dir.resolve("genesis.json"), "{}");
-        Files.writeString(dir.resolve("never-paid"), Long.toString(System.currentTimeMillis() / 1000));
+        var _ = new NeverPaidFile(dir).declare(Instant.now());
         Files.writeString(
                 dir.resolve("gateway.toml"),
                 "reading = \"open\"\nnames = \"ledger.example.org\"\norigins = \"" + FRIEND + "\"\n");

@@ -39,7 +39,6 @@ import java.util.function.Function;
  * and the command line can share it.
  */
 final class FileJournal {
-    private static final String JOURNAL = "files";
 
     /** The file lock keeps out other processes, but not other threads. */
     private static final ReentrantLock THREADS = new ReentrantLock(true);
@@ -104,9 +103,9 @@ final class FileJournal {
                     requireJournal(folder);
                 }
                 try (PaymentJournal journal = PaymentJournal.open(
-                        folder, genesis, lock.size() == 0 && !neverPaid.vouchesFor(JOURNAL, genesis))) {
+                        folder, genesis, lock.size() == 0 && !neverPaid.vouchesFor(NeverPaidFile.Use.JOURNAL_OF_FILES))) {
                     if (lock.size() == 0) {
-                        neverPaid.spendOn(JOURNAL, genesis);
+                        neverPaid.spendOn(NeverPaidFile.Use.JOURNAL_OF_FILES);
                         lock.write(ByteBuffer.wrap(new byte[] {'\n'}));
                         lock.force(true);
                         Folders.sync(lockFile.resolveSibling("."));

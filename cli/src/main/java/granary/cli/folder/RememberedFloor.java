@@ -49,7 +49,7 @@ public record RememberedFloor(Path dir, MachineMemory machine, boolean isNew) {
 
     public static RememberedFloor of(LedgerAccess ledger) {
         return new RememberedFloor(
-                ledger.dir(), MachineMemory.LOCAL, new NeverPaidFile(ledger.dir()).vouches(ledger.genesis()));
+                ledger.dir(), MachineMemory.LOCAL, new NeverPaidFile(ledger.dir()).vouchesFor(NeverPaidFile.Use.FLOOR));
     }
 
     public long height() {
@@ -83,6 +83,9 @@ public record RememberedFloor(Path dir, MachineMemory machine, boolean isNew) {
                     var _ = lockFile.lock()) {
                 next = change.apply(current());
                 var _ = machine.note(name(), dir, next);
+                if (isNew) {
+                    new NeverPaidFile(dir, machine).spendOn(NeverPaidFile.Use.FLOOR);
+                }
                 if (next.height() > onFile().orElse(0)) {
                     AtomicFile.write(dir.resolve("floor"), next.height() + "\n");
                 }

@@ -51,7 +51,8 @@ import picocli.CommandLine.Parameters;
             CeremonyCommand.Inspect.class,
             CeremonyCommand.Sign.class,
             CeremonyCommand.Gather.class,
-            CeremonyCommand.Join.class
+            CeremonyCommand.Join.class,
+            NeverPaidCommand.class
         })
 public final class CeremonyCommand extends BaseCommand {
 

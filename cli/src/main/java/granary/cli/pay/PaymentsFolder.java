@@ -14,8 +14,6 @@ import java.nio.file.Path;
  * so that going back to a time before the first payment is noticed like any other restore.
  */
 public record PaymentsFolder(Path dir) {
-    private static final String JOURNAL = "pay";
-
     /** Creates the journal ahead of the first payment, so that every copy of {@code dir} has one and is noticed. */
     public void prepare(Genesis genesis) {
         if (Files.notExists(path()) && Files.notExists(trace())) {
@@ -46,10 +44,10 @@ public record PaymentsFolder(Path dir) {
         }
         var neverPaid = new NeverPaidFile(dir);
         PaymentJournal journal =
-                PaymentJournal.open(folder, genesis, hasHadAJournal() || !neverPaid.vouchesFor(JOURNAL, genesis));
+                PaymentJournal.open(folder, genesis, hasHadAJournal() || !neverPaid.vouchesFor(NeverPaidFile.Use.JOURNAL_OF_PAY));
         try {
             if (!hasHadAJournal()) {
-                neverPaid.spendOn(JOURNAL, genesis);
+                neverPaid.spendOn(NeverPaidFile.Use.JOURNAL_OF_PAY);
                 AtomicFile.write(trace(), "This folder has had a journal of payments. Keep this file.\n");
             }
             return journal;

@@ -1,5 +1,7 @@
 package granary.cli.pay;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import granary.client.journal.MachineMemory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.backoffice.files.FileJournalFolder;
@@ -9,7 +11,6 @@ import granary.localnet.LocalNetwork;
 import granary.localnet.NetworkPlan;
 import granary.protocol.genesis.Genesis;
 import granary.runtime.disk.Folders;
-import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,11 +31,11 @@ class FirstJournalTest {
 
     @ParameterizedTest
     @CsvSource({"0, , false", "24, , true", "24, 0, false", "24, 2, true"})
-    void aFirstJournalRecoversUnlessTheLedgerOrTheOperatorsWordIsRecent(
+    void aFirstJournalRecoversUnlessTheFoundersOrTheOperatorsWordIsRecent(
             int ledgerHours, @Nullable Integer wordHours, boolean recovers, @TempDir Path dir) throws IOException {
         Genesis genesis = found(dir, ledgerHours);
         if (wordHours != null) {
-            Files.writeString(dir.resolve("never-paid"), ago(wordHours).getEpochSecond() + "\n");
+            declare(dir, ago(wordHours));
         }
 
         try (PaymentJournal journal = new PaymentsFolder(dir).openJournal(genesis)) {
@@ -49,7 +50,7 @@ class FirstJournalTest {
     void aFolderThatGoesBackToBeforeItsFirstJournalsRecoversThoughTheWordIsRecent(int ledgerHours, @TempDir Path dir)
             throws IOException {
         Genesis genesis = found(dir, ledgerHours);
-        Files.writeString(dir.resolve("never-paid"), Instant.now().getEpochSecond() + "\n");
+        declare(dir, Instant.now());
         assertThat(recovering(dir, genesis)).containsExactly(false, false);
 
         Folders.delete(dir.resolve("payments"));
@@ -59,34 +60,45 @@ class FirstJournalTest {
         assertThat(recovering(dir, genesis)).containsExactly(true, true);
     }
 
-    /** A copy of the file is younger than the time in it, wherever it is put. */
     @Test
-    void aCopyOfTheOperatorsWordVouchesForNothing(@TempDir Path dir) throws IOException {
+    void aCopyOfTheOperatorsWordVouchesForNothing(@TempDir Path dir, @TempDir Path copy) throws IOException {
         Genesis genesis = found(dir, 24);
-        Files.writeString(
-                dir.resolve("never-paid"), Instant.now().minusSeconds(60).getEpochSecond() + "\n");
+        declare(dir, Instant.now());
 
-        assertThat(recovering(dir, genesis)).containsExactly(true, true);
+        Files.copy(dir.resolve("never-paid"), copy.resolve("never-paid"));
+
+        assertThat(recovering(copy, genesis)).containsExactly(true, true);
     }
 
-    @Test
-    void aRebootEndsTheWordSinceTheMachineForgetsItsUse(@TempDir Path dir) throws IOException {
-        Genesis genesis = found(dir, 0);
-        Files.writeString(dir.resolve("never-paid"), Instant.now().getEpochSecond() + "\n");
+    /** The file stays as it was, as on a snapshot of the disk. */
+    @ParameterizedTest
+    @EnumSource(NeverPaidFile.Use.class)
+    void theWordEndsWithTheMachinesMemoryWhichForgetsItsUse(
+            NeverPaidFile.Use use, @TempDir Path dir, @TempDir Path memory, @TempDir Path emptied) throws IOException {
+        var word = new NeverPaidFile(dir, new MachineMemory(1, memory));
+        assertThat(word.declare(Instant.now())).isTrue();
+        assertThat(word.vouchesFor(use)).isTrue();
 
-        assertThat(new NeverPaidFile(dir, ago(1)).vouches(genesis)).isTrue();
-        assertThat(new NeverPaidFile(dir, Instant.now().plusSeconds(1)).vouches(genesis))
+        word.spendOn(use);
+
+        assertThat(word.vouchesFor(use)).isFalse();
+        assertThat(new NeverPaidFile(dir, new MachineMemory(1, emptied)).vouchesFor(use))
+                .isFalse();
+        assertThat(new NeverPaidFile(dir, new MachineMemory(2, emptied)).vouchesFor(use))
                 .isFalse();
     }
 
     @Test
-    @KnownBug(value = "B300", failsWith = "the copy's journals recover")
     void aCopyInAnotherPlaceRecoversThoughTheLedgerIsRecent(@TempDir Path dir, @TempDir Path copy) throws IOException {
         Genesis genesis = found(dir, 0);
         Files.copy(dir.resolve("genesis.json"), copy.resolve("genesis.json"));
         assertThat(recovering(dir, genesis)).containsExactly(false, false);
 
         assertThat(recovering(copy, genesis)).as("the copy's journals recover").containsExactly(true, true);
+    }
+
+    private static void declare(Path dir, Instant time) {
+        assertThat(new NeverPaidFile(dir).declare(time)).isTrue();
     }
 
     /** Opens the journals of {@code pay} and of files. */

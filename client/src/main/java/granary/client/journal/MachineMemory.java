@@ -61,18 +61,11 @@ public record MachineMemory(long boot, Path folder) {
         }
     }
 
-    /** Notes that something has happened in this boot, as far as the machine can. */
-    void flag(String name) {
-        try {
-            Files.createFile(place(name));
-        } catch (IOException _) {
-            // It is there already, or no flag can be kept, which isUnflagged sees.
+    /** Returns once no note of that name can be recalled. */
+    void forget(String name, Path ownedFile) throws IOException {
+        if (Files.exists(place(name), NOFOLLOW_LINKS) && isOwn(place(name), ownedFile)) {
+            Files.deleteIfExists(place(name));
         }
-    }
-
-    /** Whether the flag could have been raised, and has not been. */
-    boolean isUnflagged(String name) {
-        return Files.isWritable(folder) && Files.notExists(place(name), NOFOLLOW_LINKS);
     }
 
     /** A note that its writer kept for itself would count for nobody, and would take the place of the owner's. */

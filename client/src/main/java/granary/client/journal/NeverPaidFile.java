@@ -1,92 +1,90 @@
 package granary.client.journal;
 
+import granary.protocol.codec.LayoutReader;
 import granary.protocol.crypto.HashDomain;
-import granary.protocol.genesis.Genesis;
 import granary.runtime.SetupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
+import java.util.Optional;
 
 /**
- * The operator's word that a folder is new. A folder with no journal looks the same as one that has gone back to before
- * its first, so it is taken for that unless the ledger has only just been founded, or this file holds a recent time. So
- * that a restore cannot repeat the word, it lapses, a copy of the file does not count, and the machine remembers each
- * journal that it has been used for. A reboot takes that memory, and so ends the word too.
+ * The word that a folder is new. A folder with no journal looks the same as one that has gone back to before its first,
+ * so it is taken for that unless whoever made it has said otherwise within the hour. The word lies in the machine's
+ * memory, as one note for each use, which that use deletes. So no copy and no snapshot of a disk can repeat it. The file
+ * only names those notes, and says nothing without them.
  *
  * @param dir the member's folder
- * @param booted when the machine's memory began
  */
-public record NeverPaidFile(Path dir, Instant booted) {
+public record NeverPaidFile(Path dir, MachineMemory machine) {
     private static final Duration VALIDITY = Duration.ofHours(1);
 
-    /** The longest that may pass between reading the clock and the last change of the file. */
-    private static final Duration WRITING_TIME = Duration.ofSeconds(15);
+    /** What a folder keeps, and a new one does not have yet. */
+    public enum Use {
+        JOURNAL_OF_PAY,
+        JOURNAL_OF_FILES,
+        FLOOR
+    }
 
     public NeverPaidFile(Path dir) {
-        this(dir, localBootTime());
+        this(dir, MachineMemory.LOCAL);
     }
 
-    /** Whether a floor that the folder lacks has never existed, unless the machine remembers one. */
-    public boolean vouches(Genesis genesis) {
-        return isRecent(Instant.ofEpochMilli(genesis.createdMillis())) || isRecent(declared());
+    /** Gives the word as of that time, and returns whether the machine has kept it. */
+    public boolean declare(Instant time) {
+        byte[] secret = new byte[16];
+        new SecureRandom().nextBytes(secret);
+        try {
+            Files.writeString(file(), HexFormat.of().formatHex(secret) + "\n");
+            boolean kept = true;
+            for (Use use : Use.values()) {
+                kept &= machine.note(
+                        nameOf(use).orElseThrow(), dir, out -> out.i64(time.toEpochMilli()));
+            }
+            return kept;
+        } catch (IOException e) {
+            throw new SetupException("cannot write " + file() + ": " + e, e);
+        }
     }
 
-    /** Whether the folder has never had the journal of this name. */
-    public boolean vouchesFor(String journal, Genesis genesis) {
-        return vouches(genesis) && MachineMemory.LOCAL.isUnflagged(flag(journal, genesis));
+    /** Whether the folder has never had that. */
+    public boolean vouchesFor(Use use) {
+        return nameOf(use)
+                .flatMap(name -> machine.recall(name, dir, LayoutReader::i64))
+                .map(millis -> Duration.between(Instant.ofEpochMilli(millis), Instant.now()))
+                .filter(age -> age.abs().compareTo(VALIDITY) < 0)
+                .isPresent();
     }
 
-    /** Must be called once the journal of this name has been created, and before it signs. */
-    public void spendOn(String journal, Genesis genesis) {
-        MachineMemory.LOCAL.flag(flag(journal, genesis));
+    /** Must be called once that has been created, and before anything is signed or shown from it. */
+    public void spendOn(Use use) throws IOException {
+        Optional<String> name = nameOf(use);
+        if (name.isPresent()) {
+            machine.forget(name.get(), dir);
+        }
     }
 
-    private String flag(String journal, Genesis genesis) {
+    private Optional<String> nameOf(Use use) {
         try {
             String place = dir.toRealPath().toString();
-            return "had-%016x"
+            byte[] secret = Files.readAllBytes(file());
+            return Optional.of("new-%016x"
                     .formatted(HashDomain.LEAF
-                            .hash(out -> out.text(place).text(journal).put(genesis.network()))
-                            .word0());
-        } catch (IOException e) {
-            throw SetupException.unreadable(dir, e);
-        }
-    }
-
-    private Instant declared() {
-        Path file = dir.resolve("never-paid");
-        try {
-            Instant time = Instant.ofEpochSecond(Integer.toUnsignedLong(
-                    Integer.parseUnsignedInt(Files.readString(file).strip())));
-            Instant changed = ((FileTime) Files.getAttribute(file, "unix:ctime")).toInstant();
-            return changed.isAfter(time.plus(WRITING_TIME)) ? Instant.EPOCH : time;
+                            .hash(out -> out.text(place).text(use.name()).sized(secret))
+                            .word0()));
         } catch (NoSuchFileException _) {
-            return Instant.EPOCH;
-        } catch (IOException | NumberFormatException e) {
-            throw new SetupException("cannot read a time from " + file + ". Write it with 'date +%s', or delete it", e);
+            return Optional.empty();
+        } catch (IOException e) {
+            throw SetupException.unreadable(file(), e);
         }
     }
 
-    private boolean isRecent(Instant time) {
-        return !time.isBefore(booted)
-                && Duration.between(time, Instant.now()).abs().compareTo(VALIDITY) < 0;
-    }
-
-    /** A machine that does not say may have started just now. */
-    private static Instant localBootTime() {
-        try {
-            return Files.readAllLines(Path.of("/proc/stat")).stream()
-                    .filter(line -> line.startsWith("btime "))
-                    .map(line -> Instant.ofEpochSecond(
-                            Long.parseLong(line.substring("btime ".length()).strip())))
-                    .findFirst()
-                    .orElseGet(Instant::now);
-        } catch (IOException _) {
-            return Instant.now();
-        }
+    private Path file() {
+        return dir.resolve("never-paid");
     }
 }

@@ -1,5 +1,7 @@
 package granary.member.ceremony;
 
+import java.time.Instant;
+import granary.client.journal.NeverPaidFile;
 import granary.client.sign.Wallet;
 import granary.custody.KeyFiles;
 import granary.custody.KeyFiles.NewKey;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * keys/NAME.key                any others that it has made for accounts
  * nodes/PUBLIC_KEY.key         one for each node
  * nodes/PUBLIC_KEY.never-run   there until that node's first folder is made
+ * never-paid                   names the machine's notes that the folder is new
  * description.json             public
  * signature.json               public, once it has signed
  * genesis.json, accounts.bin   once it has joined
@@ -104,6 +107,8 @@ public final class MemberFolder {
         var folder = new MemberFolder(dir);
         folder.createKeys(memberKey, accountsKey, nodeSeeds);
         MemberDescriptionFile.write(description, signers, folder.descriptionFile());
+        // Only new keys cannot have paid. A folder that joins may be a copy from before it first did.
+        var _ = new NeverPaidFile(dir).declare(Instant.now());
         return folder;
     }
 
