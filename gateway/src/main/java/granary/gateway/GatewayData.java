@@ -1,5 +1,7 @@
 package granary.gateway;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import granary.client.journal.PaymentJournal;
 import granary.gateway.access.Authenticator;
 import granary.protocol.genesis.Genesis;
@@ -17,6 +19,7 @@ import java.nio.file.attribute.PosixFilePermissions;
  * journal would sign a retry as a new payment, so a token is used only with the journal that it was made for.
  */
 record GatewayData(PaymentJournal journal, Authenticator authenticator) {
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayData.class);
     static GatewayData open(GatewayConfig config, Genesis genesis) {
         boolean hasTokens =
                 Files.exists(config.tokenFile()) || Files.exists(config.tokens().folder());
@@ -32,8 +35,15 @@ record GatewayData(PaymentJournal journal, Authenticator authenticator) {
         makePrivateFolder(config.data());
         PaymentJournal journal = PaymentJournal.open(config.journal(), genesis);
         try {
+            config.tokens().repeatForgottenRevocations();
             if (Files.notExists(config.tokenFile())) {
-                createToken(config.tokenFile());
+                createToken(config);
+            } else if (!config.tokens().keepOperators(KeyFile.read(config.tokenFile()))) {
+                LOG.warn(
+                        "the operator's token in {} was restored or edited, and may be one that had been given up. It"
+                                + " is replaced, so read that file again",
+                        config.tokenFile());
+                createToken(config);
             }
             return new GatewayData(
                     journal,
@@ -56,8 +66,10 @@ record GatewayData(PaymentJournal journal, Authenticator authenticator) {
         }
     }
 
-    private static void createToken(Path file) {
+    private static void createToken(GatewayConfig config) {
+        Path file = config.tokenFile();
         byte[] secret = KeyFile.newSecret();
+        config.tokens().replaceOperators(secret);
         Path draft = file.resolveSibling("token.new");
         try {
             Files.deleteIfExists(draft);

@@ -1,5 +1,10 @@
 package granary.gateway;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import granary.gateway.access.TokenStore;
+import granary.client.journal.MachineMemory;
+import granary.runtime.KeyFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -168,21 +173,71 @@ class GatewayAccessTest extends SilentLedgerFixture {
         assertThat(Stream.of(kept, older).map(this::isLetIn)).containsExactly(true, false);
     }
 
-    /** The marks are set aside meanwhile, and so come back with their change times, as on a snapshot. */
     @Test
-    @KnownBug(value = "B169", failsWith = "a revoked token is let in")
     void aSnapshotOfTheDiskLeavesATokenRevoked() throws IOException {
-        String token = create("stolen", TokenGrant.unlimited(Permission.READ));
-        Path file = config.tokens().folder().resolve("stolen.json");
-        byte[] before = Files.readAllBytes(file);
-        Path aside = Files.move(config.revocations(), config.revocations().resolveSibling("aside"));
-        config.tokens().revoke("stolen");
-
-        Files.write(file, before);
-        Folders.delete(config.revocations());
-        Files.move(aside, config.revocations());
+        String token = revokedAfterASnapshot(config.tokens());
 
         assertThat(isLetIn(token)).as("a revoked token is let in").isFalse();
+    }
+
+    @Test
+    void aRevocationThatTheMachineRememberedAtTheGatewaysStartOutlastsTheNextReboot(@TempDir Path emptied)
+            throws IOException {
+        revokedAfterASnapshot(config.tokens());
+
+        restartWith("");
+
+        assertThat(tokensOn(new MachineMemory(2, emptied)).all())
+                .singleElement()
+                .matches(issued -> issued.revoked().isPresent());
+    }
+
+    /** The token is revoked in another boot than the gateway's. */
+    @Test
+    @KnownBug(value = "B169", failsWith = "a revoked token is let in")
+    void aSnapshotOfTheDiskAndARebootLeaveATokenRevoked(@TempDir Path memory) throws IOException {
+        String token = revokedAfterASnapshot(tokensOn(new MachineMemory(1, memory)));
+
+        assertThat(isLetIn(token)).as("a revoked token is let in").isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gateway", "copy", "snapshot"})
+    void noRestoreBringsBackAnOperatorsTokenThatWasChanged(String restore) throws IOException {
+        String stolen = token();
+        byte[] before = Files.readAllBytes(config.tokenFile());
+        Path aside = Files.move(config.revocations(), config.revocations().resolveSibling("aside"));
+        copy(aside, config.revocations());
+        Files.delete(config.tokenFile());
+        restartWith("");
+
+        Files.write(config.tokenFile(), before);
+        if (restore.equals("copy")) {
+            copy(aside, config.revocations());
+        } else if (restore.equals("snapshot")) {
+            Folders.delete(config.revocations());
+            Files.move(aside, config.revocations());
+        }
+        restartWith("");
+
+        assertThat(Stream.of(stolen, token()).map(this::isLetIn)).containsExactly(false, true);
+    }
+
+    @Test
+    void aCopyKeepsTheOperatorsTokenOnlyOnAMachineThatKnowsItAsTheLast(@TempDir Path copy, @TempDir Path emptied)
+            throws IOException {
+        String first = token();
+        byte[] secret = KeyFile.read(config.tokenFile());
+        TokenStore rebooted = tokensOn(new MachineMemory(2, Files.createDirectory(emptied.resolve("2"))));
+        assertThat(rebooted.keepOperators(secret)).as("after a reboot alone").isTrue();
+
+        copy(config.revocations(), copy.resolve("marks"));
+        copy(copy.resolve("marks"), config.revocations());
+
+        assertThat(tokensOn(new MachineMemory(3, emptied)).keepOperators(secret))
+                .isFalse();
+        restartWith("");
+        assertThat(isLetIn(first)).isTrue();
     }
 
     @Test
@@ -295,6 +350,24 @@ class GatewayAccessTest extends SilentLedgerFixture {
 
     private String create(String name, TokenGrant grant) {
         return config.tokens().create(name, grant, Optional.empty());
+    }
+
+    private TokenStore tokensOn(MachineMemory machine) {
+        return new TokenStore(config.tokens().folder(), config.revocations(), machine);
+    }
+
+    /** The marks are set aside meanwhile, and so come back with their change times, as on a snapshot. */
+    private String revokedAfterASnapshot(TokenStore revoker) throws IOException {
+        String token = create("stolen", TokenGrant.unlimited(Permission.READ));
+        Path file = config.tokens().folder().resolve("stolen.json");
+        byte[] before = Files.readAllBytes(file);
+        Path aside = Files.move(config.revocations(), config.revocations().resolveSibling("aside"));
+        revoker.revoke("stolen");
+
+        Files.write(file, before);
+        Folders.delete(config.revocations());
+        Files.move(aside, config.revocations());
+        return token;
     }
 
     private String revokedAndRestored() throws IOException {

@@ -61,9 +61,14 @@ public record MachineMemory(long boot, Path folder) {
         }
     }
 
+    /** Whether anybody has put anything under the name. */
+    public boolean isTaken(String name) {
+        return Files.exists(place(name), NOFOLLOW_LINKS);
+    }
+
     /** Returns once no note of that name can be recalled. */
     void forget(String name, Path ownedFile) throws IOException {
-        if (Files.exists(place(name), NOFOLLOW_LINKS) && isOwn(place(name), ownedFile)) {
+        if (isTaken(name) && isOwn(place(name), ownedFile)) {
             Files.deleteIfExists(place(name));
         }
     }

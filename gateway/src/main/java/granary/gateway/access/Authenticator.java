@@ -3,7 +3,6 @@ package granary.gateway.access;
 import granary.runtime.SetupException;
 import granary.runtime.monitor.ThrottledLog;
 import java.time.Instant;
-import java.util.HexFormat;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -26,7 +25,7 @@ public final class Authenticator {
     public record Identity(ApiCaller principal, Optional<String> refusedToken) {}
 
     public Authenticator(byte[] operatorSecret, TokenStore tokens, Permission withoutToken) {
-        operatorSha256 = TokenStore.sha256(HexFormat.of().formatHex(operatorSecret));
+        operatorSha256 = TokenStore.operatorSha256(operatorSecret);
         this.tokens = tokens;
         anonymous = ApiCaller.anonymous(withoutToken);
     }

@@ -1,5 +1,6 @@
 package granary.gateway.access;
 
+import java.util.Optional;
 import granary.runtime.SetupException;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
@@ -36,15 +37,29 @@ record TokenMarks(Path folder) {
         }
     }
 
-    boolean vouchFor(IssuedToken token) {
+    boolean vouchFor(String name, String sha256) {
         try {
-            return Files.readString(stamp(token.name())).equals(stampOf(token.name(), token.sha256()));
+            return Files.readString(stamp(name)).equals(stampOf(name, sha256));
         } catch (NoSuchFileException _) {
             return false;
         } catch (IOException e) {
-            throw new SetupException(
-                    "cannot read " + stamp(token.name()) + ". It must belong to the gateway's user", e);
+            throw unreadable(name, e);
         }
+    }
+
+    /** Returns the hash of the token that was last marked under this name, whether or not its mark is still good. */
+    Optional<String> lastMarked(String name) {
+        try {
+            return Optional.of(Files.readString(stamp(name)).replaceFirst("(?s) .*", ""));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw unreadable(name, e);
+        }
+    }
+
+    private SetupException unreadable(String name, IOException cause) {
+        return new SetupException("cannot read " + stamp(name) + ". It must belong to the gateway's user", cause);
     }
 
     private String stampOf(String name, String sha256) throws IOException {

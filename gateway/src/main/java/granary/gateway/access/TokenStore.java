@@ -1,5 +1,6 @@
 package granary.gateway.access;
 
+import granary.client.journal.MachineMemory;
 import granary.protocol.codec.MalformedException;
 import granary.runtime.KeyFile;
 import granary.runtime.SetupException;
@@ -32,11 +33,16 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param revocations has a second record of each revoked token and the {@link TokenMarks}, which outlast a restore of
  *     {@code folder}
+ * @param machine has a third record, which outlasts a snapshot of the disk
  */
-public record TokenStore(Path folder, Path revocations) {
+public record TokenStore(Path folder, Path revocations, MachineMemory machine) {
     private static final String NAME = "[a-z0-9][a-z0-9-]{0,39}";
     private static final Pattern TOKEN = Pattern.compile("granary_(" + NAME + ")_[0-9a-f]{64}");
     private static final String SUFFIX = ".json";
+
+    public TokenStore(Path folder, Path revocations) {
+        this(folder, revocations, MachineMemory.LOCAL);
+    }
 
     /**
      * Returns the new token, which cannot be shown again. A name is never reused, so that the access log is
@@ -60,15 +66,51 @@ public record TokenStore(Path folder, Path revocations) {
         write(folder, revoked, true);
         write(revocations, revoked, true);
         marks().remove(name);
+        memory().noteRevoked(revoked.sha256());
         return revoked;
     }
 
+    /** Writes down again the revocations that a snapshot has taken off the disk, before a reboot takes them too. */
+    public void repeatForgottenRevocations() {
+        for (String name : names()) {
+            if (marks().lastMarked(name)
+                    .filter(sha256 -> memory().isRevoked(sha256) && marks().vouchFor(name, sha256))
+                    .isPresent()) {
+                marks().remove(name);
+            }
+        }
+    }
+
+    /** Whether anything shows that the operator's own token has not been replaced since. If so, it is marked again. */
+    public boolean keepOperators(byte[] secret) {
+        String sha256 = operatorSha256(secret);
+        boolean marked = marks().vouchFor(ApiCaller.OPERATOR.name(), sha256);
+        if (memory().isRevoked(sha256) || !(marked || memory().isOperators(sha256))) {
+            return false;
+        } else if (!marked) {
+            marks().make(ApiCaller.OPERATOR.name(), sha256);
+        }
+        memory().noteOperators(sha256);
+        return true;
+    }
+
+    /** Makes this the operator's own token, and revokes the last one. */
+    public void replaceOperators(byte[] secret) {
+        marks().lastMarked(ApiCaller.OPERATOR.name()).ifPresent(memory()::noteRevoked);
+        marks().make(ApiCaller.OPERATOR.name(), operatorSha256(secret));
+        memory().noteOperators(operatorSha256(secret));
+    }
+
     public List<IssuedToken> all() {
+        return names().stream().flatMap(name -> find(name).stream()).toList();
+    }
+
+    private List<String> names() {
         try (Stream<Path> files = Files.list(folder)) {
             return files.map(file -> file.getFileName().toString())
                     .filter(file -> file.endsWith(SUFFIX))
                     .sorted()
-                    .flatMap(file -> find(file.substring(0, file.length() - SUFFIX.length())).stream())
+                    .map(file -> file.substring(0, file.length() - SUFFIX.length()))
                     .toList();
         } catch (NoSuchFileException _) {
             return List.of();
@@ -95,6 +137,14 @@ public record TokenStore(Path folder, Path revocations) {
         }
     }
 
+    static String operatorSha256(byte[] secret) {
+        return sha256(HexFormat.of().formatHex(secret));
+    }
+
+    private TokenMemory memory() {
+        return new TokenMemory(machine, revocations);
+    }
+
     private TokenMarks marks() {
         return new TokenMarks(revocations);
     }
@@ -105,7 +155,7 @@ public record TokenStore(Path folder, Path revocations) {
                 .map(issued -> read(revocations, name)
                         .filter(revoked -> revoked.sha256().equals(issued.sha256()))
                         .orElse(issued))
-                .map(issued -> marks().vouchFor(issued) ? issued : issued.revokedAt(now()));
+                .map(issued -> marks().vouchFor(name, issued.sha256()) && !memory().isRevoked(issued.sha256()) ? issued : issued.revokedAt(now()));
     }
 
     private static Optional<IssuedToken> read(Path folder, String name) {
