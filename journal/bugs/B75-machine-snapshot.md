@@ -56,5 +56,4 @@ passes. `spec/check machine-snapshot` prints the shortest such run. `VoteMarkFil
 A second reader found the two runs sound for any rule that uses only the orderers, and asked about the other layers. An orderer could have 9 of the 13 executors store each stamp before
 its vote leaves. That was not built: ordering would stop whenever 5 executors were down, and its safety would rest on executors' disks, which may all be wiped.
 
-A third reader found a false loss, [B285](B285-moved-mark-seems-old.md), and agreed with the two runs and with undoing the abstention. Another user can still take the note's name first after a reboot.
-The node then remembers nothing, and does not say so.
+A third reader found a false loss, [B285](B285-moved-mark-seems-old.md), and agreed with the two runs and with undoing the abstention. Another user could take the note's name first after a reboot, which was [B360](B360-another-user-takes-a-note.md).

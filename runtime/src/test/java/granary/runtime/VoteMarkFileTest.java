@@ -1,5 +1,8 @@
 package granary.runtime;
 
+import granary.protocol.codec.LayoutWriter;
+import granary.protocol.crypto.HashDomain;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -49,6 +52,25 @@ class VoteMarkFileTest {
 
         Files.write(file(), current);
         assertThat(open(mark()).found()).as("with the right one put back").isEqualTo(STAMP);
+    }
+
+    /** After a reboot, a folder stands for another user's file, since the node can write neither. */
+    @Test
+    void nobodyWhoSawTheMachinesNoteInAnEarlierBootCanTakeItsPlace() throws IOException {
+        mark().write(new Stamp(-77, 4));
+        byte[] backup = Files.readAllBytes(file());
+        Path taken = note();
+        Files.delete(taken);
+        Files.createDirectory(taken);
+        try {
+            open(mark()).write(STAMP, () -> {});
+
+            Files.write(file(), backup);
+
+            assertThat(open(mark()).found()).isNull();
+        } finally {
+            Files.delete(taken);
+        }
     }
 
     /** The same holds for a node that runs on another machine for a while, or in a container. */
@@ -137,6 +159,17 @@ class VoteMarkFileTest {
         Files.createSymbolicLink(home.resolve("mark"), data);
 
         assertThatThrownBy(this::mark).isInstanceOf(SetupException.class).hasMessageContaining("inside the data");
+    }
+
+    /** A note is named after its network, and its mark's owner and place. */
+    private Path note() throws IOException {
+        String place = Files.getAttribute(file(), "unix:uid") + ":" + file().toRealPath();
+        Hash name = HashDomain.LEAF.hash(new LayoutWriter().put(Hash.ZERO).text(place).toArray());
+        try (Stream<Path> notes = Files.list(Path.of("/dev/shm"))) {
+            return notes.filter(note -> note.toString().contains(name.toString()))
+                    .findAny()
+                    .orElseThrow();
+        }
     }
 
     private void assertDamaged(byte[] content) throws IOException {

@@ -1,5 +1,8 @@
 package granary.cli.folder;
 
+import granary.client.journal.NeverPaidFile;
+import java.time.Instant;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -54,6 +57,27 @@ class RememberedFloorTest {
         rebooted.secure(9);
         assertThat(rebooted.doubtedMillis()).isEmpty();
         assertThat(rebooted.height()).isEqualTo(9);
+    }
+
+    /** A folder stands for another user's file, since a command can write neither. */
+    @Test
+    void whoeverTakesTheNotesPlaceCannotMakeARestoreToBeforeTheFirstFloorPass(@TempDir Path memory)
+            throws IOException {
+        var machine = new MachineMemory(1, memory);
+        new RememberedFloor(dir, machine, false).raise(0);
+        try (Stream<Path> notes = Files.list(memory)) {
+            Path note = notes.findAny().orElseThrow();
+            Files.delete(note);
+            Files.createFile(Files.createDirectory(note).resolve("taken"));
+        }
+        var word = new NeverPaidFile(dir, machine);
+        assertThat(word.declare(Instant.now())).isTrue();
+        new RememberedFloor(dir, machine, word.vouchesFor(NeverPaidFile.Use.FLOOR)).raise(5);
+
+        Files.delete(dir.resolve("floor"));
+
+        assertThat(new RememberedFloor(dir, machine, word.vouchesFor(NeverPaidFile.Use.FLOOR)).doubtedMillis())
+                .isPresent();
     }
 
     @Test

@@ -59,7 +59,7 @@ final class JournalCount {
         return kept
                 ? Optional.empty()
                 : Optional.of(
-                        "It cannot keep its count in %s, so every opening counts as a restore. That folder must be writable, and have room"
+                        "It cannot keep its count in %s, so every opening counts as a restore. That folder must be writable and have room, and no other user may have taken the count's name"
                                 .formatted(machine.folder()));
     }
 

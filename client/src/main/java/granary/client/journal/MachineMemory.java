@@ -1,5 +1,7 @@
 package granary.client.journal;
 
+import org.slf4j.LoggerFactory;
+import granary.runtime.monitor.ThrottledLog;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -25,6 +27,8 @@ import java.util.function.Function;
 public record MachineMemory(long boot, Path folder) {
     public static final MachineMemory LOCAL = new MachineMemory(localBoot(), Path.of("/dev/shm"));
 
+    private static final ThrottledLog LOG = new ThrottledLog(LoggerFactory.getLogger(MachineMemory.class));
+
     /**
      * Returns what was last noted under the name, unless that is gone.
      *
@@ -41,11 +45,22 @@ public record MachineMemory(long boot, Path folder) {
     }
 
     /**
-     * Returns whether the note was kept. If it was not, no earlier one can be recalled either, and if that cannot be
-     * ensured, this throws. All notes of one name must have the same length.
+     * Returns whether the note was kept. If it was not, that is logged, and no earlier one can be recalled either. If that
+     * cannot be ensured, this throws. All notes of one name must have the same length.
      */
     public boolean note(String name, Path ownedFile, Encodable note) throws IOException {
-        Path file = place(name);
+        boolean kept = write(place(name), ownedFile, note);
+        if (!kept) {
+            LOG.warn(
+                    "note",
+                    () -> ("cannot keep the note %s, by which a restore of %s would be noticed. Another user has taken"
+                                    + " that name, or its folder is full or cannot be written")
+                            .formatted(place(name), ownedFile));
+        }
+        return kept;
+    }
+
+    private static boolean write(Path file, Path ownedFile, Encodable note) throws IOException {
         if (Files.exists(file, NOFOLLOW_LINKS) ? !isOwn(file, ownedFile) : !create(file, ownedFile)) {
             return false;
         }
