@@ -18,7 +18,7 @@ No copy can reproduce the change time, so after a restore or a loss of that fold
 A snapshot of the disk keeps change times. So revoking also leaves a note in the machine's memory (`TokenMemory`), and a token with such a note is refused. As it starts, the gateway deletes the mark
 of each such token again, so that a later reboot changes nothing.
 
-The operator's own token has a mark too. At its start the gateway keeps `gateway/token` only if it is not noted as revoked, and either its mark is good or the machine remembers it as the last in that place.
+The operator's own token has a mark too. At its start the gateway keeps `gateway/token` only if it is not noted as revoked, and the machine remembers it as the last in that place, or remembers none and finds its mark good.
 Otherwise it makes a new one, and revokes the last.
 
 What stays open is **a snapshot of the disk, if the machine's memory has gone back or been emptied too.** Take two histories. In one the power is cut. In the other a token is revoked, the power is cut, and the disk goes back to just before the revocation.

@@ -1,5 +1,6 @@
 package granary.gateway.access;
 
+import java.util.Optional;
 import granary.client.journal.MachineMemory;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
@@ -27,11 +28,9 @@ record TokenMemory(MachineMemory machine, Path folder) {
         note(operators(), hash(sha256));
     }
 
-    /** Whether this is the last token that the operator has had in this place. */
-    boolean isOperators(String sha256) {
-        return machine.recall(operators(), folder, Hash::read)
-                .filter(hash(sha256)::equals)
-                .isPresent();
+    /** Whether this is the last token that the operator has had in this place, if the machine knows of any. */
+    Optional<Boolean> isOperators(String sha256) {
+        return machine.recall(operators(), folder, Hash::read).map(hash(sha256)::equals);
     }
 
     private void note(String name, Hash value) {

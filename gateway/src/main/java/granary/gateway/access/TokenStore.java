@@ -85,7 +85,7 @@ public record TokenStore(Path folder, Path revocations, MachineMemory machine) {
     public boolean keepOperators(byte[] secret) {
         String sha256 = operatorSha256(secret);
         boolean marked = marks().vouchFor(ApiCaller.OPERATOR.name(), sha256);
-        if (memory().isRevoked(sha256) || !(marked || memory().isOperators(sha256))) {
+        if (memory().isRevoked(sha256) || !memory().isOperators(sha256).orElse(marked)) {
             return false;
         } else if (!marked) {
             marks().make(ApiCaller.OPERATOR.name(), sha256);
