@@ -797,3 +797,11 @@ Since [B300](bugs/B300-restore-to-before-the-first-journal.md), neither a ledger
 |---|---|
 | `FirstJournalTest` | It gives the word through `NeverPaidFile`. The copy of the word is now a real one, in another folder. The case of a reboot no longer has a boot time to set, so it empties the memory, with and without a new boot |
 | `Terminal.ofMember`, `HsmGatewayIT`, `SilentLedgerFixture`, `scripts/nemesis`, `scripts/disk-sweep` | The new folders that they put together are given the word in the new way. No assertion changed |
+
+## Tokens and refusals after a restore
+
+| Test | Change |
+|---|---|
+| `GatewayAccessTest.aSnapshotOfTheDiskLeavesATokenRevoked` | Its steps moved into a helper, and it is no longer expected to fail. The same steps with a reboot are |
+| `JournalRecoveryTest.aForgottenKeyThatMovedNothingKeepsItsOutcome` | It only ever had an expiry, and is renamed after that. Its fake ledger now lists refusals, and its signer looks among them as the gateway does |
+| `RestoredJournalsIT`, `ForgottenRunsTest` | The first has more payments and assertions. The second passes an empty list of refusals |

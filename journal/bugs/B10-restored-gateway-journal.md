@@ -25,7 +25,7 @@ One mechanism in `granary.client.journal` serves idempotency keys, bank files an
 The gateway creates its journal of files when it starts, so that a copy from before the first file is noticed too.
 `transfer --id` and `account import` needed no change: the ledger refuses a used id, and an account that exists.
 
-Two cases stay open: [B85](B85-snapshot-of-a-payers-disk.md) and [B86](B86-forgotten-outcomes-that-moved-nothing.md).
+Two cases stay open in part: [B85](B85-snapshot-of-a-payers-disk.md) and [B86](B86-forgotten-outcomes-that-moved-nothing.md).
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # B86: a restored journal cannot recover a key or a file that moved nothing
 
-**Open.**
+**Fixed for refusals. Open for what never reached the ledger, where no fix is possible.**
 
 ## How it showed
 
@@ -14,22 +14,37 @@ Only what settles makes an entry. A transaction that expired has left no trace i
 
 ## Fix
 
-None is possible for an expiry while a key is free text. Take two histories. In one the key is signed, the network loses the transaction, the caller is told that it expired, and the whole folder is
+**Refusals.** Every executor keeps every result. It now lists the refusals in a span of blocks, in pages whose limits are fixed, so that all honest executors give the same page. A path could not prove that nothing
+was left out. So the client believes a page only from more than a third of the executors, as it does a seal (`RefusalReader`). A copy of a journal reads these pages over its gap before it signs anything, and keeps those with its ids (`ForgottenRefusals`).
+
+- A key or a bank file gets its old ids again. The same request so gets the same refusal, with its receipt. Any other cannot run.
+- A refusal does not say which row of `pay` it was for. So a run with a forgotten refusal signs no more rows of that payer without `--retry-refused`, and a lost run of which nothing settled resembles every file of its payers.
+- A stranger can have a copy of an id refused as `wrong-key`, and can find by trial the same id with another time. So a refusal that its origin signed comes first, and any other counts only once its id has expired.
+
+**Expiry.** No fix is possible while a key is free text. Take two histories. In one the key is signed, the network loses the transaction, the caller is told that it expired, and the whole folder is
 restored. In the other the key is never sent, and the folder is restored. The ledger never saw the transaction, so no node differs by a byte, and the gateway must treat the key alike in both. The same holds
 of any key that it does not have. To refuse the retry, it must therefore refuse every new key for ever, after every restore and every reboot. A `MsgId` or a row is no different.
 
-A refusal is in a batch, and could be found by fetching every batch since the copy. **That was not tried.**
+A file whose payments were all rejected before anything was signed leaves no trace either.
 
 A caller that does not retry a key after its final answer never meets this. Nor does one that chooses its ids, since [its key names them](B170-forgotten-key-with-its-own-id.md).
 
 ## Cost
 
-None.
+- There are two new messages, and a new table in the journal. A recovery, as after every reboot, needs five executors that have all the results since the copy.
+- Every executor is asked, and reads 57 bytes for each transaction since the copy, within the members' rate. The client gets every member's refusals, from each. The time was not measured.
+- The brief check at each start reads refusals too, within its 5 s.
+- `pay` asks for `--run` or `--retry-refused` where it cannot tell. Another member can cause the second for an unfinished run that then recovers, with about 4,096 refused transactions.
 
 ## Tests
 
-`JournalRecoveryTest.aForgottenKeyThatMovedNothingKeepsItsOutcome` is expected to fail.
+`JournalRecoveryTest.aForgottenKeyThatWasRefusedKeepsItsOutcome` and `aStrangersRefusalsNeitherHideTheTrueOneNorGiveAKeyAnIdThatCanStillRun` have the journal, `RefusalsTest` the pages, and `RefusalReaderTest` the liars.
+`RestoredJournalsIT` has a key, a bank file and a run that are refused for lack of funds, and retried on a copy once the funds are there.
+`JournalRecoveryTest.aForgottenKeyThatExpiredKeepsItsOutcome` is expected to fail.
 
 ## Attempts to break it
 
-Two more readers found no way round the argument for an expiry, and neither built the replay for refusals.
+Two more readers found no way round the argument for an expiry, and nobody else has tried the refusals yet. By reading:
+
+- A key that was itself refused as `wrong-key` can be given a stranger's id. Its retry then expires, and moves nothing either.
+- A new bank file gets a refused file's time if it repeats one of its payments and shares its 14 bits of serial number. It then expires.

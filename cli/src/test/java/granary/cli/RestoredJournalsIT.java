@@ -6,10 +6,18 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import granary.cli.BankMessage.Payment;
 import granary.cli.GatewayCaller.Reply;
+import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.ExitCode;
+import granary.client.journal.PaymentJournal;
+import granary.client.journal.TaggedIds;
 import granary.localnet.LocalNetwork;
 import granary.localnet.NetworkPlan;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Timing;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
@@ -58,7 +66,18 @@ class RestoredJournalsIT extends GatewayFixture {
         write("whole.csv", "16,17,5", "16,17,5");
         write("named.csv", "18,19,5");
         Files.write(network.dir().resolve("accounts.csv"), List.of("serial,asset,balance", "5000,UNIT,3"));
+        String poorFile = paying("poor", 70, List.of(new Payment("poor", 71, "" + (OPENING + 1))))
+                .replace("USD", "XXX");
+        String poor = transfer(72, 71, "" + (OPENING + 1));
+        write("poor.csv", "74,71," + (OPENING + 1));
         takeCopy(all, copy);
+        String refused = gists(sign(BULK, "poor", bulk(1, _ -> poor))).getFirst();
+        assertThat(statuses(payFile(poorFile))).isEqualTo("RJCT RJCT AM04");
+        signedWhileThereWereFunds("poor", new Operation.Transfer(74, 71, OPENING + 1));
+        terminal.run("pay ~/poor.csv --run poor").json(ExitCode.REFUSED);
+        LongStream.of(70, 72, 74)
+                .forEach(payer -> sign(TRANSFERS, "fund-" + payer, transfer(76, payer, "1"))
+                        .ok());
         String single = gist(sign(TRANSFERS, "single", transfer(10, 11, "500")).ok());
         sign(TRANSFERS, "changed", transfer(10, 11, "1")).ok();
         TransactionId chosen = TransactionId.at(System.currentTimeMillis(), new SplittableRandom(1));
@@ -92,6 +111,14 @@ class RestoredJournalsIT extends GatewayFixture {
         assertThat(statuses(payFile(file))).isEqualTo("PART ACSC RJCT AM04");
         assertThat(payOnceRecovered("whole.csv").done().get("settled_before").asInt())
                 .isEqualTo(2);
+
+        assertThat(gists(sign(BULK, "poor", bulk(1, _ -> poor)))).containsExactly(refused);
+        assertThat(statuses(payFile(poorFile))).isEqualTo("RJCT RJCT AM04");
+        String lostRun = terminal.run("pay ~/poor.csv").err().replaceFirst("(?s).*--run (recovered-\\w+).*", "$1");
+        assertThat(terminal.run("pay ~/poor.csv --run %s", lostRun).err()).contains("--retry-refused");
+        assertThat(gains(71)).as("payments that had been refused").containsExactly(0L);
+        terminal.run("pay ~/poor.csv --run %s --retry-refused", lostRun).done();
+        assertThat(gains(71)).containsExactly(OPENING + 1);
 
         write("named.csv", "18,19,5", "18,19,6");
         String asked = terminal.run("pay ~/named.csv").err();
@@ -207,6 +234,25 @@ class RestoredJournalsIT extends GatewayFixture {
 
         assertThat(System.currentTimeMillis() - restoredMillis).isGreaterThan(TIMING.idSkewMillis());
         assertThat(Files.readString(restored.dir().resolve("floor")).strip()).isEqualTo(Long.toString(height));
+    }
+
+    /** {@code pay} checks the funds before it signs, so this leaves what a run that was killed just then would. */
+    private void signedWhileThereWereFunds(String run, Operation.Transfer row) {
+        try (LedgerAccess ledger = LedgerAccess.open(network.dir());
+                PaymentJournal journal =
+                        PaymentJournal.open(network.dir().resolve("payments/journal"), ledger.genesis())) {
+            TaggedIds ids = TaggedIds.ofMember(ledger.genesis(), ledger.clientKey(ledger.defaultMember()), "pay");
+            Signer key = network.keys().account(row.from());
+            var body = new TransactionBody(
+                    TransactionBody.networkTag(ledger.genesis()),
+                    ids.id(row.from(), System.currentTimeMillis(), ids.fingerprint(run) & ~0xfffL, 0),
+                    row.from(),
+                    List.of(key.publicKey()),
+                    List.of(row),
+                    Bytes.EMPTY);
+            journal.signOnce(
+                    run + "/0", new byte[0], () -> List.of(Transaction.signAlone(ledger.genesis(), body, key)));
+        }
     }
 
     private static String from32(String messageId) {

@@ -1,10 +1,9 @@
 package granary.cli;
 
-import java.time.Instant;
-import granary.client.journal.NeverPaidFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.terminal.ExitCode;
+import granary.client.journal.NeverPaidFile;
 import granary.localnet.LocalNetwork;
 import granary.runtime.KeyFile;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

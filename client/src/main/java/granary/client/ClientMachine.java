@@ -16,6 +16,7 @@ import granary.client.read.FeedPageReader;
 import granary.client.read.IndexerClient;
 import granary.client.read.RangeQuery;
 import granary.client.read.RecordReader;
+import granary.client.read.RefusalReader;
 import granary.client.read.StatementAssembler;
 import granary.client.read.VerifiedReader;
 import granary.client.submit.EarlyTransactions;
@@ -39,6 +40,8 @@ import granary.protocol.port.Machine;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterRecord;
+import granary.protocol.state.RefusalPage;
+import granary.protocol.state.RefusalQuery;
 import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
@@ -73,6 +76,7 @@ public final class ClientMachine implements Machine {
     private final FeedPageReader feeds;
     private final StatementAssembler statements;
     private final VerifiedReader reads;
+    private final RefusalReader refusals;
 
     /** @param memberKey the key that genesis names for the member. It signs the headers of the member's own batches */
     public ClientMachine(Verifier verifier, int member, Signer memberKey, Host host) {
@@ -100,6 +104,7 @@ public final class ClientMachine implements Machine {
         lookups = new RecordReader(reads);
         indexers = new IndexerClient(genesis, member, host, peerHealth);
         feeds = new FeedPageReader(verifier, host, responseVerifier, floor, indexers);
+        refusals = new RefusalReader(genesis.execution(), host);
         statements = new StatementAssembler(verifier, host.clock(), responseVerifier, indexers, lookups);
     }
 
@@ -134,6 +139,11 @@ public final class ClientMachine implements Machine {
     public void feed(
             int member, long cursor, long waitMillis, long timeoutMillis, Consumer<Optional<FeedPage>> answer) {
         feeds.page(member, cursor, waitMillis, bounded(timeoutMillis), answer);
+    }
+
+    /** Serves {@link GranaryClient#refusals}. */
+    public void refusals(RefusalQuery query, long timeoutMillis, Consumer<Optional<RefusalPage>> answer) {
+        refusals.page(query, bounded(timeoutMillis), answer);
     }
 
     /** Serves {@link GranaryClient#statement}. */
@@ -192,6 +202,7 @@ public final class ClientMachine implements Machine {
             transactionWatcher.connected(node);
             reads.connected(node);
             indexers.connected(node);
+            refusals.connected(node);
         }
     }
 
@@ -229,6 +240,7 @@ public final class ClientMachine implements Machine {
             case ClientMessage.Displaced(var displacement) ->
                 resolve(executor, 1, one -> one.displaced(executor, displacement));
             case ClientMessage.Reply reply -> reads.reply(executor, reply);
+            case ClientMessage.Refusals reply -> refusals.reply(executor, reply);
             case ClientMessage.IndexReply reply -> indexers.reply(executor, reply);
             default -> peerHealth.ban(executor, Fault.UNEXPECTED_MESSAGE);
         }

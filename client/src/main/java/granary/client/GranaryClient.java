@@ -18,6 +18,8 @@ import granary.protocol.register.LeafRange;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterRecord;
+import granary.protocol.state.RefusalPage;
+import granary.protocol.state.RefusalQuery;
 import granary.protocol.statement.AccountStatement;
 import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.AssetId;
@@ -217,6 +219,11 @@ public final class GranaryClient implements AutoCloseable {
                         millis,
                         found -> answer.accept(
                                 Optional.of(found).filter(some -> !(some instanceof StatementAnswer.Unanswered)))));
+    }
+
+    /** Reads a page of all members' refusals. It times out unless more than a third of the executors give the same. */
+    public CompletableFuture<RefusalPage> refusals(RefusalQuery query, Duration timeout) {
+        return proven(timeout, (machine, millis, answer) -> machine.refusals(query, millis, answer));
     }
 
     /** Returns the highest height that this client has seen saved or read. */

@@ -3,6 +3,7 @@ package granary.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import granary.client.journal.ForgottenRefusals;
 import granary.client.journal.ForgottenTransaction;
 import granary.client.journal.JournalAccess;
 import granary.client.journal.JournalRecovery;
@@ -17,6 +18,10 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.state.Entry;
+import granary.protocol.state.Outcome;
+import granary.protocol.state.RefusalPage;
+import granary.protocol.state.RefusalQuery;
+import granary.protocol.state.Result;
 import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
@@ -33,7 +38,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
@@ -41,9 +49,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A journal goes back to an earlier copy, beside a fake ledger that has only feeds and a clock. */
+/** A journal goes back to an earlier copy, beside a fake ledger that has only feeds, refusals and a clock. */
 class JournalRecoveryTest {
     private static final Genesis GENESIS = SampleGenesis.with(Capacity.standard(2, 60));
     private static final Signer PAYER = SampleGenesis.signer("payer");
@@ -59,8 +68,28 @@ class JournalRecoveryTest {
     /** All entries are in the feed of member 1. */
     private static final class FakeLedger implements MemberFeeds {
         private final List<Entry> feed = new ArrayList<>();
+        private final NavigableMap<Long, Result> refusals = new TreeMap<>();
         private long nowMillis = 1_800_000_000_000L;
         private boolean indexed = true;
+        private boolean listsRefusals = true;
+
+        /** The refusal is in the block of another's payment. */
+        void refuse(TransactionKey key, Outcome outcome) {
+            run(new TransactionKey(7, TransactionId.at(nowMillis, new SplittableRandom(1)), Hash.ZERO));
+            refusals.put((long) feed.size(), new Result(key, outcome));
+        }
+
+        /** A page has one refusal at most. */
+        @Override
+        public RefusalPage refusals(RefusalQuery query, Duration timeout) {
+            if (!listsRefusals) {
+                throw new CompletionException(new TimeoutException());
+            }
+            Map.Entry<Long, Result> next = refusals.ceilingEntry(query.height());
+            return next == null
+                    ? new RefusalPage(List.of(), query.lastHeight() + 1, 0)
+                    : new RefusalPage(List.of(next.getValue()), next.getKey() + 1, 0);
+        }
 
         void run(TransactionKey key) {
             nowMillis++;
@@ -384,9 +413,58 @@ class JournalRecoveryTest {
         assertThat(sign("key")).as("payments under one key").isEqualTo(underWay);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"INSUFFICIENT_FUNDS", "WRONG_KEY"})
+    void aForgottenKeyThatWasRefusedKeepsItsOutcome(Outcome outcome) throws IOException {
+        copy(folder, copy);
+        ledger.refuse(sign("other"), outcome);
+        TransactionKey refused = sign("key");
+        ledger.refuse(refused, outcome);
+        restore();
+        assertRefuses("key");
+        ledger.nowMillis += 2 * WINDOW_MILLIS;
+        ledger.listsRefusals = false;
+        assertRefuses("key");
+        ledger.listsRefusals = true;
+
+        assertThat(sign("key")).isEqualTo(refused);
+        assertThat(sign("new").id().timeMillis()).isEqualTo(ledger.nowMillis);
+    }
+
+    @Test
+    void aSnapshotOfTheMemoryTooIsRemindedOfWhatWasRefused() throws IOException {
+        TransactionKey refused = signAfterASnapshotWithMemory("key");
+        ledger.refuse(refused, Outcome.INSUFFICIENT_FUNDS);
+
+        assertThat(sign("key")).isEqualTo(refused);
+    }
+
+    /** A stranger who has seen an id can find by trial the same one with another time. */
+    @Test
+    void aStrangersRefusalsNeitherHideTheTrueOneNorGiveAKeyAnIdThatCanStillRun() throws IOException {
+        TaggedIds ids;
+        try (PaymentJournal journal = open()) {
+            ids = journal.secretIds();
+        }
+        copy(folder, copy);
+        TransactionKey refused = sign("key");
+        TransactionId earlier = ids.id(0, ledger.nowMillis - 1, ids.fingerprint("key"), 0);
+        ledger.refuse(new TransactionKey(0, earlier, Hash.ZERO), Outcome.WRONG_KEY);
+        ledger.refuse(refused, Outcome.INSUFFICIENT_FUNDS);
+        ledger.refuse(new TransactionKey(0, refused.id(), Hash.ZERO), Outcome.WRONG_KEY);
+        restore();
+        assertRefuses("key");
+        ledger.nowMillis += 2 * WINDOW_MILLIS;
+        TransactionId recent = ids.id(0, ledger.nowMillis, ids.fingerprint("other"), 0);
+        ledger.refuse(new TransactionKey(0, recent, Hash.ZERO), Outcome.WRONG_KEY);
+
+        assertThat(sign("key")).isEqualTo(refused);
+        assertThat(sign("other").id()).isNotEqualTo(recent);
+    }
+
     @Test
     @KnownBug(value = "B86", failsWith = "a key that had expired")
-    void aForgottenKeyThatMovedNothingKeepsItsOutcome() throws IOException {
+    void aForgottenKeyThatExpiredKeepsItsOutcome() throws IOException {
         copy(folder, copy);
         TransactionKey expired = sign("key");
         restore();
@@ -472,6 +550,8 @@ class JournalRecoveryTest {
                 .map(ForgottenTransaction::key)
                 .map(TransactionKey::id)
                 .findFirst()
+                .or(() -> ForgottenRefusals.idAmong(
+                        journal.memory().refusals().between(ids.fingerprint(key), ids.fingerprint(key) + 1).stream()))
                 .orElse(ids.id(0, ledger.nowMillis, ids.fingerprint(key), 0));
         return signAs(journal, key, id);
     }

@@ -1,7 +1,5 @@
 package granary.gateway;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import granary.client.journal.PaymentJournal;
 import granary.gateway.access.Authenticator;
 import granary.protocol.genesis.Genesis;
@@ -13,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The gateway's persistent data, its journal and its tokens, which are created and deleted together. An empty new
@@ -20,6 +20,7 @@ import java.nio.file.attribute.PosixFilePermissions;
  */
 record GatewayData(PaymentJournal journal, Authenticator authenticator) {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayData.class);
+
     static GatewayData open(GatewayConfig config, Genesis genesis) {
         boolean hasTokens =
                 Files.exists(config.tokenFile()) || Files.exists(config.tokens().folder());

@@ -1,16 +1,14 @@
 package granary.gateway;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import granary.gateway.access.TokenStore;
-import granary.client.journal.MachineMemory;
-import granary.runtime.KeyFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import granary.client.journal.MachineMemory;
 import granary.gateway.access.Permission;
 import granary.gateway.access.TokenGrant;
+import granary.gateway.access.TokenStore;
 import granary.gateway.http.Json;
+import granary.runtime.KeyFile;
 import granary.runtime.disk.Folders;
 import granary.testkit.KnownBug;
 import java.io.IOException;
@@ -40,6 +38,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Who is let in by a gateway with no settings, how many of them at once, and what is logged. */

@@ -1,8 +1,7 @@
 package granary.gateway;
 
-import java.time.Instant;
-import granary.client.journal.NeverPaidFile;
 import granary.client.interbank.RouteFile;
+import granary.client.journal.NeverPaidFile;
 import granary.client.sign.Wallet;
 import granary.gateway.http.Json;
 import granary.member.node.HostAndPort;
@@ -30,6 +29,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;

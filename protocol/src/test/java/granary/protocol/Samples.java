@@ -58,6 +58,8 @@ import granary.protocol.state.Outcome;
 import granary.protocol.state.ProvenBlock;
 import granary.protocol.state.ProvenResult;
 import granary.protocol.state.Receipt;
+import granary.protocol.state.RefusalPage;
+import granary.protocol.state.RefusalQuery;
 import granary.protocol.state.Result;
 import granary.protocol.state.Seal;
 import granary.protocol.state.StateSummary;
@@ -205,6 +207,9 @@ public final class Samples {
                 new ClientMessage.ChainRequest(7, new EntryChainQuery(5, 0, NOW_MILLIS, 4, batch), 3),
                 new ClientMessage.Chain(7, StatementSamples.PAST.chain()),
                 new ClientMessage.NotIndexed(7),
+                new ClientMessage.RefusalsRequest(8, new RefusalQuery(1, 2, 3)),
+                new ClientMessage.Refusals(
+                        8, new RefusalPage(List.of(new Result(ALONE.key(), Outcome.INSUFFICIENT_FUNDS)), 4, 0)),
                 new ClientMessage.Read(2, new LeafRange(2, 1), 2),
                 new ClientMessage.Found(2, SEAL, REGISTER.prove(new LeafRange(2, 1))),
                 new ClientMessage.Lookup(3, ACCOUNT_3.key(), 2),

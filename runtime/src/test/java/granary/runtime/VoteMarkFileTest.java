@@ -1,12 +1,11 @@
 package granary.runtime;
 
-import granary.protocol.codec.LayoutWriter;
-import granary.protocol.crypto.HashDomain;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.HashDomain;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.VoteMark;
 import granary.protocol.port.VoteMark.Stamp;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -164,7 +164,8 @@ class VoteMarkFileTest {
     /** A note is named after its network, and its mark's owner and place. */
     private Path note() throws IOException {
         String place = Files.getAttribute(file(), "unix:uid") + ":" + file().toRealPath();
-        Hash name = HashDomain.LEAF.hash(new LayoutWriter().put(Hash.ZERO).text(place).toArray());
+        Hash name = HashDomain.LEAF.hash(
+                new LayoutWriter().put(Hash.ZERO).text(place).toArray());
         try (Stream<Path> notes = Files.list(Path.of("/dev/shm"))) {
             return notes.filter(note -> note.toString().contains(name.toString()))
                     .findAny()

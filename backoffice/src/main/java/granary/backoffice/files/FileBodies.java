@@ -8,6 +8,7 @@ import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.PaymentInitiation;
 import granary.backoffice.iso20022.Rejection.Reason;
 import granary.client.interbank.PaymentRouter;
+import granary.client.journal.ForgottenRefusals;
 import granary.client.journal.ForgottenTransaction;
 import granary.client.journal.JournalMemory;
 import granary.client.journal.TaggedIds;
@@ -32,6 +33,7 @@ final class FileBodies {
     private final PaymentFingerprints fingerprints;
     private final int serial;
     private final List<Optional<ForgottenTransaction>> forgotten;
+    private final Optional<TransactionId> refused;
     private final long timeMillis;
 
     FileBodies(FilePayer payer, JournalMemory memory, PaymentInitiation file, PaymentRouter router) {
@@ -41,17 +43,21 @@ final class FileBodies {
         fingerprints = new PaymentFingerprints(ids);
         serial = Math.floorMod(ids.fingerprint("file/" + file.messageId()), TaggedIds.SERIALS);
         forgotten = file.transfers().stream().map(asked -> find(memory, asked)).toList();
+        refused = ForgottenRefusals.idAmong(file.transfers().stream()
+                .flatMap(asked -> fingerprints.refusalsOf(asked, memory.refusals()).stream())
+                .filter(refusal -> TaggedIds.serialIn(refusal.key().id()) == serial));
         timeMillis = forgotten.stream()
                 .flatMap(Optional::stream)
                 .map(paid -> paid.key().id())
                 .filter(id -> TaggedIds.serialIn(id) == serial)
                 .findFirst()
+                .or(() -> refused)
                 .map(TransactionId::timeMillis)
                 .orElseGet(payer.clock()::millis);
     }
 
     boolean remembersTheSameAs(FileBodies other) {
-        return forgottenKeys().equals(other.forgottenKeys());
+        return forgottenKeys().equals(other.forgottenKeys()) && refused.equals(other.refused);
     }
 
     TransactionBody of(Payable payable) {

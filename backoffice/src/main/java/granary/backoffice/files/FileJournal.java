@@ -103,7 +103,9 @@ final class FileJournal {
                     requireJournal(folder);
                 }
                 try (PaymentJournal journal = PaymentJournal.open(
-                        folder, genesis, lock.size() == 0 && !neverPaid.vouchesFor(NeverPaidFile.Use.JOURNAL_OF_FILES))) {
+                        folder,
+                        genesis,
+                        lock.size() == 0 && !neverPaid.vouchesFor(NeverPaidFile.Use.JOURNAL_OF_FILES))) {
                     if (lock.size() == 0) {
                         neverPaid.spendOn(NeverPaidFile.Use.JOURNAL_OF_FILES);
                         lock.write(ByteBuffer.wrap(new byte[] {'\n'}));

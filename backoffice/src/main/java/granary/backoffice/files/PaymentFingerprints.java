@@ -4,8 +4,10 @@ import granary.backoffice.iso20022.AccountName;
 import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.PaymentReference;
 import granary.client.journal.ForgottenIndex;
+import granary.client.journal.ForgottenRefusals;
 import granary.client.journal.TaggedIds;
 import granary.protocol.state.Entry;
+import granary.protocol.state.Result;
 import java.util.List;
 import java.util.Locale;
 
@@ -28,6 +30,12 @@ record PaymentFingerprints(TaggedIds ids) implements ForgottenIndex {
 
     long byName(CreditTransfer asked) {
         return byTag(tagOf(asked), asked.endToEndId());
+    }
+
+    /** A refusal shows no end-to-end id, so it is found by the tag alone. */
+    List<Result> refusalsOf(CreditTransfer asked, ForgottenRefusals refusals) {
+        long tag = tagOf(asked);
+        return refusals.between(tag << CHECK_BITS, (tag + 1) << CHECK_BITS);
     }
 
     @Override

@@ -4,6 +4,9 @@ import granary.client.journal.ForgottenIndex;
 import granary.client.journal.ForgottenTransaction;
 import granary.client.journal.TaggedIds;
 import granary.protocol.codec.Bytes;
+import granary.protocol.state.Entry;
+import granary.protocol.state.Result;
+import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,17 +43,23 @@ final class ForgottenRuns {
     private final TaggedIds ids;
     private final BiPredicate<ForgottenTransaction, Payment> hasMemoOf;
     private final Map<Long, List<ForgottenTransaction>> byRun;
+    private final Map<Long, List<Result>> refusedByRun;
     private final List<PaymentRow> rows;
 
     ForgottenRuns(
             TaggedIds ids,
             List<ForgottenTransaction> forgotten,
+            List<Result> refusals,
             List<PaymentRow> rows,
             BiPredicate<ForgottenTransaction, Payment> hasMemoOf) {
         this.ids = ids;
         this.hasMemoOf = hasMemoOf;
         byRun = forgotten.stream().collect(Collectors.groupingBy(paid -> ids.fingerprintIn(paid.key())));
         this.rows = rows;
+        Set<Long> payers = payers();
+        refusedByRun = refusals.stream()
+                .filter(refusal -> payers.contains(refusal.key().origin()))
+                .collect(Collectors.groupingBy(refusal -> ids.fingerprintIn(refusal.key())));
     }
 
     /** The lowest bit of an id's serial number says whether its payment has a memo. */
@@ -60,9 +69,19 @@ final class ForgottenRuns {
 
     /** Only what has the fingerprint of a run is stored. */
     static ForgottenIndex index(TaggedIds ids) {
-        return entry -> Stream.of(ids.fingerprintIn(entry.transaction()))
-                .filter(ForgottenRuns::isOfARun)
-                .toList();
+        return new ForgottenIndex() {
+            @Override
+            public List<Long> fingerprintsOf(Entry entry) {
+                return Stream.of(ids.fingerprintIn(entry.transaction()))
+                        .filter(ForgottenRuns::isOfARun)
+                        .toList();
+            }
+
+            @Override
+            public boolean mayHaveMade(long fingerprint) {
+                return isOfARun(fingerprint);
+            }
+        };
     }
 
     private static boolean isOfARun(long fingerprint) {
@@ -82,7 +101,8 @@ final class ForgottenRuns {
     }
 
     List<String> names() {
-        return byRun.keySet().stream()
+        return Stream.concat(byRun.keySet().stream(), refusedByRun.keySet().stream())
+                .distinct()
                 .filter(ForgottenRuns::isOfARun)
                 .sorted()
                 .map(fingerprint -> PREFIX + "%012x".formatted(fingerprint))
@@ -100,10 +120,34 @@ final class ForgottenRuns {
 
     /** Returns what the run has paid from the file's own payers, besides its known attempts. */
     List<PaymentAttempt> ofPayers(String name, Collection<PaymentAttempt> known) {
-        Set<Long> payers = rows.stream().map(row -> row.payment().from()).collect(Collectors.toSet());
+        Set<Long> payers = payers();
         return of(name, known).stream()
                 .filter(attempt -> payers.contains(attempt.payment().from()))
                 .toList();
+    }
+
+    /**
+     * Whether all that the ledger shows of the run is refusals, and some are from the file's payers. A stranger can make
+     * an id with the form of a run's by trial, but neither have it signed nor give it a run's first serial number.
+     */
+    boolean wasOnlyRefused(String name) {
+        return !byRun.containsKey(fingerprintOf(name))
+                && refusalsOf(name, List.of()).stream()
+                        .anyMatch(refusal -> refusal.outcome().usesId()
+                                || TaggedIds.serialIn(refusal.key().id()) / 2 == 0);
+    }
+
+    /** Returns the run's refusals from the file's own payers, besides those under the ids of its known attempts. */
+    List<Result> refusalsOf(String name, Collection<PaymentAttempt> known) {
+        Set<TransactionId> knownIds =
+                known.stream().map(attempt -> attempt.key().id()).collect(Collectors.toSet());
+        return refusedByRun.getOrDefault(fingerprintOf(name), List.of()).stream()
+                .filter(refusal -> !knownIds.contains(refusal.key().id()))
+                .toList();
+    }
+
+    private Set<Long> payers() {
+        return rows.stream().map(row -> row.payment().from()).collect(Collectors.toSet());
     }
 
     List<Payment> paymentsOf(String name) {

@@ -113,7 +113,12 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
             ProofBundle assets = ProofBundle.from(ledger.genesis(), session.client(), timeout.duration());
             List<PaymentRow> rows = PaymentCsv.read(file, assets::scale, problems);
             var memos = new MemoCheck(assets, () -> wallet(ledger), new RouteFile(common.dir())::read);
-            var forgotten = new ForgottenRuns(ids, journal.memory().allForgotten(), rows, memos::isOf);
+            var forgotten = new ForgottenRuns(
+                    ids,
+                    journal.memory().allForgotten(),
+                    journal.memory().refusals().all(),
+                    rows,
+                    memos::isOf);
             var runs = new PaymentRunMatcher(folder(), file, rows, Optional.of(forgotten));
             common.sending()
                     .earlierTryMayHaveSent(journal.memory().isRecovering()
@@ -187,6 +192,7 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
         int pay(LedgerAccess ledger) {
             Reconciliation tally = run.tally(rows);
             requireCertain(tally);
+            run.requireNoForgottenRefusal(tally.unsigned());
             int settledBefore = tally.settled();
             var problems = new FileProblems();
             tally.requireNoStrays(problems);

@@ -9,9 +9,11 @@ import granary.client.trade.TradeException;
 import granary.protocol.crypto.Signer;
 import granary.protocol.crypto.SignerUnavailableException;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.state.Result;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
+import granary.runtime.SetupException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,9 +22,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,6 +45,7 @@ final class PaymentRun {
     private final TaggedIds ids;
     private final long fingerprint;
     private final Map<TransactionKey, PaymentAttempt> attempts = new LinkedHashMap<>();
+    private List<Result> forgottenRefusals;
     private int lots;
     private long signed;
 
@@ -58,6 +63,7 @@ final class PaymentRun {
             }
         }
         forgotten.ofPayers(name, attempts.values()).forEach(this::note);
+        forgottenRefusals = forgotten.refusalsOf(name, attempts.values());
     }
 
     static boolean hasSigned(String name, PaymentJournal journal) {
@@ -88,6 +94,25 @@ final class PaymentRun {
     /** A refusal is final and moved nothing, so its row may be signed anew. */
     void forgetRefusals() {
         attempts.values().removeIf(attempt -> attempt.state() == PaymentAttempt.State.REFUSED);
+        forgottenRefusals = List.of();
+    }
+
+    /** The ledger does not say which row a refusal was for, so any unsigned row of its payer may be that one. */
+    void requireNoForgottenRefusal(List<PaymentRow> unsigned) {
+        Set<Long> payers = unsigned.stream().map(row -> row.payment().from()).collect(Collectors.toSet());
+        List<Result> refusals = forgottenRefusals.stream()
+                .filter(refusal -> payers.contains(refusal.key().origin()))
+                .toList();
+        if (!refusals.isEmpty()) {
+            throw new SetupException("""
+                    the ledger refused %,d payments of the run %s that the journal no longer has, such as one from %d (%s), \
+                    so nothing more was signed. Take out the rows that should stay unpaid, and add --run %s --retry-refused.""".formatted(
+                            refusals.size(),
+                            name,
+                            refusals.getFirst().key().origin(),
+                            refusals.getFirst().outcome(),
+                            name));
+        }
     }
 
     /**

@@ -175,9 +175,10 @@ final class PaymentRunMatcher {
         var alike = new ArrayList<Likeness>();
         manifests().forEach(run -> {
             boolean mayBeEdited = !run.finished() || run.source().equals(source);
-            if (Stream.concat(run.payments().stream(), forgottenPayments(run.name()).stream())
-                    .anyMatch(payment ->
-                            counts.containsKey(payment) || (mayBeEdited && pairs.contains(new Pair(payment))))) {
+            if (wasOnlyRefused(run.name())
+                    || Stream.concat(run.payments().stream(), forgottenPayments(run.name()).stream())
+                            .anyMatch(payment -> counts.containsKey(payment)
+                                    || (mayBeEdited && pairs.contains(new Pair(payment))))) {
                 boolean same = counted(run.payments()).equals(counts) && !mayBeChance(run.name());
                 alike.add(new Likeness(run.name(), run.source(), run.writtenMillis(), run.finished(), same));
             }
@@ -193,6 +194,12 @@ final class PaymentRunMatcher {
                         .flatMap(runs -> runs.names().stream())
                         .filter(name -> !isOnFile(filedAs(name)))
                         .map(name -> new Manifest(name, "the ledger", 0, false, forgottenPayments(name))));
+    }
+
+    /** A refusal shows its payer and no more, so any file of that payer resembles a lost run of which nothing settled. */
+    private boolean wasOnlyRefused(String name) {
+        return !isOnFile(name)
+                && forgotten.filter(runs -> runs.wasOnlyRefused(name)).isPresent();
     }
 
     private boolean mayBeChance(String name) {

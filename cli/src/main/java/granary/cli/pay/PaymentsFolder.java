@@ -43,8 +43,8 @@ public record PaymentsFolder(Path dir) {
                             .formatted(folder, path()));
         }
         var neverPaid = new NeverPaidFile(dir);
-        PaymentJournal journal =
-                PaymentJournal.open(folder, genesis, hasHadAJournal() || !neverPaid.vouchesFor(NeverPaidFile.Use.JOURNAL_OF_PAY));
+        PaymentJournal journal = PaymentJournal.open(
+                folder, genesis, hasHadAJournal() || !neverPaid.vouchesFor(NeverPaidFile.Use.JOURNAL_OF_PAY));
         try {
             if (!hasHadAJournal()) {
                 neverPaid.spendOn(NeverPaidFile.Use.JOURNAL_OF_PAY);

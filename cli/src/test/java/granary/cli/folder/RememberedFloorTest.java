@@ -1,19 +1,19 @@
 package granary.cli.folder;
 
-import granary.client.journal.NeverPaidFile;
-import java.time.Instant;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.client.journal.MachineMemory;
+import granary.client.journal.NeverPaidFile;
 import granary.runtime.SetupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,8 +61,7 @@ class RememberedFloorTest {
 
     /** A folder stands for another user's file, since a command can write neither. */
     @Test
-    void whoeverTakesTheNotesPlaceCannotMakeARestoreToBeforeTheFirstFloorPass(@TempDir Path memory)
-            throws IOException {
+    void whoeverTakesTheNotesPlaceCannotMakeARestoreToBeforeTheFirstFloorPass(@TempDir Path memory) throws IOException {
         var machine = new MachineMemory(1, memory);
         new RememberedFloor(dir, machine, false).raise(0);
         try (Stream<Path> notes = Files.list(memory)) {

@@ -1,10 +1,9 @@
 package granary.cli.pay;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import granary.client.journal.MachineMemory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.backoffice.files.FileJournalFolder;
+import granary.client.journal.MachineMemory;
 import granary.client.journal.NeverPaidFile;
 import granary.client.journal.PaymentJournal;
 import granary.localnet.LocalNetwork;
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A folder has no journal, and may be new or a copy from before its first. */

@@ -67,7 +67,7 @@ class ForgottenRunsTest {
         List<ForgottenTransaction> forgotten = ids.map(id -> new ForgottenTransaction(new Entry(
                         Hash.ZERO, 0, 1, 0, 1, NOW_MILLIS, 0, keyOf(id), 0, Entry.Kind.TRANSFER, 2, -5, 0, 0, 0, "")))
                 .toList();
-        return new ForgottenRuns(IDS, forgotten, ROWS, (_, _) -> false);
+        return new ForgottenRuns(IDS, forgotten, List.of(), ROWS, (_, _) -> false);
     }
 
     private static TransactionKey keyOf(TransactionId id) {

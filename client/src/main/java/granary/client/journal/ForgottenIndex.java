@@ -10,4 +10,9 @@ public interface ForgottenIndex {
      * not to be has none, and is not stored.
      */
     List<Long> fingerprintsOf(Entry entry);
+
+    /** Whether an id with this fingerprint may be one of the journal's. A refusal shows no more than that. */
+    default boolean mayHaveMade(long fingerprint) {
+        return true;
+    }
 }

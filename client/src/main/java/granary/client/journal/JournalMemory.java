@@ -67,6 +67,10 @@ public final class JournalMemory {
         return forgottenBetween(0, Long.MAX_VALUE);
     }
 
+    public ForgottenRefusals refusals() {
+        return new ForgottenRefusals(disk);
+    }
+
     Optional<JournalGap> gap() {
         return gap;
     }

@@ -4,7 +4,11 @@ import granary.client.trade.TradeException;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Timing;
 import granary.protocol.state.Entry;
+import granary.protocol.state.RefusalPage;
+import granary.protocol.state.RefusalQuery;
+import granary.protocol.state.Result;
 import granary.protocol.statement.FeedPage;
+import granary.protocol.transaction.TransactionKey;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -27,7 +31,8 @@ import java.util.stream.Stream;
 
 /**
  * Reminds a journal of the transactions that it has forgotten, from the ledger, which no restore rolls back. It reads
- * every member's feed over the journal's gap, since a transaction's entries may be in any of them.
+ * every member's feed over the journal's gap, since a transaction's entries may be in any of them, and the
+ * executors' lists of refusals.
  *
  * <p>A journal that is known to be a copy first waits until all that it may have forgotten has run or expired, and has
  * recovered only once the feeds have been read to the end. Any other journal could still be on a snapshot of memory.
@@ -196,7 +201,10 @@ public final class JournalRecovery implements AutoCloseable {
         if (gap.untilMillis() == JournalGap.UNKNOWN) {
             beginWait(gap, now);
         } else if (now.timeMillis() > gap.untilMillis()) {
-            if (!readFeeds(gap, now, () -> timeout)) {
+            if (!readRefusals(gap, now, () -> timeout)) {
+                throw unanswered("the journal was restored or copied, or its machine has started anew. It must read the"
+                        + " ledger's refusals before it signs anything new, but too few executors served them in time");
+            } else if (!readFeeds(gap, now, () -> timeout)) {
                 throw unanswered(
                         "the journal was restored or copied, or its machine has started anew. It must read the"
                                 + " members' feeds before it signs anything new, but no indexer served them in time. See 'Indexers' in docs/statements.md");
@@ -218,7 +226,8 @@ public final class JournalRecovery implements AutoCloseable {
     private void check(JournalGap gap, Duration timeout) {
         MemberFeeds.Extent now = now(timeout);
         long endNanos = System.nanoTime() + CHECK_TIME.toNanos();
-        var _ = readFeeds(gap, now, () -> Duration.ofNanos(endNanos - System.nanoTime()));
+        Supplier<Duration> timeLeft = () -> Duration.ofNanos(endNanos - System.nanoTime());
+        var _ = readFeeds(gap, now, timeLeft) && readRefusals(gap, now, timeLeft);
         update(open -> open.memory().replace(gap, Optional.empty()));
     }
 
@@ -264,6 +273,35 @@ public final class JournalRecovery implements AutoCloseable {
         } catch (CompletionException _) {
             return false;
         }
+    }
+
+    /** Returns whether all the refusals were read. What has been found is kept either way. */
+    private boolean readRefusals(JournalGap gap, MemberFeeds.Extent now, Supplier<Duration> timeLeft) {
+        try {
+            Optional<RefusalQuery> query = RefusalQuery.between(gap.afterHeight(), now.height());
+            while (query.isPresent()) {
+                RefusalPage page = feeds.refusals(query.get(), positive(timeLeft));
+                List<Result> own = page.refusals().stream()
+                        .filter(refusal -> mayBeForgotten(refusal, gap, now))
+                        .toList();
+                if (!own.isEmpty()) {
+                    update(open -> open.memory().refusals().recall(own, ids));
+                }
+                query = query.get().after(page);
+            }
+            return true;
+        } catch (CompletionException _) {
+            return false;
+        }
+    }
+
+    /** A refusal that did not use its id may be a stranger's. It counts only for a copy, and once the id has expired. */
+    private boolean mayBeForgotten(Result refusal, JournalGap gap, MemberFeeds.Extent now) {
+        TransactionKey key = refusal.key();
+        boolean expired = key.id().closesMillis(genesis.timing()) < now.timeMillis();
+        return (refusal.outcome().usesId() || (gap.restored() && expired))
+                && ids.mayHaveMade(key)
+                && index.mayHaveMade(ids.fingerprintIn(key));
     }
 
     private void recall(Queue<Entry> found) {

@@ -22,7 +22,9 @@ enum JournalTable {
     /** The {@link JournalGap}, while there is one. */
     GAP('g'),
     /** By fingerprint: the entries of the transactions that the ledger has shown to have been forgotten. */
-    FORGOTTEN('r');
+    FORGOTTEN('r'),
+    /** By fingerprint: the {@link ForgottenRefusals}. */
+    REFUSED('x');
 
     private final int tag;
 

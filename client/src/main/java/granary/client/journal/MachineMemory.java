@@ -1,7 +1,5 @@
 package granary.client.journal;
 
-import org.slf4j.LoggerFactory;
-import granary.runtime.monitor.ThrottledLog;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -10,12 +8,14 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.HashDomain;
+import granary.runtime.monitor.ThrottledLog;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Function;
+import org.slf4j.LoggerFactory;
 
 /**
  * What the running machine knows, and no snapshot of a disk takes back: which boot this is, and how far each journal has

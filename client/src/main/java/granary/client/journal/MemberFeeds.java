@@ -3,6 +3,8 @@ package granary.client.journal;
 import granary.client.GranaryClient;
 import granary.protocol.register.MemberBook;
 import granary.protocol.state.Entry;
+import granary.protocol.state.RefusalPage;
+import granary.protocol.state.RefusalQuery;
 import granary.protocol.statement.FeedPage;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +23,9 @@ public interface MemberFeeds {
     /** Returns the entries from the cursor on, at most {@link FeedPage#FULL} of them. */
     List<Entry> entries(int member, long cursor, Duration timeout);
 
+    /** A refusal makes no entry, so it is in no feed. This needs no indexer. */
+    RefusalPage refusals(RefusalQuery query, Duration timeout);
+
     static MemberFeeds of(GranaryClient client) {
         return new MemberFeeds() {
             @Override
@@ -37,6 +42,11 @@ public interface MemberFeeds {
                 return client.feed(member, cursor, Duration.ZERO, timeout)
                         .join()
                         .entries();
+            }
+
+            @Override
+            public RefusalPage refusals(RefusalQuery query, Duration timeout) {
+                return client.refusals(query, timeout).join();
             }
         };
     }

@@ -43,8 +43,7 @@ public record NeverPaidFile(Path dir, MachineMemory machine) {
             Files.writeString(file(), HexFormat.of().formatHex(secret) + "\n");
             boolean kept = true;
             for (Use use : Use.values()) {
-                kept &= machine.note(
-                        nameOf(use).orElseThrow(), dir, out -> out.i64(time.toEpochMilli()));
+                kept &= machine.note(nameOf(use).orElseThrow(), dir, out -> out.i64(time.toEpochMilli()));
             }
             return kept;
         } catch (IOException e) {

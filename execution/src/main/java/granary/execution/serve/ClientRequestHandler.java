@@ -20,6 +20,7 @@ public final class ClientRequestHandler {
     private final WatchServer watches;
     private final ReadServer reads;
     private final BlockRecordServer blockRecords;
+    private final RefusalServer refusals;
 
     public ClientRequestHandler(
             NodeIdentity identity, Host host, Archive archive, Archive.Restored restored, int recentBlocks) {
@@ -27,6 +28,7 @@ public final class ClientRequestHandler {
         readView = new ReadView(restored.ledger(), restored.checkpoint().finalization() != null, recentBlocks);
         watches = new WatchServer(identity, host, archive, readView);
         blockRecords = new BlockRecordServer(host, readView);
+        refusals = new RefusalServer(identity.genesis(), host, archive, readView);
         reads = new ReadServer(identity.genesis(), host, readView);
     }
 
@@ -48,6 +50,10 @@ public final class ClientRequestHandler {
 
     public void records(ClientId client, OperatorMessage.RecordsRequest request) {
         blockRecords.ask(client, request);
+    }
+
+    public void refusals(ClientId client, ClientMessage.RefusalsRequest request) {
+        refusals.ask(client, request);
     }
 
     public void disconnected(ClientId client) {

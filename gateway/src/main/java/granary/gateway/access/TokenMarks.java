@@ -1,6 +1,5 @@
 package granary.gateway.access;
 
-import java.util.Optional;
 import granary.runtime.SetupException;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -1,12 +1,12 @@
 package granary.gateway.access;
 
-import java.util.Optional;
 import granary.client.journal.MachineMemory;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import granary.runtime.SetupException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /**
  * What the running machine remembers of tokens, which a snapshot of the disk does not take back. Tokens are named by

@@ -155,7 +155,9 @@ public record TokenStore(Path folder, Path revocations, MachineMemory machine) {
                 .map(issued -> read(revocations, name)
                         .filter(revoked -> revoked.sha256().equals(issued.sha256()))
                         .orElse(issued))
-                .map(issued -> marks().vouchFor(name, issued.sha256()) && !memory().isRevoked(issued.sha256()) ? issued : issued.revokedAt(now()));
+                .map(issued -> marks().vouchFor(name, issued.sha256()) && !memory().isRevoked(issued.sha256())
+                        ? issued
+                        : issued.revokedAt(now()));
     }
 
     private static Optional<IssuedToken> read(Path folder, String name) {

@@ -1,5 +1,6 @@
 package granary.gateway.api;
 
+import granary.client.journal.ForgottenRefusals;
 import granary.client.journal.ForgottenTransaction;
 import granary.client.journal.TaggedIds;
 import granary.gateway.access.NotGrantedException;
@@ -42,7 +43,10 @@ final class KeyIds {
         if (timeMillis == 0) {
             services.recovery().catchUp(call.timeLeft());
             services.journal().memory().requireRecovered();
-            timeMillis = first(forgotten()).map(TransactionId::timeMillis).orElseGet(System::currentTimeMillis);
+            timeMillis = first(forgotten())
+                    .or(this::refused)
+                    .map(TransactionId::timeMillis)
+                    .orElseGet(System::currentTimeMillis);
         }
         return ids.id(origin, timeMillis, fingerprint, place);
     }
@@ -71,6 +75,12 @@ final class KeyIds {
 
     private List<ForgottenTransaction> forgotten() {
         return services.journal().memory().forgotten(fingerprint);
+    }
+
+    /** Under this id a retry gets its refusal again, and any other request can only expire or conflict. */
+    private Optional<TransactionId> refused() {
+        return ForgottenRefusals.idAmong(
+                services.journal().memory().refusals().between(fingerprint, fingerprint + 1).stream());
     }
 
     private static Optional<TransactionId> first(List<ForgottenTransaction> forgotten) {

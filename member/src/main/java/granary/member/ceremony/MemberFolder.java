@@ -1,6 +1,5 @@
 package granary.member.ceremony;
 
-import java.time.Instant;
 import granary.client.journal.NeverPaidFile;
 import granary.client.sign.Wallet;
 import granary.custody.KeyFiles;
@@ -19,6 +18,7 @@ import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;

@@ -10,6 +10,8 @@ import granary.protocol.state.Absence;
 import granary.protocol.state.Displacement;
 import granary.protocol.state.ProvenBlock;
 import granary.protocol.state.ProvenResult;
+import granary.protocol.state.RefusalPage;
+import granary.protocol.state.RefusalQuery;
 import granary.protocol.state.Seal;
 import granary.protocol.statement.EntryChainPage;
 import granary.protocol.statement.EntryChainQuery;
@@ -19,7 +21,7 @@ import java.util.List;
 
 /**
  * The messages between a client and the dispersers and executors. An answer without a proof is only a hint of whom to
- * ask next.
+ * ask next, unless more than a third of the executors give the same.
  */
 public sealed interface ClientMessage extends Message {
     /** The most transactions in a {@link Submit}, and keys in a {@link Watch}. */
@@ -94,6 +96,11 @@ public sealed interface ClientMessage extends Message {
 
     /** The executor keeps no index, lacks some of the entries that were asked for, or has too many of the member's requests. */
     record NotIndexed(long request) implements IndexReply {}
+
+    /** Asks an executor for a page of refusals. One that lacks those blocks, or is busy, does not answer. */
+    record RefusalsRequest(long request, RefusalQuery query) implements ClientMessage {}
+
+    record Refusals(long request, RefusalPage page) implements ClientMessage {}
 
     /** Reads a range of the register from an executor, which answers once it has a seal at or above the floor. */
     record Read(long request, LeafRange range, long floorHeight) implements ClientMessage {}

@@ -20,6 +20,8 @@ import granary.protocol.message.ClientMessage.Lookup;
 import granary.protocol.message.ClientMessage.NotIndexed;
 import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.ClientMessage.Read;
+import granary.protocol.message.ClientMessage.Refusals;
+import granary.protocol.message.ClientMessage.RefusalsRequest;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.ClientMessage.Watch;
 import granary.protocol.register.LeafRange;
@@ -29,6 +31,8 @@ import granary.protocol.state.Absence;
 import granary.protocol.state.Displacement;
 import granary.protocol.state.ProvenBlock;
 import granary.protocol.state.ProvenResult;
+import granary.protocol.state.RefusalPage;
+import granary.protocol.state.RefusalQuery;
 import granary.protocol.state.Seal;
 import granary.protocol.statement.EntryChainPage;
 import granary.protocol.statement.EntryChainQuery;
@@ -74,6 +78,11 @@ final class ClientWire {
             case Chain(var request, var page) ->
                 out.setChain(Client.Page.newBuilder().setRequest(request).setPage(pack(page)));
             case NotIndexed(var request) -> out.setNotIndexed(request);
+            case RefusalsRequest(var request, var query) ->
+                out.setRefusalsRequest(
+                        Client.RefusalsRequest.newBuilder().setRequest(request).setQuery(pack(query)));
+            case Refusals(var request, var page) ->
+                out.setRefusals(Client.Page.newBuilder().setRequest(request).setPage(pack(page)));
             case Read(var request, var range, var floorHeight) ->
                 out.setRead(Client.Read.newBuilder()
                         .setRequest(request)
@@ -117,6 +126,13 @@ final class ClientWire {
             case CHAIN ->
                 new Chain(in.getChain().getRequest(), unpack(in.getChain().getPage(), EntryChainPage::read));
             case NOT_INDEXED -> new NotIndexed(in.getNotIndexed());
+            case REFUSALS_REQUEST ->
+                new RefusalsRequest(
+                        in.getRefusalsRequest().getRequest(),
+                        unpack(in.getRefusalsRequest().getQuery(), RefusalQuery::read));
+            case REFUSALS ->
+                new Refusals(
+                        in.getRefusals().getRequest(), unpack(in.getRefusals().getPage(), RefusalPage::read));
             case READ ->
                 new Read(
                         in.getRead().getRequest(),

@@ -72,8 +72,9 @@ public record Direction(End from, End to) {
         return switch (envelope.getClient().getKindCase()) {
             case SUBMIT -> to != End.ORDERER;
             case WATCH -> is(End.MEMBER, End.EXECUTOR);
-            case OUTCOMES, FOUND, FEED, CHAIN -> is(End.EXECUTOR, End.MEMBER);
-            case READ, LOOKUP, FEED_REQUEST, CHAIN_REQUEST, ABSENT, DISPLACED, NOT_INDEXED, KIND_NOT_SET -> true;
+            case OUTCOMES, FOUND, FEED, CHAIN, REFUSALS -> is(End.EXECUTOR, End.MEMBER);
+            case READ, LOOKUP, FEED_REQUEST, CHAIN_REQUEST, REFUSALS_REQUEST -> true;
+            case ABSENT, DISPLACED, NOT_INDEXED, KIND_NOT_SET -> true;
         };
     }
 

@@ -1,25 +1,23 @@
 package granary.runtime.disk;
 
-import org.jspecify.annotations.Nullable;
-import java.io.UncheckedIOException;
-import java.util.stream.Stream;
-import java.util.Comparator;
-import org.slf4j.LoggerFactory;
-import granary.runtime.monitor.ThrottledLog;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
+import granary.runtime.monitor.ThrottledLog;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The serial number that a vote mark last had on the running machine. It is kept in a folder in memory, so it outlasts
@@ -62,8 +60,9 @@ final class RememberedMark {
         } catch (IOException e) {
             LOG.warn(
                     "note",
-                    () -> "cannot note the vote mark in %s, so a restore of this node's whole folder would go unnoticed: %s"
-                            .formatted(SHARED_MEMORY, e));
+                    () ->
+                            "cannot note the vote mark in %s, so a restore of this node's whole folder would go unnoticed: %s"
+                                    .formatted(SHARED_MEMORY, e));
         }
     }
 

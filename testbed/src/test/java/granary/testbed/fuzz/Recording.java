@@ -6,6 +6,7 @@ import granary.protocol.chain.Vote;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
@@ -13,6 +14,8 @@ import granary.protocol.message.OperatorMessage;
 import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.NodeIdentity;
+import granary.protocol.state.RefusalPage;
+import granary.protocol.state.RefusalQuery;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Verifier;
 import granary.testbed.sim.NetworkSize;
@@ -81,6 +84,9 @@ final class Recording implements Observer {
                 new OrderingMessage.HistoryRequest(1, 3),
                 new ExecutionMessage.Voided(block.certificate().batches().getFirst()),
                 new ExecutionMessage.AttestationRequest(2),
+                new ClientMessage.RefusalsRequest(5, new RefusalQuery(1, 0, 3)),
+                new ClientMessage.Refusals(
+                        5, new RefusalPage(List.of(receipt.receipt().proven().result()), 4, 0)),
                 new OperatorMessage.StatusRequest(1),
                 new OperatorMessage.Status(1, NodeStatus.ready(2), new TreeMap<>(Map.of("view", 4L))),
                 new OperatorMessage.RootsRequest(2, 1),

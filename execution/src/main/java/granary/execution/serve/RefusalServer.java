@@ -1,0 +1,78 @@
+package granary.execution.serve;
+
+import static granary.execution.archive.StoredBlocks.RESULTS_PER_PAGE;
+
+import granary.execution.archive.Archive;
+import granary.execution.archive.StoredBlocks;
+import granary.execution.ledger.history.PackedResults;
+import granary.execution.limit.MemoryQuota;
+import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.message.ClientMessage.Refusals;
+import granary.protocol.message.ClientMessage.RefusalsRequest;
+import granary.protocol.port.Host;
+import granary.protocol.state.BlockRecord;
+import granary.protocol.state.Outcome;
+import granary.protocol.state.RefusalPage;
+import granary.protocol.state.RefusalQuery;
+import granary.protocol.state.Result;
+import java.util.ArrayList;
+
+/**
+ * Lists the refusals among the archive's results, for a payer whose journal may have forgotten its own. A request that
+ * cannot be answered in full just now is dropped, and its client repeats it.
+ */
+final class RefusalServer {
+    private static final int PAGES_OUT_PER_MEMBER = 4;
+
+    private final Host host;
+    private final Archive archive;
+    private final ReadView readView;
+    private final MemoryQuota pagesOut;
+
+    RefusalServer(Genesis genesis, Host host, Archive archive, ReadView readView) {
+        this.host = host;
+        this.archive = archive;
+        this.readView = readView;
+        pagesOut = new MemoryQuota(genesis.members().size(), PAGES_OUT_PER_MEMBER, PAGES_OUT_PER_MEMBER, 0);
+    }
+
+    void ask(ClientId client, RefusalsRequest request) {
+        RefusalQuery query = request.query();
+        long last = query.height() + Math.min(query.lastHeight() - query.height(), RefusalPage.MAX_BLOCKS - 1);
+        if (holds(query.height(), last) && host.network().hasRoom(client) && pagesOut.admits(client.member(), 1)) {
+            pagesOut.charge(client.member(), 1);
+            archive.queryFor(client, reader -> scan(reader.blocks(), query, last), page -> {
+                pagesOut.charge(client.member(), -1);
+                host.network().send(client, new Refusals(request.request(), page));
+            });
+        }
+    }
+
+    private boolean holds(long first, long last) {
+        return readView.isOpen()
+                && last <= readView.ledger().head().height()
+                && !archive.gaps().touches(first, last);
+    }
+
+    private static RefusalPage scan(StoredBlocks blocks, RefusalQuery query, long last) {
+        var refusals = new ArrayList<Result>();
+        int scanned = 0;
+        for (BlockRecord block : blocks.records(query.height(), last)) {
+            int position = block.height() == query.height() ? query.position() : 0;
+            while (position < block.results()) {
+                PackedResults stored = blocks.resultPage(block.height(), position / RESULTS_PER_PAGE);
+                do {
+                    if (scanned++ == RefusalPage.MAX_RESULTS || refusals.size() == RefusalPage.MAX_REFUSALS) {
+                        return new RefusalPage(refusals, block.height(), position);
+                    }
+                    Result result = stored.get(position++ % RESULTS_PER_PAGE);
+                    if (result.outcome() != Outcome.SETTLED) {
+                        refusals.add(result);
+                    }
+                } while (position < block.results() && position % RESULTS_PER_PAGE != 0);
+            }
+        }
+        return new RefusalPage(refusals, last + 1, 0);
+    }
+}
