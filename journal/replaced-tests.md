@@ -805,3 +805,9 @@ Since [B300](bugs/B300-restore-to-before-the-first-journal.md), neither a ledger
 | `GatewayAccessTest.aSnapshotOfTheDiskLeavesATokenRevoked` | Its steps moved into a helper, and it is no longer expected to fail. The same steps with a reboot are |
 | `JournalRecoveryTest.aForgottenKeyThatMovedNothingKeepsItsOutcome` | It only ever had an expiry, and is renamed after that. Its fake ledger now lists refusals, and its signer looks among them as the gateway does |
 | `RestoredJournalsIT`, `ForgottenRunsTest` | The first has more payments and assertions. The second passes an empty list of refusals |
+
+## Parity pieces that are forwarded
+
+| Test | Change |
+|---|---|
+| `ForwardedPiecesTest.onlyEachHoldersOwnPieceCompletesABatch` | It asserted that a parity piece does not complete a batch. Since [B307](bugs/B307-seals-too-old-on-a-slow-network.md) it must, so that line became a test of the opposite. A repeated piece and another holder's are refused as before |

@@ -1,7 +1,5 @@
 # B307: a busy ledger cannot be read when messages take nearly four seconds and storage nodes are down
 
-This bug is open.
-
 ## How it showed
 
 With 4 of 12 storage nodes down, a transfer every half second and messages of 3.99 s, one read got no answer in 120 s, the next took 56 s, and a statement got none in 200 s. Transfers were saved.
@@ -14,12 +12,18 @@ That makes eight, and so over 30 s once a message takes 3.75 s. A client refuses
 
 ## Fix
 
-None was tried. The 30 s are a promise, so they cannot be raised. Executors would have to fetch the missing pieces before the block is final.
+A holder whose newest block is over 8 s old forwards its piece whatever its number, and executors take any holder's own piece. The honest holders of a certificate are then enough,
+whether the others are down or only withhold. Executors could not have asked early instead: of some batches no piece at all was forwarded.
+
+Nothing new can be asked of an executor. Each holder has the same room there, each lane the same budget, and a holder forwards no more of a lane than before.
 
 ## Cost
 
-Only answers are lost, and none is wrong.
+There is none while blocks are prompt. While they are over 8 s old, which includes a stall and a holder that catches up or whose clock is far ahead, executors get up to 60 pieces of a batch where they got 24.
+No message changes its form. An older executor drops the further pieces.
+
+A batch that is not forwarded or not checked ahead still costs the round trip. That is [B382](B382-heavy-lane-on-a-slow-network.md).
 
 ## Tests
 
-`SlowNetworkTest.aBusyLedgerIsReadWithAThirdOfStorageDown` is expected to fail at 3.99 s. Its control, at 3.5 s, passes.
+`SlowNetworkTest.aBusyLedgerIsReadWithAThirdOfStorageDown` is the original case. In `SlowSealsTest` that third signs, and withholds its pieces.

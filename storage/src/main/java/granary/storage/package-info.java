@@ -8,7 +8,8 @@
  *   <li>A batch travels in a lane: a member's own, or that of the {@code SharedDisperser} which genesis gives the member.
  *       Its disperser checks the transactions, codes them into 60 pieces of which any 20 rebuild them, and signs the header.
  *   <li>Each node's {@code PieceReceiver} takes its piece if {@code PieceAdmission} and the {@code LaneQuotas} allow. Once a tick it
- *       syncs all that it took to the {@code PieceStore}, and sends the plain pieces on to the executors.
+ *       syncs all that it took to the {@code PieceStore}, and sends the plain pieces on to the executors. While
+ *       blocks are slow, it sends the others too.
  *   <li>The {@code Acknowledger} then signs once for all those pieces, and sends that to every orderer. Forty
  *       acknowledgements that name a batch certify it. The disperser has no further part.
  *   <li>The {@code PieceServer} hands pieces to executors, repairing nodes and members, but never to an orderer.

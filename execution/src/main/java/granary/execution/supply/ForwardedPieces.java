@@ -37,11 +37,10 @@ final class ForwardedPieces {
         this.code = code;
     }
 
-    /** Keeps the piece if it is one to forward and this holder's own. Returns whether it was the last that its batch lacked. */
+    /** Keeps the piece if it is this holder's own. Returns whether it was the last that its batch lacked. */
     boolean keep(NodeId holder, Hash batch, Store store) {
         Piece piece = store.piece();
         if (piece.index() != code.pieceOf(holder.index(), batch)
-                || !code.isForwarded(piece.index())
                 || piece.data().length()
                         != code.pieceLength(store.signedHeader().header())
                 || piece.path().siblings().size() > MAX_PATH_HASHES) {

@@ -45,13 +45,19 @@ class ForwardedPiecesTest {
     }
 
     @Test
-    void onlyEachHoldersOwnPlainPieceCompletesABatch() {
+    void onlyEachHoldersOwnPieceCompletesABatch() {
         assertThat(keep(FLOODER, 0, 100)).isFalse();
         assertThat(keep(FLOODER, 0, 100)).isFalse();
-        assertThat(keep(NodeId.storage(2), 0, 100)).isFalse();
         assertThat(forwarded.keep(NodeId.storage(3), batch(0), store(0, 100))).isFalse();
 
         assertThat(keep(HONEST, 0, 100)).isTrue();
+    }
+
+    @Test
+    void aParityPieceServesAsWellAsAPlainOne() {
+        assertThat(keep(HONEST, 0, 100)).isFalse();
+
+        assertThat(keep(NodeId.storage(2), 0, 100)).isTrue();
     }
 
     private boolean keep(NodeId holder, int batch, int length) {

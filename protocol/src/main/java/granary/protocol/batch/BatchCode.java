@@ -87,8 +87,9 @@ public class BatchCode {
     }
 
     /**
-     * Whether the holder of this piece sends it to the executors unasked. The data pieces are forwarded, and a fifth as
-     * many parity pieces, so that one slow holder does not cost every executor a round trip.
+     * Whether the holder of this piece sends it to the executors unasked, even while blocks are prompt. The data pieces
+     * are forwarded, and a fifth as many parity pieces, so that one slow holder does not cost every executor a
+     * round trip.
      */
     public boolean isForwarded(int piece) {
         return piece < needed + needed / 5;

@@ -32,6 +32,9 @@ import java.util.List;
  * in one write, and only then has them acknowledged: that signature is a promise to serve each piece after any crash.
  */
 public final class PieceReceiver {
+    /** A block reaches a holder four messages after its date, so this shows messages of about two seconds or more. */
+    private static final long SLOW_CHAIN_MILLIS = 8000;
+
     private record Arrival(Peer sender, BatchKey key, Store store, boolean forwarded) {}
 
     private final NodeIdentity identity;
@@ -92,10 +95,17 @@ public final class PieceReceiver {
         }
         BatchHeader header = store.signedHeader().header();
         quotas.charge(key, header);
-        boolean forwarded =
-                identity.verifier().batches().code().isForwarded(store.piece().index())
-                        && quotas.mayForward(header.disperser());
-        arrivals.add(new Arrival(sender, key, store, forwarded));
+        boolean needed =
+                identity.verifier().batches().code().isForwarded(store.piece().index()) || isChainSlow();
+        arrivals.add(new Arrival(sender, key, store, needed && quotas.mayForward(header.disperser())));
+    }
+
+    /**
+     * While blocks come this late, a round trip for missing pieces could make their seals too old for readers. Every
+     * holder then forwards its piece, so that the honest holders of a certificate are enough.
+     */
+    private boolean isChainSlow() {
+        return host.clock().wallMillis() - pieceStore.followed().timeMillis() > SLOW_CHAIN_MILLIS;
     }
 
     private void onTick() {
@@ -134,10 +144,10 @@ public final class PieceReceiver {
     }
 
     /** Every executor would ask for a plain piece once its batch is ordered. This saves them that round trip. */
-    private void forward(List<Store> plain) {
+    private void forward(List<Store> stores) {
         var message = new ArrayList<Store>();
         int bytes = 0;
-        for (Store store : plain) {
+        for (Store store : stores) {
             bytes += store.piece().data().length();
             if (message.size() < Forwarded.MAX_PIECES && bytes <= Network.MAX_MESSAGE_BYTES / 2) {
                 message.add(store);
