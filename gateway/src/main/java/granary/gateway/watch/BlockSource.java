@@ -13,15 +13,11 @@ import granary.runtime.ClientRuntime;
 import granary.runtime.HostedClient;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /** Asks one orderer after another for parts of the finalized chain, which it does not verify. It is thread-safe. */
-final class BlockSource implements SegmentSearch.Orderers {
-    private static final long TIMEOUT_MILLIS = 700;
-
+final class BlockSource implements PacedRequests.Sender {
     private final RoundRobin orderers;
     private final HostedClient<RequestMachine> requester;
 
@@ -35,10 +31,9 @@ final class BlockSource implements SegmentSearch.Orderers {
     }
 
     @Override
-    public Optional<Message> askNext(ChainMessage request, Predicate<Message> isAnswer) throws InterruptedException {
-        var pending = new PendingRequest(orderers.next(), request, isAnswer, new CompletableFuture<>());
+    public void sendToNext(ChainMessage request, Predicate<Message> isAnswer, CompletableFuture<Message> answer) {
+        var pending = new PendingRequest(orderers.next(), request, isAnswer, answer);
         requester.post(machine -> machine.ask(pending));
-        return OptionalReplies.await(pending.answer.orTimeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
     }
 
     void close() {
@@ -57,7 +52,8 @@ final class BlockSource implements SegmentSearch.Orderers {
         public void start() {}
 
         void ask(PendingRequest pending) {
-            open.removeIf(earlier -> earlier.answer.isDone());
+            open.removeIf(earlier -> earlier.answer.isDone()
+                    || (earlier.orderer.equals(pending.orderer) && earlier.request.equals(pending.request)));
             open.add(pending);
             send(pending);
         }

@@ -55,13 +55,18 @@ public final class NetworkMonitor {
                 runtime, verifier, clientKey, new RoundRobin(genesis.ordering().nodes(), statusPoller));
         batches = new BatchSource(runtime, verifier, clientKey);
         var queries = new NodeQueries(operator, verifier);
-        explorer = new ChainExplorer(queries, chain, new SegmentSearch(verifier, blocks), batches);
+        explorer = new ChainExplorer(queries, chain, new SegmentSearch(verifier, new PacedRequests(blocks)), batches);
 
         repeat(NodeStatusPoller.PERIOD, statusPoller::call);
         var sampler = new LatencySampler(verifier, batches, chain);
         repeat(
                 SECOND,
-                new ChainPoller(queries, statusPoller, new SegmentSearch(verifier, blocks), chain, sampler)::advance);
+                new ChainPoller(
+                                queries,
+                                statusPoller,
+                                new SegmentSearch(verifier, new PacedRequests(blocks)),
+                                chain,
+                                sampler)::advance);
         repeat(Duration.ZERO, sampler::sampleNext);
         SealPoller.pair(queries, statusPoller, chain).forEach(feed -> repeat(BETWEEN_SEALS, feed::advance));
         for (Layer layer : Layer.values()) {

@@ -88,8 +88,8 @@ public final class AuditReplay implements Machine {
         this.ledger = ledger;
         this.replayed = replayed;
         chain = new ChainFollower(
-                verifier, host, ChainFollower.Pace.LIVE, ledger.head().header(), this::follow);
-        pieces = new PieceFetcher(verifier, host);
+                verifier, host, ChainFollower.Pace.PATIENT, ledger.head().header(), this::follow);
+        pieces = PieceFetcher.patient(verifier, host);
     }
 
     public void runTo(long height) {
@@ -112,6 +112,14 @@ public final class AuditReplay implements Machine {
     @Override
     public void start() {
         chain.start();
+    }
+
+    @Override
+    public void connected(Peer peer) {
+        if (peer instanceof NodeId node) {
+            chain.connected(node);
+            pieces.connected(node);
+        }
     }
 
     @Override

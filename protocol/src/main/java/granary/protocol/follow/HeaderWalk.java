@@ -28,6 +28,7 @@ final class HeaderWalk {
     private final Verifier verifier;
     private final Host host;
     private final FinalAnchors anchors;
+    private final long pageMillis;
     private final Supplier<NodeId> nextOrderer;
     private final Runnable arrived;
 
@@ -39,10 +40,17 @@ final class HeaderWalk {
     private boolean walking;
     private boolean checking;
 
-    HeaderWalk(Verifier verifier, Host host, FinalAnchors anchors, Supplier<NodeId> nextOrderer, Runnable arrived) {
+    HeaderWalk(
+            Verifier verifier,
+            Host host,
+            FinalAnchors anchors,
+            long leastWaitMillis,
+            Supplier<NodeId> nextOrderer,
+            Runnable arrived) {
         this.verifier = verifier;
         this.host = host;
         this.anchors = anchors;
+        pageMillis = Math.max(PAGE_MILLIS, leastWaitMillis);
         this.nextOrderer = nextOrderer;
         this.arrived = arrived;
     }
@@ -83,7 +91,7 @@ final class HeaderWalk {
         NodeId orderer = nextOrderer.get();
         asked.set(orderer.index());
         host.network().send(orderer, anchors.requestBelow(from.get()));
-        timeout = host.clock().after(PAGE_MILLIS, this::askNext);
+        timeout = host.clock().after(pageMillis, this::askNext);
     }
 
     private void checkNext() {

@@ -21,7 +21,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,6 +45,9 @@ public final class PieceFetcher {
     private static final long MIN_TIMEOUT_MILLIS = 60;
     private static final long MAX_TIMEOUT_MILLIS = 2000;
 
+    /** A member's link may need this long for the pieces that have been asked for. */
+    private static final long PATIENT_TIMEOUT_MILLIS = 60_000;
+
     /** About how often a suspect node is asked in addition to the others, to see whether it serves again. */
     private static final long RETRY_MILLIS = 2000;
 
@@ -52,7 +55,8 @@ public final class PieceFetcher {
     private final Host host;
     private final BatchCode code;
     private final Committee storage;
-    private final Map<Hash, Fetch> fetches = new HashMap<>();
+    private final long maxTimeoutMillis;
+    private final Map<Hash, Fetch> fetches = new LinkedHashMap<>();
     private final BitSet suspected = new BitSet();
     private final long[] retryMillis;
 
@@ -65,6 +69,11 @@ public final class PieceFetcher {
     private final long[] silentSinceMillis;
 
     public PieceFetcher(Verifier verifier, Host host) {
+        this(verifier, host, MAX_TIMEOUT_MILLIS);
+    }
+
+    private PieceFetcher(Verifier verifier, Host host, long maxTimeoutMillis) {
+        this.maxTimeoutMillis = maxTimeoutMillis;
         this.verifier = verifier;
         this.host = host;
         code = verifier.batches().code();
@@ -73,6 +82,20 @@ public final class PieceFetcher {
         answerMillis = new long[storage.size()];
         awaitedBy = new int[storage.size()];
         silentSinceMillis = new long[storage.size()];
+    }
+
+    /** Returns a fetcher whose timeout follows the median much further. Its owner must report to {@link #connected}. */
+    public static PieceFetcher patient(Verifier verifier, Host host) {
+        return new PieceFetcher(verifier, host, PATIENT_TIMEOUT_MILLIS);
+    }
+
+    /** Repeats the requests that were lost with the link. */
+    public void connected(NodeId node) {
+        for (Fetch fetch : fetches.values()) {
+            if (node.layer() == Layer.STORAGE && fetch.awaited.get(node.index())) {
+                fetch.ask(List.of(node));
+            }
+        }
     }
 
     /** The caller has checked the certificate, and bounds how many fetches it has open. A second fetch replaces the first. */
@@ -126,7 +149,7 @@ public final class PieceFetcher {
                 sorted,
                 node -> Math.max(answerMillis[node], awaitedBy[node] == 0 ? 0 : nowMillis - silentSinceMillis[node]));
         Arrays.sort(sorted);
-        return Math.clamp(3 * sorted[sorted.length / 2], atLeastMillis, MAX_TIMEOUT_MILLIS);
+        return Math.clamp(3 * sorted[sorted.length / 2], atLeastMillis, maxTimeoutMillis);
     }
 
     private void suspect(int node) {
@@ -221,7 +244,10 @@ public final class PieceFetcher {
             long timeoutMillis = timeoutMillis(atLeastMillis);
             long leftMillis = sinceMillis + timeoutMillis - nowMillis;
             if (leftMillis > 0) {
-                timeout = host.clock().after(leftMillis, () -> awaitAnswers(sinceMillis, atLeastMillis));
+                timeout = host.clock()
+                        .after(
+                                Math.min(leftMillis, MAX_TIMEOUT_MILLIS),
+                                () -> awaitAnswers(sinceMillis, atLeastMillis));
                 return;
             }
             overdue.or(awaited);
