@@ -1,7 +1,5 @@
 # B325: copies of feeds' pages fill a slow link
 
-This bug is open.
-
 ## How it showed
 
 In the ordeal `narrow_link` of `scripts/nemesis`, on `4a2c7f4e` with four nodes in each layer, a gateway that had just started got a link of 2 Mbit/s. For 64 s it proved only one read, and 23 of 45 reads got 503 after 30 s.
@@ -27,12 +25,22 @@ So a restored journal with long feeds to read may never recover on such a link, 
 
 ## Fix
 
-None was tried. Pages need a window for each indexer, as reads have in `OwedReplies`, and a journal should ask for fewer at once while they are late.
+`OwedPages` counts what each indexer owes, also for queries that are over. An indexer that is late with anything is asked for nothing more, and it owes one long page at a time, or up to eight if it is fast.
+Long polls and pages that are known to be short need no such place. A lost request is told from a slow page by a probe for an empty page, since an indexer answers in order.
+
+A long page goes to a second indexer only after twice the time of the fastest indexer's last one, and after half the query's remaining time at the latest. Only a true page that came first is timed.
+So liars take no room but their own, and cannot stretch the wait while an honest indexer is faster.
+
+A journal's `PageThrottle` repeats a read that timed out while others were answered, and reads one fewer at once from then on.
+
+The same pattern was in [the audit](B380-copies-fill-an-audits-link.md) and in [the console's requests for blocks](B381-the-console-fills-a-slow-link.md). The TypeScript client has one request open for each call, and repeats it only when it has ended.
 
 ## Cost
 
-Only answers are lost, and none is wrong.
+A new reader gets one long page from each indexer in the first round trip, and so do statements as long as their pages prove short. A lost request keeps its indexer idle for up to 2.6 s.
+Until a page has been timed, one copy from each indexer may still be under way, so a link must carry that many pages within a query's timeout: 0.7 Mbit/s for five indexers and 30 s.
 
 ## Tests
 
-Both tests in `PagesOnASlowLinkTest` are expected to fail. Their controls, at 10 Mbit/s, pass.
+Both tests in `PagesOnASlowLinkTest` are the original cases. `PageWindowsTest` has four lying indexers at several paces, long polls and lost replies.
+`PageThrottleTest` and `JournalRecoveryTest.aPageThatTimesOutBehindOthersDoesNotEndTheRecovery` cover the journal.

@@ -132,7 +132,10 @@ public final class ClientMachine implements Machine {
     /** Reads one record, as {@link #read} does a range. The type must be the one that is stored under such a key. */
     public <T extends RegisterRecord> void lookup(
             RecordKey key, Class<T> type, long timeoutMillis, Consumer<Optional<RecordReading<T>>> answer) {
-        lookups.record(key, type, bounded(timeoutMillis), answer);
+        lookups.record(key, type, bounded(timeoutMillis), reading -> {
+            reading.ifPresent(found -> feeds.observe(found.proof()));
+            answer.accept(reading);
+        });
     }
 
     /** Serves {@link GranaryClient#feed}. The answer is empty if no executor proved a page in time. */

@@ -36,14 +36,17 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -162,6 +165,50 @@ class JournalRecoveryTest {
 
         assertThat(sign("after")).isEqualTo(paid);
         assertThat(sign("new").id().timeMillis()).isEqualTo(ledger.nowMillis);
+    }
+
+    /** The first page of member 1 times out, after the book of member 0 has been read meanwhile. */
+    @Test
+    void aPageThatTimesOutBehindOthersDoesNotEndTheRecovery() throws IOException {
+        copy(folder, copy);
+        ledger.run(sign("key"));
+        restore();
+        assertRefuses("key");
+        ledger.nowMillis += WINDOW_MILLIS + SKEW_MILLIS + 1;
+        var begun = new CompletableFuture<Boolean>();
+        var overtaken = new CompletableFuture<Boolean>();
+        var extents = new AtomicInteger();
+        var slow = new MemberFeeds() {
+            @Override
+            public Extent extent(int member, Duration timeout) {
+                if (member == 0 && extents.incrementAndGet() > 1) {
+                    begun.join();
+                }
+                return ledger.extent(1, timeout);
+            }
+
+            @Override
+            public List<Entry> entries(int member, long cursor, Duration timeout) {
+                if (member == 0) {
+                    overtaken.complete(true);
+                } else if (member == 1 && begun.complete(true) && overtaken.join()) {
+                    throw new CompletionException(new TimeoutException());
+                }
+                return ledger.entries(member, cursor, timeout);
+            }
+
+            @Override
+            public RefusalPage refusals(RefusalQuery query, Duration timeout) {
+                return ledger.refusals(query, timeout);
+            }
+        };
+
+        try (PaymentJournal journal = open()) {
+            InstantSource clock = () -> Instant.ofEpochMilli(ledger.nowMillis);
+            new JournalRecovery(GENESIS, slow, JournalAccess.of(journal), journal.secretIds(), clock).catchUp(TIMEOUT);
+
+            assertThat(journal.memory().isRecovering()).isFalse();
+        }
     }
 
     @Test

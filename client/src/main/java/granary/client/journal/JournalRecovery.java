@@ -242,9 +242,11 @@ public final class JournalRecovery implements AutoCloseable {
     /** Returns whether all the feeds were read. What has been found is kept either way. */
     private boolean readFeeds(JournalGap gap, MemberFeeds.Extent now, Supplier<Duration> timeLeft) {
         var found = new LinkedBlockingQueue<Entry>();
+        var throttle = new PageThrottle(FEEDS_AT_ONCE);
         List<Boolean> read = IntStream.range(0, genesis.members().size())
                 .boxed()
-                .gather(Gatherers.mapConcurrent(FEEDS_AT_ONCE, member -> readFeed(member, gap, timeLeft, found)))
+                .gather(Gatherers.mapConcurrent(
+                        FEEDS_AT_ONCE, member -> readFeed(member, gap, timeLeft, throttle, found)))
                 .toList();
         recall(found);
         if (read.contains(false)) {
@@ -254,12 +256,14 @@ public final class JournalRecovery implements AutoCloseable {
         return true;
     }
 
-    private boolean readFeed(int member, JournalGap gap, Supplier<Duration> timeLeft, Queue<Entry> found) {
+    private boolean readFeed(
+            int member, JournalGap gap, Supplier<Duration> timeLeft, PageThrottle throttle, Queue<Entry> found) {
         try {
-            long end = feeds.extent(member, positive(timeLeft)).entries();
+            long end = throttle.read(() -> feeds.extent(member, positive(timeLeft)))
+                    .entries();
             for (int size = 1; end > 0; size = Math.min(size * PAGE_GROWTH, FeedPage.FULL)) {
                 long cursor = Math.max(0, end - size);
-                List<Entry> page = feeds.entries(member, cursor, positive(timeLeft));
+                List<Entry> page = throttle.read(() -> feeds.entries(member, cursor, positive(timeLeft)));
                 page.stream()
                         .limit(end - cursor)
                         .filter(entry -> entry.height() > gap.afterHeight() && ids.mayHaveMade(entry.transaction()))

@@ -6,22 +6,31 @@ import granary.client.peer.ResponseVerifier;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Host;
+import granary.protocol.register.RecordKey;
+import granary.protocol.register.RecordProof;
 import granary.protocol.statement.FeedPage;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verifier;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Fetches and verifies pages of a member's feed, under the same rules of freshness as any other read. */
 public final class FeedPageReader {
+    private static final int SHORT_PAGE_ENTRIES = 64;
+
     private final Verifier verifier;
     private final Host host;
     private final ResponseVerifier responseVerifier;
     private final Floor floor;
     private final IndexerClient indexers;
+
+    /** The most entries that each member is known to have had, which tells how long a page will be. */
+    private final Map<Integer, Long> totals = new HashMap<>();
 
     public FeedPageReader(
             Verifier verifier, Host host, ResponseVerifier responseVerifier, Floor floor, IndexerClient indexers) {
@@ -37,9 +46,20 @@ public final class FeedPageReader {
             int member, long cursor, long waitMillis, long timeoutMillis, Consumer<Optional<FeedPage>> answer) {
         long wait = Math.clamp(waitMillis, 0, Math.min(timeoutMillis / 2, ClientMessage.FeedRequest.MAX_WAIT_MILLIS));
         indexers.ask(new Next(member, cursor, host.clock().steadyMillis() + wait), timeoutMillis, page -> {
-            page.ifPresent(proven -> floor.raise(proven.seal().height()));
+            page.ifPresent(proven -> {
+                floor.raise(proven.seal().height());
+                observe(proven.book());
+            });
             answer.accept(page);
         });
+    }
+
+    /** Takes note of a verified record, if it is the book of a member. */
+    public void observe(RecordProof proof) {
+        if (proof.key() instanceof RecordKey.OfBook(int member)
+                && member < verifier.genesis().members().size()) {
+            totals.merge(member, FeedPage.totalIn(proof), Math::max);
+        }
     }
 
     private final class Next implements PageQuery<FeedPage> {
@@ -62,6 +82,13 @@ public final class FeedPageReader {
         @Override
         public int waitMillis() {
             return (int) Math.max(0, waitUntilMillis - host.clock().steadyMillis());
+        }
+
+        /** A reader that waits for news is taken to be up to date, until its member's total is known. */
+        @Override
+        public boolean isShort() {
+            Long total = totals.get(member);
+            return total == null ? waitMillis() > 0 : FeedPage.length(cursor, total) <= SHORT_PAGE_ENTRIES;
         }
 
         @Override

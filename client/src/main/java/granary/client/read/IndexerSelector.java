@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Chooses which executor to ask for entries, by round robin. A Byzantine indexer that delays new entries as long as it
@@ -32,14 +33,19 @@ final class IndexerSelector {
         turns = new LinkedHashSet<>(ExecutorSelector.order(genesis, member));
     }
 
-    Optional<NodeId> next(Set<NodeId> tried) {
-        List<NodeId> usable = turns.stream()
-                .filter(node -> peerHealth.isUsable(node) && !tried.contains(node))
-                .toList();
-        Optional<NodeId> chosen = usable.stream()
-                .filter(node -> !isResting(node))
-                .findFirst()
-                .or(() -> usable.stream().findFirst());
+    boolean hasTriedAll(Set<NodeId> tried) {
+        return untried(tried).isEmpty();
+    }
+
+    /** A resting executor is chosen only when no other is left, or the query has waited in vain for room at those. */
+    Optional<NodeId> next(Set<NodeId> tried, Predicate<NodeId> hasRoom, boolean hasWaited) {
+        List<NodeId> usable = untried(tried);
+        List<NodeId> preferred =
+                usable.stream().filter(node -> !isResting(node)).toList();
+        Optional<NodeId> chosen = preferred.stream().filter(hasRoom).findFirst();
+        if (chosen.isEmpty() && (hasWaited || preferred.isEmpty())) {
+            chosen = usable.stream().filter(hasRoom).findFirst();
+        }
         chosen.ifPresent(turns::addLast);
         return chosen;
     }
@@ -50,6 +56,12 @@ final class IndexerSelector {
 
     void failed(NodeId executor) {
         restingUntilMillis.put(executor, clock.steadyMillis() + REST_MILLIS);
+    }
+
+    private List<NodeId> untried(Set<NodeId> tried) {
+        return turns.stream()
+                .filter(node -> peerHealth.isUsable(node) && !tried.contains(node))
+                .toList();
     }
 
     private boolean isResting(NodeId executor) {

@@ -15,6 +15,11 @@ interface PageQuery<T> {
         return 0;
     }
 
+    /** Whether the page is expected to have few entries. It then needs no place in an indexer's window. */
+    default boolean isShort() {
+        return false;
+    }
+
     /** Gives at most one verdict, and none if the reply is merely useless or no longer wanted. */
     void check(NodeId indexer, ClientMessage.IndexReply reply, BooleanSupplier wanted, Consumer<Verdict<T>> verdict);
 }

@@ -19,7 +19,6 @@ import granary.testbed.sim.cost.Costs;
 import granary.testbed.sim.cost.Hardware;
 import granary.testbed.sim.cost.WorkMeter;
 import granary.testbed.sim.ledger.Simulation;
-import granary.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -40,7 +39,6 @@ class PagesOnASlowLinkTest {
 
     @ParameterizedTest
     @ValueSource(ints = {10, 2})
-    @KnownBug(value = "B325", failsWith = "reads behind pages that were given up", controls = 1)
     void readsAreAnsweredAfterAGatewaysFirstLookAtTheFeeds(int megabits) {
         SimClient<ClientMachine> client = clientWithAFullPage(megabits);
         askForPages(client, CHECK_MILLIS);
@@ -61,7 +59,6 @@ class PagesOnASlowLinkTest {
     /** At 4 Mbit/s one copy of each page takes 17 s in all. */
     @ParameterizedTest
     @ValueSource(ints = {10, 4})
-    @KnownBug(value = "B325", failsWith = "pages that the link had time for", controls = 1)
     void aRecoveringJournalKeepsGettingItsPages(int megabits) {
         SimClient<ClientMachine> client = clientWithAFullPage(megabits);
         for (int round = 0; round < 3; round++) {
