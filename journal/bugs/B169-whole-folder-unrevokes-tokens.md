@@ -36,6 +36,7 @@ The operator's token is replaced by this release, and by a copy of the whole fol
 
 `GatewayAccessTest.aRestoreOfTheWholeFolderLeavesATokenRevoked` was expected to fail, and now passes. `aCopyOfTheMarksFromBeforeARevocationVouchesForNoToken` failed without the marks.
 `aSnapshotOfTheDiskLeavesATokenRevoked` was expected to fail, and now passes. `noRestoreBringsBackAnOperatorsTokenThatWasChanged` has a restore of `gateway/`, a copy of both folders and a snapshot.
+All three, and `aRevocationThatTheMachineRememberedAtTheGatewaysStartOutlastsTheNextReboot`, failed without the checks at the start.
 `aSnapshotOfTheDiskAndARebootLeaveATokenRevoked` is expected to fail.
 
 ## Attempts to break it

@@ -30,7 +30,7 @@ An orderer lists `/dev/shm` once as it starts.
 
 ## Tests
 
-`VoteMarkFileTest.nobodyWhoSawTheMachinesNoteInAnEarlierBootCanTakeItsPlace`, and `RememberedFloorTest.whoeverTakesTheNotesPlaceCannotMakeARestoreToBeforeTheFirstFloorPass`. A folder stands for the other user's file.
+`VoteMarkFileTest.nobodyWhoSawTheMachinesNoteInAnEarlierBootCanTakeItsPlace`, and `RememberedFloorTest.whoeverTakesTheNotesPlaceCannotMakeARestoreToBeforeTheFirstFloorPass`. Each failed without its fix. A folder stands for the other user's file.
 
 ## Attempts to break it
 

@@ -39,7 +39,7 @@ A caller that does not retry a key after its final answer never meets this. Nor 
 ## Tests
 
 `JournalRecoveryTest.aForgottenKeyThatWasRefusedKeepsItsOutcome` and `aStrangersRefusalsNeitherHideTheTrueOneNorGiveAKeyAnIdThatCanStillRun` have the journal, `RefusalsTest` the pages, and `RefusalReaderTest` the liars.
-`RestoredJournalsIT` has a key, a bank file and a run that are refused for lack of funds, and retried on a copy once the funds are there.
+The first two failed when no refusal was kept. `RestoredJournalsIT` has a key, a bank file and a run that are refused for lack of funds, and retried on a copy once the funds are there.
 `JournalRecoveryTest.aForgottenKeyThatExpiredKeepsItsOutcome` is expected to fail.
 
 ## Attempts to break it
