@@ -1,7 +1,9 @@
 package granary.custody;
 
 import granary.protocol.crypto.SignerUnavailableException;
+import granary.runtime.disk.Folders;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -33,6 +35,8 @@ final class Pkcs11Library {
 
     /** Each thread has a session of its own, so that a device across a network is kept busy. */
     private static final int THREADS = 8;
+
+    private static final String WRAPPER_FOLDER = "PKCS11_TEMP_DIR";
 
     private static final Map<Path, Pkcs11Library> LOADED = new ConcurrentHashMap<>();
 
@@ -139,12 +143,38 @@ final class Pkcs11Library {
         try {
             if (current == failed || current == null) {
                 current = null;
-                module = module == null ? PKCS11Module.getInstance(path.toString()) : module;
+                module = module == null ? load(path) : module;
                 restart(module);
                 current = new Start(module);
             }
         } finally {
             lock.writeLock().unlock();
+        }
+    }
+
+    /**
+     * The wrapper copies its own native code to a temporary file, which only an orderly exit deletes. So it is given a
+     * folder that is deleted at once, unless the application has chosen one.
+     */
+    private static synchronized PKCS11Module load(Path library) throws IOException {
+        if (System.getProperty(WRAPPER_FOLDER) != null) {
+            return PKCS11Module.getInstance(library.toString());
+        }
+        Path folder = Files.createTempDirectory("granary-pkcs11");
+        System.setProperty(WRAPPER_FOLDER, folder.toString());
+        try {
+            return PKCS11Module.getInstance(library.toString());
+        } finally {
+            System.clearProperty(WRAPPER_FOLDER);
+            deleteIfPossible(folder);
+        }
+    }
+
+    private static void deleteIfPossible(Path folder) {
+        try {
+            Folders.delete(folder);
+        } catch (IOException _) {
+            // Some systems keep a loaded library's file until the process ends.
         }
     }
 

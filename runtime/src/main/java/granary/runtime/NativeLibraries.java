@@ -12,7 +12,8 @@ import java.util.Objects;
 
 /**
  * Unpacks the native libraries once, for all the processes on a machine to share. Otherwise each library copies its
- * native code to a temporary file in every process, and leaves it behind when the process is killed.
+ * native code to a temporary file in every process, and leaves it behind if the process is killed meanwhile.
+ * {@code scripts/launch} gives a command the same flags if it finds the library that is unpacked last.
  */
 public final class NativeLibraries {
     private static final String ACCP = "/com/amazon/corretto/crypto/provider/libamazonCorrettoCryptoProvider.so";
