@@ -21,3 +21,7 @@ The number of open requests does not adapt. At 0.5 MB/s a snapshot of 25 pages t
 ## Tests
 
 `ThinLinkTest` fails without the fix.
+
+## Attempts to break it
+
+Only by reading. Liars cannot raise the limit on a download, and a request that they hold is still asked of others. The survey before the download had a flaw, which is [B401](B401-quick-old-offer.md).

@@ -19,3 +19,7 @@ An executor whose peers were all unreachable may take up to 10 s, in place of 2,
 ## Tests
 
 `SlowNetworkTest.aWipedExecutorTakesASnapshot` failed before the fix, at 1.5 s and at 3.99 s. It passes at both. Its register is small, so a download of many chunks on such a network was not tried.
+
+## Attempts to break it
+
+One quick liar undid the fix: see [B401](B401-quick-old-offer.md).

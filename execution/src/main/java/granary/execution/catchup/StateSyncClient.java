@@ -105,7 +105,7 @@ public final class StateSyncClient {
     /** How much longer the replay may pause for downloads, until this node has caught up. */
     private long pauseLeftMillis;
 
-    /** How long a survey waits. It doubles when no offer has come, because the network may be slow. */
+    /** How long a survey waits. It doubles while all the offers may be liars', because the network may be slow. */
     private long offerWaitMillis;
 
     private long tickedMillis;
@@ -238,7 +238,7 @@ public final class StateSyncClient {
     private void considerOffers(Surveying survey) {
         if (survey.offers.size() > executors.faults()
                 || host.clock().steadyMillis() - survey.startedMillis > offerWaitMillis) {
-            if (survey.offers.isEmpty()) {
+            if (survey.offers.size() <= executors.faults()) {
                 offerWaitMillis = Math.min(2 * offerWaitMillis, MAX_OFFER_WAIT_MILLIS);
             }
             survey.offers.stream()
