@@ -25,7 +25,10 @@ public final class LedgerClock {
     private long sealedMillis = NEVER;
     private long heardMillis;
 
-    /** Whether the blocks between the last two seals were slow, on average. */
+    /** Whether the blocks between the last two seals were quick, on average. */
+    private boolean wereQuick;
+
+    /** Whether the network seems slow. One slow stretch after a quick one is no sign of that, since any outage causes it. */
     private boolean slow;
 
     /** The steady clock's time minus ledger time, for the seal that arrived soonest after it was made. */
@@ -46,7 +49,11 @@ public final class LedgerClock {
         // The offset may rise by 1% of the elapsed time, so that it follows clocks that drift apart.
         offsetMillis = first ? offset : Math.min(offset, offsetMillis + Math.ceilDiv(now - heardMillis, 100));
         followClocksSetBack(seal, offset);
-        slow = !first && (seal.timeMillis() - sealedMillis) / (seal.height() - height) > Timing.SLOW_BLOCK_MILLIS;
+        if (!first) {
+            boolean quick = (seal.timeMillis() - sealedMillis) / (seal.height() - height) <= Timing.SLOW_BLOCK_MILLIS;
+            slow = !quick && !wereQuick;
+            wereQuick = quick;
+        }
         height = seal.height();
         sealedMillis = seal.timeMillis();
         heardMillis = now;

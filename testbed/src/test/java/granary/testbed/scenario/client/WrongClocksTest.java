@@ -6,9 +6,12 @@ import granary.client.answer.Answer;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
+import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.ledger.Simulation;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client dates its own batches by the ledger's time, which it must know whatever anybody's clock says. */
 class WrongClocksTest {
@@ -39,6 +42,31 @@ class WrongClocksTest {
         ledger.clientOf(0).process().setClockSkew(skewMillis);
 
         assertSavedInOwnLane();
+    }
+
+    /** The first block after an outage is slow, which says nothing about how long seals take to come. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 10_000, 3_600_000})
+    void clientWithAFastClockUsesItsOwnLaneRightAfterAnOutage(long skewMillis) {
+        var stage = new Stage(NetworkSize.SMALL);
+        stage.world.allowWaitsOf(30_000);
+        stage.client.setClockSkew(skewMillis);
+        stage.storage.censor(stage.disperser(), _ -> true);
+        stage.load(1000);
+        stage.awaitAnswers();
+        stage.submit(stage.transfer(1), Stage.TIMEOUT_MILLIS);
+        stage.ordering = false;
+        stage.world.runFor(4000);
+        stage.submit(stage.transfer(1), Stage.TIMEOUT_MILLIS);
+
+        stage.ordering = true;
+        List<Stage.Call> calls = stage.load(1000);
+        stage.awaitAnswers();
+
+        assertThat(calls).allMatch(call -> call.answer instanceof Answer.Settled);
+        assertThat(calls.stream().mapToLong(call -> call.tookMillis).max().orElseThrow())
+                .as("the longest wait after the outage")
+                .isLessThan(1000);
     }
 
     private Transaction transferAt(long idMillis) {
