@@ -31,3 +31,5 @@ that an old vote is still known. No real process was run.
 
 By reading only, and none succeeded. A vote is in memory, among the unwritten values or on disk from the moment that it is signed, and is deleted only at or below the watermark. Both the check for a second vote and the check for a rollback look in all three places.
 Only one run of nullified views is remembered. So lying leaders that name a near parent and a deep one in turn can have the whole run read from disk again for every second proposal. That was not measured.
+
+It was measured later, and is [B404](B404-runs-read-again.md). The blocks below a deep parent are still read for each such proposal, as the cost above says.

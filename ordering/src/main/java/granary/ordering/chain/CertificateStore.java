@@ -95,7 +95,8 @@ public final class CertificateStore {
     /** Returns the highest view between the two that is not known to be nullified, or the lower one if all above it are. */
     long highestNotNullified(long aboveView, long throughView) {
         long view = throughView;
-        while (view > aboveView && isNullified(view)) {
+        // A long run is followed to its end, or a near parent would displace what was read for a deep one.
+        while ((view > aboveView || throughView - view >= LONG_RUN_VIEWS) && isNullified(view)) {
             boolean remembered = view > nullifiedAboveView && view <= nullifiedThroughView;
             view = remembered ? nullifiedAboveView : view - 1;
         }
