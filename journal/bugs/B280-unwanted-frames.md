@@ -20,8 +20,7 @@ Nothing is dropped and nobody is blamed, since an honest reply that comes very l
 
 An honest executor that sends over 8 MiB of replies too late holds up what it sends next, by half a second for each MiB. A liar keeps about a thirtieth of the thread.
 
-Three things are still limited only by the sender's turn: `Outcomes` and `PiecesWanted`, which are mostly hashes and decode to little more than their length, and the
-answers to `audit` and to the console's look-ups of blocks and batches. Those were not measured.
+The answers to `audit` and to the console's look-ups of blocks and batches are still limited only by the sender's turn. Those were not measured.
 
 ## Tests
 
@@ -29,3 +28,7 @@ answers to `audit` and to the console's look-ups of blocks and batches. Those we
 
 The original case was run again with both versions in turn, on a machine that was by then overloaded, so the figures are rough. Without the fix the flood took reads from 370 a second to 13.
 With it they went from 674 to between 200 and 300, and the client read about 2 MiB a second from the liar after its burst. Two other runs with the fix had 434 to 582 under the flood, and once 20 during the burst.
+
+## Attempts to break it
+
+Floods of `Outcomes` and of `PiecesWanted` went round the limit, and so did tiny frames: see [B403](B403-floods-of-outcomes.md).

@@ -18,8 +18,13 @@ Such a transaction may never be sent, so its watch must not keep its place in th
 ## Cost
 
 A hidden result among thousands of watches that have no answer waits a few seals: under 5 s among 4,000 on an idle ledger, where it waited about half a second.
-A client whose clock is ahead frees its windows later by as much, or after 10 s. Thousands of watched transactions that then all run at once still come from every executor that has the watch, once.
+Thousands of watched transactions that then all run at once still come from every executor that has the watch, once.
 
 ## Tests
 
 `WatchedBacklogTest`. Its two cases of a slow link fail without the fix. The other three show that liars still hide nothing for long.
+
+## Attempts to break it
+
+In the simulator, with four executors that hide results among 4,000 watches: a stream of 500 new watches a second, 4,000 hidden results at once and a slow clock each cost under 3 s.
+A fast clock cost up to 51 s, which is [B405](B405-fast-clock-hides-outcomes.md).

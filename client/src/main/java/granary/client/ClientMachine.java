@@ -50,6 +50,7 @@ import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The client's single-threaded state machine, which submits transactions and verifies reads for one member. Call it
@@ -223,7 +224,9 @@ public final class ClientMachine implements Machine {
         }
     }
 
+    /** An honest holder says so little that all of it can count as unwanted. It is acted on all the same. */
     private void fromHolder(NodeId holder, Message message) {
+        host.network().unwanted(holder);
         switch (message) {
             case PiecesWanted wanted -> sender.onWanted(holder, wanted);
             case LaneShared report -> sender.onShared(holder, report);
@@ -251,17 +254,19 @@ public final class ClientMachine implements Machine {
 
     private void onOutcomes(NodeId executor, ClientMessage.Outcomes outcomes) {
         if (outcomes.blocks().isEmpty()) {
-            transactionWatcher.sentBareSeal(executor, outcomes.seal().timeMillis());
+            transactionWatcher.sentBareSeal(
+                    executor, ledger.estimateMillis() - outcomes.seal().timeMillis());
         }
         resolve(executor, outcomes.resultCount(), one -> one.outcomes(executor, outcomes));
     }
 
-    private void resolve(NodeId executor, int answers, Consumer<OutcomeResolver<?>> action) {
+    private void resolve(NodeId executor, int answers, Predicate<OutcomeResolver<?>> offer) {
         receiptWatcher.answered(executor, answers);
         transactionWatcher.answered(executor, answers);
-        action.accept(resolver);
-        if (!transactionWatcher.isIdle()) {
-            action.accept(watcherResolver);
+        boolean forSubmitted = offer.test(resolver);
+        boolean forWatched = !transactionWatcher.isIdle() && offer.test(watcherResolver);
+        if (!forSubmitted && !forWatched) {
+            host.network().unwanted(executor);
         }
     }
 

@@ -56,7 +56,8 @@ public final class OutcomeResolver<I extends OutcomeQuery> {
         this.openQueries = openQueries;
     }
 
-    public void outcomes(NodeId executor, ClientMessage.Outcomes outcomes) {
+    /** Like the next two methods, this returns whether the message claims anything new about an open query. */
+    public boolean outcomes(NodeId executor, ClientMessage.Outcomes outcomes) {
         Seal claimed = outcomes.seal();
         var blocks = new ArrayList<BlockResults>();
         for (BlockResults block : outcomes.blocks()) {
@@ -75,30 +76,35 @@ public final class OutcomeResolver<I extends OutcomeQuery> {
                                 .anyMatch(block -> block.results().stream().anyMatch(this::isWanted)),
                 seal -> receipts(seal, blocks),
                 (_, verdicts) -> conclude(executor, verdicts));
+        return !blocks.isEmpty();
     }
 
-    public void absent(NodeId executor, Signed<Absence> absence) {
+    public boolean absent(NodeId executor, Signed<Absence> absence) {
         I query = openQueries.find(absence.statement().key());
-        if (query != null) {
-            collect(executor, absence, verifier.execution()::absence, query, query.absences(), this::concludeExpiry);
-        }
+        return query != null
+                && collect(
+                        executor,
+                        absence,
+                        verifier.execution()::absence,
+                        query,
+                        query.absences(),
+                        this::concludeExpiry);
     }
 
-    public void displaced(NodeId executor, Signed<Displacement> displacement) {
+    public boolean displaced(NodeId executor, Signed<Displacement> displacement) {
         I query = openQueries.find(displacement.statement().key());
-        if (query != null) {
-            collect(
-                    executor,
-                    displacement,
-                    verifier.outcomes()::displacement,
-                    query,
-                    query.displacements(),
-                    this::concludeConflict);
-        }
+        return query != null
+                && collect(
+                        executor,
+                        displacement,
+                        verifier.outcomes()::displacement,
+                        query,
+                        query.displacements(),
+                        this::concludeConflict);
     }
 
     /** Checks an executor's signature that a body has no result, adds it to the others, and tries to conclude. */
-    private <S extends Signable> void collect(
+    private <S extends Signable> boolean collect(
             NodeId executor,
             Signed<S> signed,
             Function<Signed<S>, Verdict<Signed<S>>> check,
@@ -107,8 +113,9 @@ public final class OutcomeResolver<I extends OutcomeQuery> {
             Consumer<I> conclude) {
         if (signed.signer() != executor.index()) {
             peerHealth.ban(executor, Fault.UNEXPECTED_MESSAGE);
-            return;
+            return false;
         }
+        boolean isNew = !collected.has(executor);
         responseVerifier.run(
                 executor, 0, () -> query.isOpen() && !collected.has(executor), () -> check.apply(signed), verdict -> {
                     switch (verdict) {
@@ -122,6 +129,7 @@ public final class OutcomeResolver<I extends OutcomeQuery> {
                         case Rejected<Signed<S>>(Fault fault) -> peerHealth.ban(executor, fault);
                     }
                 });
+        return isNew;
     }
 
     private boolean isWanted(ProvenResult proven) {

@@ -118,9 +118,8 @@ public final class TransactionWatcher implements OpenOutcomeQueries<TransactionW
     }
 
     /** A seal without results shows that the executor's link has carried all that it had to say by the seal's time. */
-    public void sentBareSeal(NodeId executor, long sealMillis) {
-        long ageMillis = Math.max(0, ledgerMillis.getAsLong() - sealMillis);
-        owedBy(executor).hasNothingFor(host.clock().steadyMillis() - ageMillis);
+    public void sentBareSeal(NodeId executor, long ageMillis) {
+        owedBy(executor).hasNothingFor(host.clock().steadyMillis() - Math.max(0, ageMillis));
     }
 
     @Override

@@ -29,8 +29,8 @@ public interface Network {
     boolean hasRoom(Peer peer);
 
     /**
-     * Says that the message which is being received from this peer is of no use. Decoding takes time, so a client's
-     * links read more slowly from a node that sends much of that. Nothing is lost, and nobody is blamed.
+     * Says that the message which is being received from this peer is of little or no use. Decoding takes time, so a
+     * client's links read more slowly from a node that sends much of that. Nothing is lost, and nobody is blamed.
      */
     default void unwanted(Peer sender) {}
 }

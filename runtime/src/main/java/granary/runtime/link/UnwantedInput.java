@@ -17,12 +17,15 @@ final class UnwantedInput {
     /** An honest node's replies are unwanted too when they come very late. */
     static final long BURST_BYTES = 2L * Network.MAX_MESSAGE_BYTES;
 
+    /** A frame counts as at least this long, since even an empty one takes time. */
+    static final int LEAST_FRAME_BYTES = 256;
+
     private final Map<Peer, TokenBucket> allowances = new HashMap<>();
 
     void charge(Peer node, int bytes) {
         allowances
                 .computeIfAbsent(node, _ -> new TokenBucket(BYTES_PER_SECOND, BURST_BYTES, nowMillis()))
-                .spend(bytes, nowMillis());
+                .spend(Math.max(bytes, LEAST_FRAME_BYTES), nowMillis());
     }
 
     /** Returns how long nothing more should be read from the node. */

@@ -71,6 +71,14 @@ class WatchedBacklogTest {
         assertThat(answers).singleElement().isInstanceOf(Answer.Settled.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {5000, 60_000})
+    void aFastClockDoesNotMakeThatLonger(long skewMillis) {
+        stage.client.setClockSkew(skewMillis);
+
+        aHiddenResultAmongThemIsFoundWithinSeconds();
+    }
+
     private void hideAtTheFirstFour() {
         ExecutorSelector.order(stage.genesis, 0)
                 .subList(0, 4)
