@@ -40,3 +40,5 @@ The small case was run again with an early version of the two fixes in the clien
 ## Attempts to break it
 
 No run with processes was made. Watches of others' transactions could still bring each result 65 times, though within the same 100 MiB: see [B281](B281-watched-backlog.md).
+
+`MemoryGuard` still does not see a container's limit. It is in no release, and in a container the kernel kills only that container's processes, so it was left as it is.

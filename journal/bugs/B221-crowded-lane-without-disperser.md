@@ -27,3 +27,6 @@ give or take a quarter. One or two processes get no report, and lose nothing. A 
 ## Attempts to break it
 
 By reading, and by checking in the simulator that `Direction` lets `LaneShared` from a holder reach a client. A holder counts each member's connections apart, so no member can slow another. Nothing was found, and nothing was run on real processes.
+
+Later, in the simulator, the disperser was down and three more of twelve holders acknowledged nothing and reported 1 or 64 processes. All 3,200 transfers of 16 processes were saved within 2.7 s.
+Processes that each send one transfer and end, as commands do, never use a report. With 8, 32 and 60 of them at a time for 90 s, all transfers were saved, at up to the lane's 13 batches a second. The longest waits were 0.9, 9.6 and 26 s.

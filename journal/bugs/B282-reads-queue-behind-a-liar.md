@@ -20,3 +20,8 @@ While a client has more reads than any executor would answer, it goes round them
 ## Tests
 
 `HedgedReadsTest.executorsThatAreNeverQuiteLateDoNotKeepReadsQueueing`, whose case of four liars fails without the fix.
+
+## Attempts to break it
+
+In the simulator, a client made 3,000 reads a second, twice what it could check. Four executors, together or spread through its order, were silent or took 190, 199 or 250 ms.
+Every read was answered, at about 1,200 a second where honest executors alone gave 1,600. That is within the cost above.

@@ -22,3 +22,7 @@ A restore can be missed if the copy is from before a loss of the mark or an earl
 ## Tests
 
 `VoteMarkFileTest.markThatMovedAwayAndCameBackNewerIsNoRestore` failed before the fix. `markFromBeforeTheLossOfTheFileIsOld` keeps what the old rule noticed.
+
+## Attempts to break it
+
+Only by reading, which found nothing: crashes between the file and the note, a mark that is lost or replaced while the node runs, a new node at an old path, and a clock that has gone back.

@@ -23,3 +23,7 @@ A short-lived thread for each signature.
 ## Tests
 
 `LinkCredentialTest` has a case for each, and all three failed before the fix.
+
+## Attempts to break it
+
+Only by reading. A signer that never returns would keep its client from answering new challenges, but the HSM's signer gives up after 5 s. A certificate names its network, so shared answers do not cross networks.

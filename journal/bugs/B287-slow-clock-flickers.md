@@ -19,3 +19,7 @@ Executors say 8 s later that the orderers' clocks are fast.
 ## Tests
 
 `FastClocksTest.anExecutorWhoseOwnClockIsSlowStaysReady` failed before the fix.
+
+## Attempts to break it
+
+Only by reading, which found nothing. The wait affects only the status, and no block runs sooner for it.

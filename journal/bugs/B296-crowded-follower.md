@@ -20,3 +20,8 @@ One request for each false detached segment.
 ## Tests
 
 `CrowdedFollowerTest` fails without the fix for detached junk.
+
+## Attempts to break it
+
+Liars sent the same timed junk under a true finalization, which is not rejected, with and without a block at an anchor's height. The follower caught up within 10 s, since the end of a walk down the headers also asks again.
+`CrowdedFollowerTest.norDoesJunkUnderATrueFinalization` keeps both cases. The chain there has 1,000 blocks. On a long one, by reading, liars can make that walk long once.

@@ -19,3 +19,7 @@ An executor that fails to give one proof is passed over for 10 s in place of 5. 
 ## Tests
 
 `SuspensionTest.proofsCountWhenTheRequestAndTheAnswerTakeFourSecondsEach` failed before the fix.
+
+## Attempts to break it
+
+Only by reading, which found nothing. A liar's silence holds only its own request.

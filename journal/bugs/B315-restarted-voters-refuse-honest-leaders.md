@@ -23,3 +23,8 @@ Four liars and one honest executor can still fail a view, but not the next one t
 
 `RestartsWithoutExecutionTest.votersThatHaveHeardFromNoExecutorFailNoView` and `liarsThatReportOnlyToSomeOrderersCannotFailTwoViewsInARow` failed without the fix.
 `leadersThatHaveCountedLessThanTheirVotersCannotFailTwoViewsInARow` covers the empty block, and fails with the planted bug `leader-adds-to-an-uncounted-queue`.
+
+## Attempts to break it
+
+In six simulated runs, seven orderers had twelve rounds of restarts, wipes and absences of 10 s while execution was stalled and four executors told each orderer random heights.
+No view failed in the 10 s after that.

@@ -20,3 +20,8 @@ An orderer that starts, or lacks blocks, while execution is over 64 blocks behin
 ## Tests
 
 `RestartsWithoutExecutionTest.aQueueThatLiesUnderManyEmptyBlocksStillCountsWhenAllOrderersHaveRestarted` failed without the fix.
+
+## Attempts to break it
+
+In six simulated runs, seven orderers had twelve rounds of restarts, wipes and absences of 10 s while execution was stalled and four executors told each orderer random heights.
+The member never had more than 32,000 units ordered. When execution resumed, together with a restart of all orderers, a new batch was ordered within 1.3 s.

@@ -30,3 +30,5 @@ The crowding itself, which matters while the disperser stays down, is [B221](B22
 ## Attempts to break it
 
 Only by reading `ShortcutChoice` and `LaneShare`, which found nothing. Trials depend on no report, and a share needs more than f holders and lapses by itself.
+
+Later, in the simulator, with the disperser down and three more of twelve holders lying: see [B221](B221-crowded-lane-without-disperser.md). Nothing was found.

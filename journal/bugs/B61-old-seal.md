@@ -26,3 +26,5 @@ If an old seal has dated that one, finding that it has expired takes up to two t
 ## Attempts to break it
 
 Only by reading, which found nothing. The wait for a fresh seal is set once, so a liar cannot renew it.
+
+Later, in the simulator, four liars each showed three old seals in turn, from the last 3 to 90 s, and the disperser censored. A retry and a new transfer took at most 1,051 ms.

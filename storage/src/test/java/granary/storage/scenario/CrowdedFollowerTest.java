@@ -14,15 +14,20 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.ChainMessage.BlocksRequest;
+import granary.protocol.message.ChainMessage.Headers;
+import granary.protocol.message.ChainMessage.HeadersRequest;
 import granary.testbed.sim.NetworkSize;
+import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimWorld;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A follower is far behind, so honest answers are large. Ten orderers keep its requests open. Just before honest answers
@@ -85,6 +90,54 @@ class CrowdedFollowerTest {
         }
 
         assertThat(follower.head().height()).as("the height after ten seconds").isEqualTo(BLOCKS);
+    }
+
+    /** This junk is not rejected, and starts a walk down the headers, which only the honest orderers serve. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesJunkUnderATrueFinalization(boolean avoidsAnchors) {
+        ScriptedMachine self = world.scripted(NodeId.storage(0));
+        var follower = new ChainFollower(
+                world.keys().verifier(),
+                self.host(),
+                ChainFollower.Pace.RELAXED,
+                BlockHeader.first(world.genesis()),
+                _ -> {});
+        for (NodeId orderer : orderers) {
+            ScriptedMachine scripted = world.scripted(orderer)
+                    .on(
+                            BlocksRequest.class,
+                            (_, _) -> (liars.contains(orderer) ? askedLiars : askedHonest).add(orderer));
+            if (!liars.contains(orderer)) {
+                scripted.on(HeadersRequest.class, (_, request) -> follower.receive(orderer, headersFor(request)));
+            }
+        }
+        follower.start();
+        world.runFor(20_000);
+        var truth = new Blocks(new ChainSegment(chain, List.of(), finalization(21)));
+        var blocks = new ArrayList<>(Collections.nCopies(BLOCKS, chain.getFirst()));
+        blocks.add(chain.get(avoidsAnchors ? 1 : 0));
+        var junk = new Blocks(new ChainSegment(blocks, List.of(chain.getLast().header()), finalization(21)));
+
+        for (int millis = 0; millis < 10_000 && follower.head().height() < BLOCKS; millis += 50) {
+            if (!askedHonest.isEmpty() && askedLiars.size() >= 2) {
+                follower.receive(askedLiars.removeFirst(), junk);
+                follower.receive(askedLiars.removeFirst(), junk);
+            }
+            while (!askedHonest.isEmpty()) {
+                follower.receive(askedHonest.removeFirst(), truth);
+            }
+            world.runFor(50);
+        }
+
+        assertThat(follower.head().height()).as("the height after ten seconds").isEqualTo(BLOCKS);
+    }
+
+    private Headers headersFor(HeadersRequest request) {
+        long from = Math.max(request.fromHeight(), request.throughHeight() - Headers.MAX_HEADERS + 1);
+        return new Headers(chain.subList((int) from - 1, (int) request.throughHeight()).stream()
+                .map(Block::header)
+                .toList());
     }
 
     private VoteCertificate finalization(int voters) {
