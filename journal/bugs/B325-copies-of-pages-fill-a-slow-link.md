@@ -42,5 +42,7 @@ Until a page has been timed, one copy from each indexer may still be under way, 
 
 ## Tests
 
-Both tests in `PagesOnASlowLinkTest` are the original cases. `PageWindowsTest` has four lying indexers at several paces, long polls and lost replies.
+Both tests in `PagesOnASlowLinkTest` are the simulated cases. `PageWindowsTest` has four lying indexers at several paces, long polls and lost replies.
 `PageThrottleTest` and `JournalRecoveryTest.aPageThatTimesOutBehindOthersDoesNotEndTheRecovery` cover the journal.
+
+The ordeal `narrow_link` was run again, and **still failed**: 5 of 45 reads got no answer, where 23 had not. What remains is [B383](B383-reads-behind-results-on-a-narrow-link.md).
