@@ -12,18 +12,19 @@ class Commands:
     """A part of `Callers`."""
 
     def run_command(self, dice):
-        time.sleep(0.3 if self.no_more.is_set() else dice.uniform(0, 8))
-        request = self.take(by_command=True) if self.no_more.is_set() or dice.random() < 0.7 else None
+        must_end = self.no_more.is_set() or any(not request.path for request in self.recalled_and_unfinished())
+        time.sleep(0.3 if must_end else dice.uniform(0, 8))
+        request = self.take(by_command=True) if must_end or dice.random() < 0.7 else None
         if request:
-            kill_after = 600 if self.no_more.is_set() or dice.random() < 0.6 else dice.uniform(1, 10)
+            kill_after = 600 if must_end or dice.random() < 0.6 else dice.uniform(1, 10)
             sent, report = time.time(), self.files / f"report-{next(self.numbers)}{'.xml' if request.way == 'pay-bank-file' else '.csv'}"
             words = request.body + ([] if request.way == "transfer-command" else ["--report", report])
-            code, printed = self.network.granary(*words, "--timeout", 30 if self.no_more.is_set() else dice.choice([3, 10]), kill_after=kill_after)
+            code, printed = self.network.granary(*words, "--timeout", 30 if must_end else dice.choice([3, 10]), kill_after=kill_after)
             results = [] if code is None else self.results_of_command(request, printed, report)
             self.command_height = max([self.command_height] + [result.height or 0 for result in results])
             more = {"unsigned": request.refs} if code == 2 else {}
             self.conclude(request, dice, sent, code, results, code in (0, 1, 2), reader="commands", detail=str(printed)[:300], **more)
-        elif not self.no_more.is_set():
+        elif not must_end and not self.no_more.is_set():
             makers = [self.transfer_command, self.pay_command, self.pay_bank_file, self.balance_command, self.command_again]
             dice.choices(makers, [3, 3, 1, 2, 1] if sum(not it.path for it in list(self.unfinished)) < 8 else [0, 0, 0, 1, 0])[0](dice)
 

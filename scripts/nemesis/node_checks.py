@@ -77,6 +77,7 @@ class NodeJudge:
 
     def disks(self):
         batches = max((event["printed"].get("batches", 0) - event["printed"].get("void_batches", 0) for event in self.events["audit"]), default=0)
+        ordered = max((event["printed"].get("batches", 0) for event in self.events["audit"]), default=0)
         for event in self.events["inspect"]:
             node, printed = event["node"], event["printed"]
             self.check("inspect-is-harmless", not event["changed"] and (event["code"] == 0 or event["lost"] not in (None, "late mount")), event)
@@ -86,6 +87,7 @@ class NodeJudge:
                     self.check("ready-is-whole", tables["final_blocks"] == printed["height"], node, tables, "at height", printed["height"])
                 elif printed["layer"] == "storage":
                     self.check("ready-is-whole", tables["pieces"] + printed["pieces_missing"] >= batches, node, printed, "of", batches, "batches")
+                    self.check("unordered-pieces-go", tables["pieces"] <= ordered, node, tables, "of", ordered, "batches")
         for event in self.events["inspect-running"]:
             self.check("inspect-is-harmless", event["code"] == 2, event)
         for event in self.events["late-mount"]:
@@ -100,6 +102,8 @@ class NodeJudge:
     def audit(self):
         for event in self.events["evidence"]:
             self.check("only-liars-blamed", event["code"] == 0 and {it["accused"] for it in event["printed"]["evidence"]} <= self.liars, event)
+        for event in self.events["console"]:
+            self.check("console-blames-only-liars", set(event["lying"]) <= self.liars, event)
         for event in self.events["audit"]:
             printed = event["printed"]
             self.check("audit-agrees", "state_root" in printed and printed["state_root"] == printed["sealed_root"], event)

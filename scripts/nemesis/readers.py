@@ -89,10 +89,13 @@ class Readers:
         self.recorder.note("camt", account=account, period=period, opening=balances["OPBD"], closing=balances["CLBD"], bookings=bookings)
 
     def read_console(self, dice):
-        """These answers are not judged, but a fault of the gateway's is recorded."""
+        """Only whom it calls a liar is judged, but any fault of the gateway's is recorded."""
         known = dice.choice(self.watchable or [Result("", "")])
-        self.http(dice.choice(["/v1/network", "/v1/blocks", "/ready", f"/v1/blocks/{known.height or 1}/batches/0",
-                               f"/v1/transactions/{known.origin}/{known.id}/{known.body_hash}/journey"]), timeout=5)
+        path = dice.choice(["/v1/network", "/v1/blocks", "/ready", f"/v1/blocks/{known.height or 1}/batches/0",
+                            f"/v1/transactions/{known.origin}/{known.id}/{known.body_hash}/journey"])
+        status, shown = self.http(path, timeout=5)
+        if status == 200 and path == "/v1/network":
+            self.recorder.note("console", lying=[node["node"] for layer in shown["layers"] for node in layer["nodes"] if node["condition"] == "lying"])
 
     def probe_readiness(self, dice):
         time.sleep(2)

@@ -7,19 +7,17 @@ import traceback
 
 from record import STORY_MEMBERS, entry_of
 from stories import STORIES, TELLERS
-from stories.story import LONGEST_RECOVERY_SECONDS, MONEY, Abandoned, Story, money
-
-# A caller must have its final answers so long after the time that a restored journal named.
-AFTER_RECOVERY_SECONDS = 135
+from stories.story import COMMANDS_AT_ONCE, MONEY, Abandoned, Story, money
 
 
 class Storytellers:
     def __init__(self, callers, seed, titles):
         self.callers, self.recorder, self.dice, self.threads, self.newest = callers, callers.recorder, random.Random(seed), [], {}
         self.stories = [tell for tell in STORIES if "all" in titles or tell.__name__ in titles]
+        self.commands = threading.Semaphore(COMMANDS_AT_ONCE)
 
     def start(self):
-        Story("assets", self.callers, self.dice).arrange(
+        Story("assets", self.callers, self.dice, self.commands).arrange(
             *({"type": "define-asset", "asset": money(member), "issuer": member, "scale": 0, "currency": MONEY} for member in STORY_MEMBERS))
         self.threads = [threading.Thread(target=self.repeat, args=[tell, random.Random(self.dice.random())], name=tell.__name__, daemon=True)
                         for tell in self.stories for _ in range(TELLERS.get(tell, 1))]
@@ -33,7 +31,7 @@ class Storytellers:
             pause = dice.uniform(0.5, 1.5) * STORIES[tell]
 
     def tell_once(self, tell, dice, *more):
-        story, end, began = Story(tell.__name__, self.callers, dice), "told", time.time()
+        story, end, began = Story(tell.__name__, self.callers, dice, self.commands), "told", time.time()
         self.newest[threading.current_thread()] = story
         try:
             tell(story, *more)
@@ -44,14 +42,17 @@ class Storytellers:
             self.recorder.say("surprise", trace=f"{story.name}: {traceback.format_exc()}")
         story.close()
         self.recorder.note("story", title=story.title, end=end, began=began)
-
-    def awaits_a_journal(self, healed):
-        """Whether every unfinished story is still within the wait that its own restored journal named, soon after the ledger was healed."""
-        latest = healed + AFTER_RECOVERY_SECONDS + LONGEST_RECOVERY_SECONDS
-        return all(time.time() < min(story.told_to_wait_until or 0, latest) + AFTER_RECOVERY_SECONDS for thread, story in list(self.newest.items()) if thread.is_alive())
+        story.has_ended = True
 
     def unfinished(self):
-        return [thread.name for thread in self.threads if thread.is_alive()]
+        return [story for thread in self.threads if (story := self.newest.get(thread)) and not story.has_ended]
+
+    def recall(self):
+        """Gives the stories that are under way, which must now end. Later ones do not take their turns to run commands."""
+        self.commands, stories = threading.Semaphore(COMMANDS_AT_ONCE), self.unfinished()
+        for story in stories:
+            story.recalled_at = time.time()
+        return stories
 
     def close(self):
         for story in list(self.newest.values()):

@@ -3,7 +3,7 @@
 The random callers and the stories go on meanwhile.
 """
 
-from . import gateway, lanes, links, routes
+from . import gateway, lanes, links, quiet, routes
 
 # The ordeals of one row run one after another, and the rows of a round side by side. The second round strikes the nodes themselves.
 ROUNDS = [
@@ -11,3 +11,5 @@ ROUNDS = [
      [links.dawdling_executors, links.narrow_link, links.deaf_member]],
     [[lanes.crowded_lane, lanes.partly_suspended_lane, lanes.heavy_frames, links.slow_network]],
 ]
+# These run one after another once every request and story has ended, since they measure waits and bytes.
+IN_THE_QUIET = [quiet.small_certificates, quiet.bounded_wait, quiet.unordered_pieces]

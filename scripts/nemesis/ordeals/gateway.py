@@ -20,6 +20,8 @@ LONG_REFERENCE = "€" + "&" * 137
 # The gateway keeps 4,096 connections.
 CONNECTIONS = 4500
 MIB = 1 << 20
+# Each body is the largest that its route takes, and together they are 208 MiB.
+STALLED_BODIES = (("transfers/bulk", 8, 4 * MIB), ("drafts/sign", 16, MIB), ("drafts", 32, MIB), ("transactions", 128, 64 << 10), ("routes/sign", 60, 2 * MIB))
 
 
 def crowded_lookups(story):
@@ -49,12 +51,24 @@ def crowded_lookups(story):
 
 def stall(sockets, office, head, body=b""):
     """Sends so much of a request, and then neither sends nor reads."""
+    link = sockets.enter_context(socket.socket())
     with suppress(OSError):
-        link = sockets.enter_context(socket.socket())
         link.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1024)
         link.settimeout(10)
         link.connect(("127.0.0.1", office.port))
         link.sendall(head.encode() + body)
+    return link
+
+
+def status_so_far(link):
+    """A request that the gateway still holds has none."""
+    link.setblocking(False)
+    try:
+        return link.recv(12, socket.MSG_PEEK)[9:].decode() or "closed"
+    except BlockingIOError:
+        return "held"
+    except OSError:
+        return "closed"
 
 
 def head_of(request, bearer, more=""):
@@ -74,21 +88,26 @@ def crowded_memory(story):
     story.step(payer.check, "one long statement alone", office.http(statement, timeout=150)[0], 200)
 
     def stall_all(sockets, bearer):
-        for way, count, size in (("transfers/bulk", 8, 4 * MIB), ("drafts/sign", 16, MIB), ("drafts", 32, MIB), ("transactions", 128, MIB)):
+        bodies = []
+        for way, count, size in STALLED_BODIES:
             for _ in range(count):
                 more = f"Idempotency-Key: {story.ref()}\r\n" * (way == "transfers/bulk") + f"Content-Type: application/json\r\nContent-Length: {size}\r\n"
-                stall(sockets, office, head_of(f"POST /v1/{way}", bearer, more), b" " * (size - 1))
+                bodies.append((stall(sockets, office, head_of(f"POST /v1/{way}", bearer, more), b" " * (size - 1)), size))
         for way, count in (("entries", 32), ("feed", 64)):
             for _ in range(count):
                 stall(sockets, office, head_of(f"GET /v1/members/{BANK}/{way}?cursor={cursor}", bearer))
+        return bodies
 
     with ExitStack() as sockets, ThreadPoolExecutor(12) as pool:
-        list(pool.map(lambda bearer: stall_all(sockets, bearer), bearers))
+        fates = Counter()
+        for link, size in sum(pool.map(lambda bearer: stall_all(sockets, bearer), bearers), []):
+            fates[status_so_far(link)] += size / MIB
         calls = [pool.submit(office.http, statement, token=bearer, timeout=150) for bearer in bearers for _ in range(4)]
         calls += [pool.submit(office.http, "/v1/payment-files", long_attribute, token=bearers[0]) for _ in range(2)]
         time.sleep(3)
         served = [payer.read(office), payer.pay(office)]
         statuses = Counter(call.result()[0] for call in calls)
+    story.step(payer.check, "answers to stalled bodies, other than that the gateway is busy", sorted(fates.keys() - {"held", "429", "closed"}), [], mib=fates)
     story.step(payer.check, "no fault of the gateway's in a crowd", statuses[500], 0, statuses=statuses)
     if expect_alive(story, office, "after statements beside stalled bodies and streams"):
         # Two tokens together may use up the limits, so only their end must bring service back.

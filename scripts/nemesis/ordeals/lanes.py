@@ -95,3 +95,6 @@ def heavy_frames(story, nemesis):
     if flooder.returncode or not int(sent):
         raise ValueError(f"no heavy frame was sent: {errors[-500:]}")
     story.step(payer.check, f"nodes whose main loop was stuck under {int(sent)} heavy frames", health, [])
+    # One such reply stops a main loop for less than `/health` allows. A node counts a message by its kind once it has decoded it.
+    counted = {node: network.metrics_by_label(node, "received_bytes_total") for node in network.nodes}
+    story.step(payer.check, "nodes that count no bytes, or have decoded a member's reply", [node for node, kinds in counted.items() if not kinds or kinds["Found"]], [])

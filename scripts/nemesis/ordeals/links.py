@@ -7,11 +7,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import switchboard
-from .payer import BANK, Payer, expect_alive
+from .payer import BANK, PATIENCE_SECONDS, Payer, expect_alive
 
 MEMBER = 43
 # Each is a little less than a client that has adapted to the one before will wait.
 LAGS_SECONDS = (0.9, 2.4, 6.5, 9.5)
+# One caller may have 512 reads in progress.
+READS_AT_ONCE = 480
 NARROW_BYTES_A_SECOND = 250_000
 BACKLOG = 8000
 # An id's window is five minutes.
@@ -25,12 +27,23 @@ def executors_in_the_order_of(member, committees):
 
 
 def dawdling_executors(story):
-    """A third of the executors are faulty, and they are those that the member asks first. One answers ever later, and the others never."""
+    """The executor that the member asks first answers only once an honest one is asked, and then ever later. The next ones are cut off from it.
+
+    It takes three in all, so with seven executors more than a third are away. A quorum is still left.
+    """
     payer, board, committees = Payer(story, "reads-are-not-starved"), story.network.switchboard, story.network.committees
     office = payer.office(MEMBER, "starved-office")
-    first, *silent = [(node, "starved-office") for node in executors_in_the_order_of(MEMBER, committees)[:committees.faults]]
+    inward, away = [(node, "starved-office") for node in executors_in_the_order_of(MEMBER, committees)], 3 if committees.faults > 1 else 1
+    (first, *silent), honest = inward[:away], inward[away:]
     board.set(silent, switchboard.HELD)
-    with ThreadPoolExecutor(256) as pool:
+    with ThreadPoolExecutor(READS_AT_ONCE) as pool:
+        board.set([first], switchboard.IN_AMBUSH)
+        board.delay(honest, 2 * switchboard.AMBUSH_SECONDS)
+        for _ in range(2):
+            statuses = pool.map(lambda account: office.http(f"/v1/accounts/{account}?wait={PATIENCE_SECONDS}")[0], range(READS_AT_ONCE))
+            payer.expect_answers(list(statuses), "while the first executor sits on them")
+        board.set([first], switchboard.OPEN)
+        board.delay(honest, 0)
         for lag in (*LAGS_SECONDS, LAGS_SECONDS[-1]):
             board.delay([first], lag)
             payer.expect_answers(list(pool.map(payer.read, [office] * 256)), f"while the first executor is {lag} s late")

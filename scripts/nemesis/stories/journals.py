@@ -11,7 +11,7 @@ from .story import SERIALS, money, outcome_of
 
 ANOTHER_FILE = object()
 HARMLESS = ("nothing", "torn tail")
-# A restored journal may put off every retry until an id's window has closed. The run's end waits only for those that are this far into it.
+# A restored journal may put off every retry until an id's window has closed. The end of the storms, and that of the run, wait only for those that are this far into it.
 WORTH_WAITING_SECONDS = 200
 DAMAGED_SECONDS = 30
 
@@ -23,12 +23,17 @@ class Retries:
         self.story, self.was_old, self.began, self.cut_short = story, was_old, time.time(), None
 
     def go_on(self, pause):
-        callers = self.story.callers
-        if callers.no_more.wait(pause):
-            if self.cut_short is None:
-                self.cut_short = not self.was_old or time.time() < self.began + WORTH_WAITING_SECONDS
-            return not self.cut_short and not callers.over.wait(min(pause, 10))
-        return self.was_old or time.time() < self.began + DAMAGED_SECONDS
+        story, callers, end = self.story, self.story.callers, time.time() + pause
+        while not callers.no_more.wait(min(pause, 10)):
+            story.is_let_go = bool(story.recalled_at) and not self.is_worth_waiting(story.recalled_at)
+            if time.time() >= end or story.recalled_at and not story.is_let_go:
+                return self.was_old or time.time() < self.began + DAMAGED_SECONDS
+        if self.cut_short is None:
+            self.cut_short = not self.is_worth_waiting(time.time())
+        return not self.cut_short and not callers.over.wait(min(pause, 10))
+
+    def is_worth_waiting(self, moment):
+        return self.was_old and moment >= self.began + WORTH_WAITING_SECONDS
 
     def note(self, ended):
         self.story.recorder.note("retries", story=self.story.name, was_old=self.was_old, ended=ended, cut_short=self.cut_short,

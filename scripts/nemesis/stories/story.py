@@ -8,7 +8,6 @@ import shutil
 import signal
 import socket
 import subprocess
-import threading
 import time
 
 from network import write_key
@@ -18,10 +17,12 @@ from record import MEMBERS, SPARE_KEY_ACCOUNTS, millis
 MONEY = "SIDE"
 # The documents' five minutes and five seconds, a second by which ledger time may be ahead, and one for rounding.
 LONGEST_RECOVERY_SECONDS = 307
+# What a caller has beside the wait that its restored journal names: for the journal to name it, and for the answers after it.
+BESIDE_RECOVERY_SECONDS = 135
 NUMBERS = itertools.count()
 SERIALS = itertools.count(1000)
 # Each command is a JVM, and too many at once would starve the nodes.
-COMMANDS = threading.Semaphore(2)
+COMMANDS_AT_ONCE = 2
 
 
 class Abandoned(Exception):
@@ -41,9 +42,10 @@ def outcome_of(answer):
 
 
 class Story:
-    def __init__(self, title, callers, dice):
+    def __init__(self, title, callers, dice, commands):
         self.title, self.callers, self.dice, self.network, self.recorder = title, callers, dice, callers.network, callers.recorder
-        self.name, self.offices, self.told_to_wait_until = f"{title}-{next(NUMBERS)}", [], None
+        self.name, self.offices, self.commands = f"{title}-{next(NUMBERS)}", [], commands
+        self.told_at, self.told_to_wait_until, self.recalled_at, self.is_let_go, self.has_ended = None, None, None, False, False
         self.folder = self.network.out / "stories" / self.name
         self.folder.mkdir(parents=True)
 
@@ -57,8 +59,15 @@ class Story:
         """A restored journal names the time to try again once it has reached the ledger. Only the first time that it names counts."""
         named = re.search(r"Try the same again after ([-0-9T:]+Z)", str(answer))
         if named and not self.told_to_wait_until:
-            self.told_to_wait_until = millis(named[1]) / 1000
+            self.told_at, self.told_to_wait_until = time.time(), millis(named[1]) / 1000
             self.bound("goes-on", "seconds for which a restored journal puts its caller off", self.told_to_wait_until - time.time(), LONGEST_RECOVERY_SECONDS)
+
+    def awaits_its_journal(self, healed):
+        """Only the wait that the journal named stops the clock, which has run since the ledger was healed."""
+        if not self.told_to_wait_until:
+            return False
+        named_wait = min(self.told_to_wait_until, self.told_at + LONGEST_RECOVERY_SECONDS) - max(self.told_at, healed)
+        return self.told_at < healed + BESIDE_RECOVERY_SECONDS and time.time() < healed + BESIDE_RECOVERY_SECONDS + max(0, named_wait)
 
     def claim(self, check, refs, told, what, sent=None, entries=2):
         """It was told `paid`, `unpaid` for good, `unsent` by the try that began at `sent`, or `unknown`."""
@@ -116,7 +125,7 @@ class Story:
         return numbers
 
     def granary(self, *words, folder=None, kill_after=600):
-        with COMMANDS:
+        with self.commands:
             return self.network.granary(*words, folder=folder, kill_after=kill_after)
 
     def until_known(self, *words, folder=None):

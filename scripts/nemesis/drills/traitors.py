@@ -1,0 +1,42 @@
+"""Every node of one layer lies at once. That may cost time, but the other layers must let no money move wrongly, and must not wait for an uncertified batch."""
+
+import time
+from types import SimpleNamespace
+
+from faults import Nemesis
+from network import Network
+from record import MEMBERS
+from .payers import Payers
+
+MEMBER = 7
+LYING_SECONDS = 8
+
+
+def drill(checkout, out, recorder, dice):
+    out.mkdir()
+    network = Network(SimpleNamespace(checkout=checkout, out=out, size=4, clocks=False, cuts=False, sql=False, liars=True, up=""), recorder)
+    try:
+        betray(network, Nemesis(network, recorder, dice.random(), True, []), Payers(network, MEMBER + MEMBERS, MEMBER + 2 * MEMBERS, MEMBER))
+    finally:
+        network.close()
+
+
+def betray(network, nemesis, payers):
+    def lie_together(layer, lie):
+        with nemesis.keeping_away(dict.fromkeys(network.committees.of[layer], lie)):
+            time.sleep(LYING_SECONDS)
+        payers.expect_progress(f"after all of {layer} told the lie {lie}")
+
+    def executors_that_count(count):
+        return sum(count(node) > 0 for node in network.committees.of["execution"])
+
+    payers.check = "one-layer-moves-no-money"
+    payers.expect_ready("at first")
+    with payers.paying("one-layer-moves-no-money"):
+        for lie in ("corrupt/bad-pieces", "disperser-bad-encoding"):
+            lie_together("storage", lie)
+        payers.step("a quorum of executors found void batches", executors_that_count(lambda node: network.metric(node, "void_batches_total")) > 1, True)
+        lie_together("ordering", "uncertified/no-signatures")
+        payers.step("a quorum of executors skipped an uncertified batch",
+                    executors_that_count(lambda node: network.metrics_by_label(node, "alarms_total")["uncertified-batch"]) > 1, True)
+    payers.expect_whole_ledger()
