@@ -15,8 +15,9 @@ from .payers import PATIENCE_SECONDS, Payers
 
 PAYER, PAYEE = 0, 4
 HSM_FAULTS = ("stalled", "unplugged", "restarted", "locked", "corrupting")
-# An id that is dated ahead waits for its time, so the longest step forward is one that the drill can wait for.
+# An id that is dated ahead waits for its time, so nobody waits for what is signed under the longest step forward.
 CLOCK_STEPS_SECONDS = (20, -20, -400, -200_000, 45)
+FAR_AHEAD_SECONDS = 200_000
 
 
 def drill(checkout, out, recorder, dice):
@@ -137,6 +138,20 @@ def wrong_clock(network, payers, dice):
             network.set_clock("gateway", 0)
             time.sleep(2)
             payers.expect_progress(f"after its clock was {seconds:+d} s wrong{', and it was restarted' * is_restarted}")
+    network.set_clock("gateway", FAR_AHEAD_SECONDS)
+    time.sleep(2)
+    payers.try_once()
+    gateway.stop()
+    gateway.start()
+    time.sleep(15)
+    payers.try_once()
+    network.set_clock("gateway", 0)
+    time.sleep(2)
+    with payers.paying("wrong-clock-costs-time"):
+        payers.expect_progress("after it was asked to pay, and was restarted, with its clock days ahead")
+        gateway.stop()
+        gateway.start()
+        payers.expect_progress("after one more restart")
 
 
 def page_in_browser(network, path):

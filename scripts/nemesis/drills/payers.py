@@ -51,16 +51,21 @@ class Payers:
         except Exception:
             return {"code": "no answer", "retry": "same"}
 
+    def try_once(self, ref=None):
+        ref = ref or f"d{next(REFERENCES)}"
+        answer = self.http("/v1/transfers?wait=2", {"from": self.payer, "to": self.payee, "amount": "1", "reference": ref}, **{"Idempotency-Key": ref})
+        if outcome_of(answer) == "settled":
+            self.paid.add(ref)
+        return answer
+
     def pay(self):
         ref, made = f"d{next(REFERENCES)}", time.time()
-        body = {"from": self.payer, "to": self.payee, "amount": "1", "reference": ref}
         while not self.network.closed.is_set():
-            answer = self.http("/v1/transfers?wait=2", body, **{"Idempotency-Key": ref})
+            answer = self.try_once(ref)
             self.answers[outcome := outcome_of(answer)] += 1
             if outcome != "unknown" and answer.get("retry") != "same":
                 self.recorder.note("claim", check=self.check, story="", refs=[ref], told="paid" if outcome == "settled" else "unpaid", what=outcome, sent=made, legs=2)
                 if outcome == "settled":
-                    self.paid.add(ref)
                     self.newest_saved = max(self.newest_saved, made)
                 return
             time.sleep(0.3)
@@ -91,7 +96,7 @@ class Payers:
         cursor, refs = 0, set()
         while (shown := self.http(f"/v1/members/{self.member}/entries?cursor={cursor}"))["entries"]:
             self.recorder.note("story-feed", entries=[entry_of(it) for it in shown["entries"]])
-            cursor, refs = shown["next_cursor"], refs | {it["reference"] for it in shown["entries"] if it["kind"] != "open" and it["kind"] != "issue"}
+            cursor, refs = shown["next_cursor"], refs | {it["reference"] for it in shown["entries"] if it["kind"] not in ("open", "issue")}
         self.step("entries that nobody was told of", sorted(refs - self.paid)[:10], [])
         printed = self.network.granary("audit")[1]
         self.step("the audit's root is the sealed one, and no executor differs",

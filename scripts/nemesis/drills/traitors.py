@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 from faults import Nemesis
 from network import Network
+from ordeals.lanes import disperser_of
 from record import MEMBERS
 from .payers import Payers
 
@@ -22,10 +23,11 @@ def drill(checkout, out, recorder, dice):
 
 
 def betray(network, nemesis, payers):
-    def lie_together(layer, lie):
-        with nemesis.keeping_away(dict.fromkeys(network.committees.of[layer], lie)):
+    def lie_together(layer, lie, others=()):
+        lies = dict.fromkeys(network.committees.of[layer], lie) | dict(others)
+        with nemesis.keeping_away(lies):
             time.sleep(LYING_SECONDS)
-        payers.expect_progress(f"after all of {layer} told the lie {lie}")
+        payers.expect_progress(f"after all of {layer} told {sorted(set(lies.values()))}")
 
     def executors_that_count(count):
         return sum(count(node) > 0 for node in network.committees.of["execution"])
@@ -33,8 +35,8 @@ def betray(network, nemesis, payers):
     payers.check = "one-layer-moves-no-money"
     payers.expect_ready("at first")
     with payers.paying("one-layer-moves-no-money"):
-        for lie in ("corrupt/bad-pieces", "disperser-bad-encoding"):
-            lie_together("storage", lie)
+        # A node that cuts void batches also spoils its acknowledgements, so none would be certified if all did.
+        lie_together("storage", "corrupt/bad-pieces", {disperser_of(MEMBER, network): "disperser-bad-encoding/signature"})
         payers.step("a quorum of executors found void batches", executors_that_count(lambda node: network.metric(node, "void_batches_total")) > 1, True)
         lie_together("ordering", "uncertified/no-signatures")
         payers.step("a quorum of executors skipped an uncertified batch",
