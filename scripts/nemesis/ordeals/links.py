@@ -14,6 +14,8 @@ MEMBER = 43
 LAGS_SECONDS = (0.9, 2.4, 6.5, 9.5)
 # One caller may have 512 reads in progress.
 READS_AT_ONCE = 480
+# The honest executors are so much further away that the first one always wins.
+HEAD_START_SECONDS = 0.1
 NARROW_BYTES_A_SECOND = 250_000
 BACKLOG = 8000
 # An id's window is five minutes.
@@ -38,7 +40,7 @@ def dawdling_executors(story):
     board.set(silent, switchboard.HELD)
     with ThreadPoolExecutor(READS_AT_ONCE) as pool:
         board.set([first], switchboard.IN_AMBUSH)
-        board.delay(honest, 2 * switchboard.AMBUSH_SECONDS)
+        board.delay(honest, HEAD_START_SECONDS)
         for _ in range(2):
             statuses = pool.map(lambda account: office.http(f"/v1/accounts/{account}?wait={PATIENCE_SECONDS}")[0], range(READS_AT_ONCE))
             payer.expect_answers(list(statuses), "while the first executor sits on them")
