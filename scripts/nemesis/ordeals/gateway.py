@@ -107,10 +107,13 @@ def crowded_memory(story):
         time.sleep(3)
         served = [payer.read(office), payer.pay(office)]
         statuses = Counter(call.result()[0] for call in calls)
-        # A statement that is read at once may be gone before the next is made, but those that nobody reads are all held together.
+    # The bodies may have left no memory for a statement. So now statements come first, and nobody reads them.
+    with ExitStack() as sockets, ThreadPoolExecutor(2) as pool:
+        time.sleep(2)
         unread = [stall(sockets, office, head_of(f"GET {statement}", bearer)) for bearer in bearers for _ in range(4)]
         story.patiently(lambda: "held" not in map(status_so_far, unread) or None)
         statuses.update(int(status) for status in map(status_so_far, unread) if status.isdigit())
+        list(pool.map(lambda bearer: stall_all(sockets, bearer), bearers))
     story.step(payer.check, "answers to stalled bodies, other than that the gateway is busy", sorted(fates.keys() - {"held", "429", "closed"}), [], mib=fates)
     story.step(payer.check, "no fault of the gateway's in a crowd", statuses[500], 0, statuses=statuses)
     if expect_alive(story, office, "after statements beside stalled bodies and streams"):

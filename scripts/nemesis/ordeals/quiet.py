@@ -89,7 +89,7 @@ def bounded_wait(story, nemesis):
         with nemesis.keeping_away(dict.fromkeys(silent, "pause")):
             pay_for(10)
             outcomes, waits = zip(*(call.result() for call in calls))
-    spent, most = processor_ticks() - before, WAIT_SECONDS + faults * SECONDS_FOR_A_FAULTY_LEADER
+    spent, most = processor_ticks() - before, round(WAIT_SECONDS + faults * SECONDS_FOR_A_FAULTY_LEADER, 2)
     machine = {"idle_share": round(spent["idle"] / max(1, spent["all"]), 2), "slowest_sync": round(max(syncs), 3)}
     story.step(payer.check, "the outcomes of first tries", sorted(set(outcomes)), ["settled"])
     if max(waits) <= most or machine["idle_share"] >= LEAST_IDLE_SHARE and max(syncs) <= DELAY_BOUND_SECONDS:
