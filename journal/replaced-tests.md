@@ -720,6 +720,12 @@ Another reader checked the cap. It is stricter than none, but **the end of a run
 - The cap bounds only the sum. A journal that names its time after 239 s, and answers promptly then, still passes. The old rule gave it 240 s for everything. The extension is needed only after an outage, but every run gets it.
 - The ordeals now lie between the last storm and the end. So what that storm left unfinished has their ten minutes too, and their restarts of nodes could free it. Nodes must still be `ready` within 240 s. `--ordeals none` gives the old bound.
 
+Both have since been mended, by somebody who wrote none of the production code. No second reader has checked that yet.
+
+- Only the wait that a journal names now stops the clock. Naming it and answering after it share 135 s, counted from when the ledger is healed, and that is the least that the old rule left for them.
+  A journal that names its time after 135 s gets the 240 s and no more. So the longest wait is 442 s, where it was 577.
+- What the storms leave unfinished is demanded at once, by the same rules as at the end of a run, and no ordeal strikes a node until it has ended. Callers that were staying away on purpose come back then, as they once did at the end.
+
 | Change | Why it is as strict |
 |---|---|
 | The end of a run waited 240 s for callers on journals that were restored at least 200 s before. It now waits longer only while every unfinished story is within 135 s of the time that its own journal first named | The five minutes begin when a journal first reaches the ledger, which an outage puts off. 135 s is what the old rule left after the shortest wait. A journal that names no time gets no more than before, and naming a later one gains nothing. It is new that the named time must be at most 307 s away |
@@ -775,7 +781,8 @@ Another reader checked both.
   Alone it would prove little now, since B310 raised the places for files from six to eight, and its six connections cannot fill them. The second has 24, and can.
 - `StatementMemoryIT` is **as strict** in its assertions and in the bytes that it offers. One token cannot send the old case any more. As before, it passes if every statement gets 429,
   and it does not check how many stalled bodies the gateway holds. By the limits on places, at least 19 of the 112 for a route are refused. The new form was not seen to fail without the fix of B49.
-- The ordeal `crowded_memory` of `scripts/nemesis` **has the same fault, and was not mended.** Each of its tokens stalls 128 transactions of 1 MiB, which now get 413. So a token offers 80 MiB of admissible bodies, where it offered 208.
+- The ordeal `crowded_memory` of `scripts/nemesis` had the same fault, and has since been mended. Each of its tokens stalled 128 transactions of 1 MiB, which had come to get 413, and so offered 80 MiB of admissible bodies.
+  With transactions of 64 KiB and 60 bodies of 2 MiB for a route, it offers 208 again. The ordeal now fails if any body gets an answer other than 429, and it also crowds the gateway with statements first. No second reader has checked that yet.
 
 ## Blame of a liar's former seat
 

@@ -9,7 +9,7 @@ from . import gateway, lanes, links, quiet, routes
 ROUNDS = [
     [[gateway.crowded_lookups, gateway.crowded_memory, gateway.hostile_connections], [routes.slow_route, routes.greedy_route_token],
      [links.dawdling_executors, links.narrow_link, links.deaf_member]],
-    [[lanes.crowded_lane, lanes.partly_suspended_lane, lanes.heavy_frames, links.slow_network]],
+    [[lanes.crowded_lane, lanes.partly_suspended_lane, lanes.heavy_frames, links.stranger_at_a_node, links.slow_network]],
 ]
 # These run one after another once every request and story has ended, since they measure waits and bytes.
 IN_THE_QUIET = [quiet.small_certificates, quiet.bounded_wait, quiet.unordered_pieces]

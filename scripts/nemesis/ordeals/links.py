@@ -95,6 +95,13 @@ def deaf_member(story):
             story.step(payer.check, "that member's own read afterwards", payer.read(deaf), 200)
 
 
+def stranger_at_a_node(story, nemesis):
+    """Short storms may bring none."""
+    nemesis.calm.clear()
+    nemesis.intrude(story.dice)
+    nemesis.calm.set()
+
+
 def slow_network(story, nemesis):
     """Every message takes between two and four seconds. It needs `--cuts`."""
     if not story.network.has_cuts:
