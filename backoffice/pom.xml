@@ -44,5 +44,11 @@
       <version>3.55.1</version>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+      <classifier>${rocksdb.classifier}</classifier>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -3,6 +3,9 @@ package granary.runtime.metrics;
 import static granary.runtime.Loopback.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.AppenderBase;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.NodeStatus;
@@ -10,8 +13,11 @@ import granary.protocol.message.OperatorMessage;
 import granary.protocol.port.Monitor;
 import granary.protocol.verify.Fault;
 import granary.runtime.Loopback;
+import granary.runtime.NodeHost;
 import granary.runtime.Probe;
 import granary.runtime.disk.DiskFailedException;
+import granary.testkit.KnownBug;
+import io.netty.bootstrap.ServerBootstrap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -22,6 +28,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -29,6 +39,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
 
 @Timeout(180)
 class OperatorHttpServerTest {
@@ -153,6 +164,66 @@ class OperatorHttpServerTest {
         }
         await(() -> net.metric(NODE, OperatorHttpServer.PORT_METRIC) == port);
         assertThat(get("/health")).startsWith("HTTP/1.1 200");
+    }
+
+    /** A connection must arrive at just the wrong moment, so callers keep connecting while the node stops many times. */
+    @Test
+    @KnownBug(value = "B331", failsWith = "Failed to register an accepted channel")
+    void aNodeThatStopsUnderItsCallersLogsNoStackTrace() {
+        var traces = new ConcurrentLinkedQueue<String>();
+        var appender = new AppenderBase<ILoggingEvent>() {
+            @Override
+            protected void append(ILoggingEvent event) {
+                if (event.getThrowableProxy() != null) {
+                    traces.add(event.getFormattedMessage());
+                }
+            }
+        };
+        var logger = (Logger) LoggerFactory.getLogger(ServerBootstrap.class);
+        appender.start();
+        logger.addAppender(appender);
+        try {
+            for (int stop = 0; stop < 80 && traces.isEmpty(); stop++) {
+                stopWhileCallersConnect();
+            }
+        } finally {
+            logger.detachAppender(appender);
+        }
+
+        assertThat(traces).isEmpty();
+    }
+
+    private void stopWhileCallersConnect() {
+        NodeHost host = net.start(NODE).host();
+        host.serveOperator(new InetSocketAddress(HERE, port));
+        var connections = new AtomicInteger();
+        var stopped = new AtomicBoolean();
+        try (var callers = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int caller = 0; caller < 4; caller++) {
+                callers.execute(() -> {
+                    while (!stopped.get()) {
+                        connections.addAndGet(connectAndReset() ? 1 : 0);
+                    }
+                });
+            }
+            try {
+                await(() -> connections.get() > 100);
+                host.close();
+            } finally {
+                stopped.set(true);
+            }
+        }
+    }
+
+    /** A reset leaves no port waiting to be used again. */
+    private boolean connectAndReset() {
+        try (var socket = new Socket()) {
+            socket.setSoLinger(true, 0);
+            socket.connect(new InetSocketAddress(HERE, port), 100);
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     private Loopback.Node serve(Loopback.Node node) {

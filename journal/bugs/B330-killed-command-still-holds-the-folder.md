@@ -1,0 +1,25 @@
+# B330: a killed `pay` makes the gateway report a failed journal
+
+## How it showed
+
+In `scripts/nemesis`, on `637b3980`, `pay` was killed while it paid a bank file, and the gateway had a bank file of its own to decide. In the same 30 ms the gateway answered 503 with `journal-failed`.
+It logged an error with a stack trace: "the data folder gateway/files is in use by another process". No disk had failed.
+
+That breaks P20, and sends the operator to a runbook for a failed disk. The answer said to retry, and every payment of the run was made at most once.
+
+## Cause
+
+`FileJournal.exclusively` waits for the lock on `files.lock`, and then takes the folder's own lock without waiting. A living process gives those up in the reverse order.
+The kernel closes a killed one's files one after another, so the gateway can get the first while the second is still held. This was read from the code and the record, and not traced.
+
+## Fix
+
+None yet. Whoever holds `files.lock` could wait a moment for the folder, since only a dying process can still have it.
+
+## Cost
+
+None.
+
+## Tests
+
+`FileJournalTest.aStepWaitsForAKilledProcessToLetGoOfTheFolder` holds the folder alone, as the dying process does, and lets go once the next step waits. It is marked as a known bug.

@@ -1,0 +1,25 @@
+# B331: a node that is probed while it stops logs a stack trace
+
+## How it showed
+
+In `scripts/nemesis`, on `637b3980`, two executors logged "Failed to register an accepted channel", with a `RejectedExecutionException` and its stack trace, just after SIGTERM.
+The check asks each node's `/ready` twice a second, as a load balancer or Prometheus would. Both nodes exited with 0, and lost nothing.
+
+That breaks P20, which allows no stack trace in a log, and the clean stop of P72.
+
+## Cause
+
+`OperatorHttpServer.close` shuts its event loop down while the port is still open. A connection that is accepted in the loop's last turn cannot be registered, and Netty logs that.
+
+## Fix
+
+None yet. The listening channel could be closed first, and a bind that is being retried given up. The port for peers is already closed in that order.
+
+## Cost
+
+None.
+
+## Tests
+
+`OperatorHttpServerTest.aNodeThatStopsUnderItsCallersLogsNoStackTrace` stops a node up to 80 times while four callers keep connecting. It is marked as a known bug.
+In two trials of 40 stops, on 32 cores and on two, nine stops showed the trace each time.
