@@ -54,6 +54,63 @@ No check was loosened, and neither run was repeated. Both bugs are new and open,
 The end of a run [waits longer than it once did](replaced-tests.md#the-check-of-the-promises-waits-from-the-time-that-a-journal-names). These verdicts do not rest on the longer wait for journals, since every story ended within 154 s of the 240.
 Of the requests that the storms left open, 25 ended over 200 s into the ordeals. The 18 latest were read, and each was of a caller that stays away for five minutes on purpose, and was answered within seconds of its return.
 
+## On `3051ce88` and `637b3980`
+
+Somebody else, who wrote none of the production code, made one run on each. The first had the check of its commit, and the second [a stricter one](#what-the-check-has-gained).
+The machine had 32 cores and a load of 60 to 170. No check was loosened, and no run was repeated.
+
+```sh
+run --seed 70105 --minutes 4 --size 7 --liars --sql --clocks --doctor    # 3051ce88
+run --seed 70106 --minutes 4 --size 7 --liars --sql --clocks --doctor    # 637b3980
+```
+
+**They placed 181,546 transactions, and found no wrong answer, and no payment that was lost or made twice. The run on `3051ce88` passed every check. That on `637b3980` failed two,** and the code at fault is the same in both commits.
+
+| Check | What happened | Bug |
+|---|---|---|
+| *status-is-true*, *clean-logs* | When `pay` was killed, the gateway answered `journal-failed` once, and logged an error, with no fault in its disk | [B330](bugs/B330-killed-command-still-holds-the-folder.md) |
+| *clean-logs* | Two executors logged a stack trace on SIGTERM | [B331](bugs/B331-stack-trace-on-sigterm.md) |
+
+These are the verdicts for `3051ce88`. The counts are of its run, which had 72 SIGKILLs, 2 empty and 3 damaged disks, a swapped folder and 9 spells of wrong clocks. It happened to have no old disk.
+*Alone* means that the ordeal ran on a network of seven with no other callers. [The drills](drills.md) had networks of four.
+
+| Promises | On `3051ce88` |
+|---|---|
+| P1, P36 to P38 | Held on 10 true and altered files that `verify` judged, on payees' receipts, and on hostile references |
+| P2, P3, P25 to P31 | Held on 72,494 places and verdicts, 2,067 final balances, about 137,000 entries and 188 expiries of holds |
+| P4, P5, P76, P78 | Held: the audit from genesis agrees with every honest executor. After floods and hoards, each storage node ended with exactly one record for each of the 6,809 ordered batches, so all others were deleted |
+| P6, P32 to P35, P56, P57 | Held on 18,953 reads, 743 pages, 537 statements and 3,905 events |
+| P7 | Held on 3,217 transactions that were made without a quorum |
+| P8, P10 | Held under lies |
+| P9 | Held alone. 2.7 MB of padding added no bytes at any orderer, and none carried a batch or a piece |
+| P11 | Held on minutes of history. The others' waits were not checked |
+| P12 | Held in a drill, in which all of storage lied, and then all of ordering |
+| P13 | Not checked. It needs the full size |
+| P14 to P17, P72 to P75, P80 | Held on 90 starts that became `ready`, on 26 inspections, and in the drills. The first new payment took at most 7 s. No disks were replaced in turn |
+| P18 | Held, but B325 was still open. No wait for `ready` took over 44 s. Slow links were not tried |
+| P19 | Held alone, with a third of each layer silent. The slowest of 65 first tries took 0.93 s, where 2.62 are allowed. Liars were not tried, and B240 and B308 were still open |
+| P20, P21 | No process exited by itself. But **B330 and B331 break P20,** although this run met neither |
+| P22 to P24, P50 to P55, P58 | Held on every answer, 206 conflicts that were never ordered, and 276 expiries, and in the drills under the gateway's wrong clocks. No outage outlasted the id window |
+| P39 to P44, P66 to P69 | Held, also on restored and damaged journals. All 12 callers that the end of the run waited for got their answers, and 5 were cut short |
+| P45, P46, P79 | Held |
+| P47 | Not checked, since no stranger happened to call a node. It held on `637b3980` |
+| P48, P49 | Held on 2,546 checks of reads through a lying proxy, on every log, and in the drills with a failing SoftHSM |
+| P59 to P64 | Held. P63 also held alone in the mended `crowded_memory` |
+| P65 | Held, but B326 was still open. The slowest probe took 4.1 s. The console was true in a browser, and on `637b3980` it called no honest node a liar in 151 looks, of which 149 showed a true one |
+| P70, P71 | Held on about 7,600 rows |
+| P77 | Held |
+
+### What the check has gained
+
+The two places where it had [grown weaker](replaced-tests.md#the-check-of-the-promises-waits-from-the-time-that-a-journal-names) are mended. It now judges P9, P19, the deletion of pieces and whom the console blames, and a stranger always calls a node.
+Three ordeals had passed on code that had their bugs. Each now fails on `c6cf5506`, with seven nodes in each layer, and passes on `637b3980`.
+
+| Bug | What changed | On `c6cf5506` |
+|---|---|---|
+| B35 | One executor sits on each reply until an honest one is asked, and the next two are cut off from the member | All of the first 480 reads got no answer in 30 s |
+| B45 | No node may have decoded a reply that a member sent. That is the cause of the stall, which is too short for `/health`. An executor's heavy replies are still not tried | Every storage node and executor had decoded them |
+| B49 | The stalled bodies are whole again. On `161867cf` statements were already written as they were read, and that gateway still survives | The gateway ran out of heap, even without the files that have long attributes |
+
 ## Earlier, on `161867cf`
 
 Four runs, with the seeds 70511 to 70514, placed over 213,000 transactions. They too found no wrong answer, and no payment that was lost or made twice. These checks failed.
@@ -93,6 +150,6 @@ It did not show B1, B2 or B7, which need messages to be held back at just the ri
 ## What it does not reach yet
 
 - The wiping of every orderer's disk in turn. Old disks in turn, and an outage that outlasts the id window, were last run on `08b20c03`.
-- Three faulty executors, a snapshot over a slow link, the heap of a repairing storage node, relayed handshakes, stolen certificates, and an account at its limit of holds.
-- Latency, bandwidth and the full size.
-- A real power cut, reboot or mount, a snapshot of a payer's whole disk or of memory, memos in a restored `pay`, an HSM, and the operators' joint recovery of ordering.
+- An executor's heavy replies, a snapshot over a slow link, the heap of a repairing storage node, relayed handshakes, stolen certificates, and an account at its limit of holds.
+- The wait under liars or load, and the full size.
+- A real power cut, reboot or mount, a snapshot of a payer's whole disk or of memory, memos in a restored `pay`, a real HSM, and the operators' joint recovery of ordering.
