@@ -9,7 +9,7 @@ The first search for bugs named places where nobody had looked. This is what has
 |---|---|---|---|
 | A kill during a first start | Only [a store's own](bugs/B6-torn-write-taken-for-damage.md), and by reading | In two networks from the real ceremony, the first three starts of every node and of the gateway were killed, up to 0.3 s after each first changed its folder | All became `ready`, and none believed that it had lost a disk |
 | `node replace` | `CeremonyIT`, for an orderer of an idle ledger | One node of each layer at once, under load | All were `ready` after 46 s, and then made up bare quorums |
-| `node fence` | `CeremonyIT` and `LocalNetworkIT` | An orderer's whole folder went back five seconds, under load. The command was given three short deadlines, at which it was killed, and then ran to its end | The fence covered the forgotten views, and nobody was convicted |
+| `node fence` | `CeremonyIT` and `LocalNetworkIT` | An orderer's whole folder went back five seconds, under load. The command was killed three times within 1.5 s, perhaps before it wrote anything, and then ran to its end | The fence covered the forgotten views, and nobody was convicted |
 | An HSM that fails while it signs | `HsmGatewayIT` | Its five faults under load, with the gateway killed during two of them | Callers got `signer-unavailable`, reads went on, and each retry paid once |
 | Steps of the wall clock | The storms step the nodes' clocks | The gateway's went 20 s, 45 s and 55 hours ahead, and 20 s, 400 s and 55 hours back, with and without restarts | What it signed while 400 s or more behind expired, and never ran. New payments were saved within 14 s of the clock's return. Nobody waited for the two that were asked for 55 hours ahead |
 | The console in a browser | `web-console.test.ts` | Chromium read the payee's balance after all of the above, and the network's page with one node killed | Both were true |

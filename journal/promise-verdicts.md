@@ -78,7 +78,7 @@ These are the verdicts for `3051ce88`. The counts are of its run, which had 72 S
 |---|---|
 | P1, P36 to P38 | Held on 10 true and altered files that `verify` judged, on payees' receipts, and on hostile references |
 | P2, P3, P25 to P31 | Held on 72,494 places and verdicts, 2,067 final balances, about 137,000 entries and 188 expiries of holds |
-| P4, P5, P76, P78 | Held: the audit from genesis agrees with every honest executor. After floods and hoards, each storage node ended with exactly one record for each of the 6,809 ordered batches, so all others were deleted |
+| P4, P5, P76, P78 | Held: the audit from genesis agrees with every honest executor. Each storage node ended with exactly one record for each of the 6,809 ordered batches, and no other. On `637b3980` the holders were also seen to keep pieces that were never ordered, and none was left |
 | P6, P32 to P35, P56, P57 | Held on 18,953 reads, 743 pages, 537 statements and 3,905 events |
 | P7 | Held on 3,217 transactions that were made without a quorum |
 | P8, P10 | Held under lies |
