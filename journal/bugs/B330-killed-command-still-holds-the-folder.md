@@ -14,12 +14,12 @@ The kernel closes a killed one's files one after another, so the gateway can get
 
 ## Fix
 
-None yet. Whoever holds `files.lock` could wait a moment for the folder, since only a dying process can still have it.
+Whoever holds `files.lock` waits up to 5 s for the folder's lock and the database's, since only a dying process can still have them (`DataFolder.awaitRelease`).
 
 ## Cost
 
-None.
+Each step looks at two more files. If something else holds the folder, the error comes 5 s later.
 
 ## Tests
 
-`FileJournalTest.aStepWaitsForAKilledProcessToLetGoOfTheFolder` holds the folder alone, as the dying process does, and lets go once the next step waits. It is marked as a known bug.
+`FileJournalTest.aStepWaitsForAKilledProcessToLetGoOfTheFolder` holds the folder alone, as the dying process does, and lets go once the next step waits. It failed before the fix. No test holds only the database's lock.

@@ -13,7 +13,7 @@ That breaks P20, which allows no stack trace in a log, and the clean stop of P72
 
 ## Fix
 
-None yet. The listening channel could be closed first, and a bind that is being retried given up. The port for peers is already closed in that order.
+The listening channel is closed first, and a bind that is being retried is given up. The port for peers is already closed in that order.
 
 ## Cost
 
@@ -21,5 +21,5 @@ None.
 
 ## Tests
 
-`OperatorHttpServerTest.aNodeThatStopsUnderItsCallersLogsNoStackTrace` stops a node up to 80 times while four callers keep connecting. It is marked as a known bug.
-In two trials of 40 stops, on 32 cores and on two, nine stops showed the trace each time.
+`OperatorHttpServerTest.aNodeThatStopsUnderItsCallersLogsNoStackTrace` stops a node up to 80 times while four callers keep connecting.
+Before the fix, in two trials of 40 stops, on 32 cores and on two, nine stops showed the trace each time.

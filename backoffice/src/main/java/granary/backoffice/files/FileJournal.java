@@ -14,6 +14,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.Transaction;
 import granary.runtime.SetupException;
+import granary.runtime.disk.DataFolder;
 import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
@@ -102,6 +103,7 @@ final class FileJournal {
                 if (lock.size() > 0 || OPENED.contains(folder)) {
                     requireJournal(folder);
                 }
+                DataFolder.awaitRelease(folder);
                 try (PaymentJournal journal = PaymentJournal.open(
                         folder,
                         genesis,

@@ -15,7 +15,6 @@ import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.Timing;
 import granary.runtime.disk.DataFolder;
 import granary.runtime.disk.DiskFailedException;
-import granary.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -39,7 +38,6 @@ class FileJournalTest {
 
     /** A killed process loses its locks one after another, so it may still hold the folder when the lock file is free. */
     @Test
-    @KnownBug(value = "B330", failsWith = "is in use by another process")
     void aStepWaitsForAKilledProcessToLetGoOfTheFolder(@TempDir Path dir) {
         Path folder = dir.resolve("files");
         assertThat(step(folder)).isEqualTo("done");

@@ -38,6 +38,8 @@ public final class OperatorHttpServer implements AutoCloseable {
     private final ObservedNode node;
     private final InetSocketAddress address;
     private @Nullable OperatorEndpoints pages;
+    private @Nullable Channel listener;
+    private boolean closed;
 
     private OperatorHttpServer(ObservedNode node, InetSocketAddress address) {
         this.node = node;
@@ -55,23 +57,38 @@ public final class OperatorHttpServer implements AutoCloseable {
         return port;
     }
 
+    /** The port closes first, since a loop that is shutting down cannot take a connection that it has just accepted. */
     @Override
     public void close() {
+        if (!loop.isShuttingDown()) {
+            loop.submit(this::stopListening).awaitUninterruptibly(1, TimeUnit.SECONDS);
+        }
         loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
+    private void stopListening() {
+        closed = true;
+        if (listener != null) {
+            var _ = listener.close();
+        }
+    }
+
     private void bind() {
-        Transport.listening(loop, this::accept)
+        if (closed) {
+            return;
+        }
+        listener = Transport.listening(loop, this::accept)
                 .option(ChannelOption.AUTO_READ, true)
                 // A pool would keep megabytes for this thread.
                 .childOption(ChannelOption.ALLOCATOR, UnpooledByteBufAllocator.DEFAULT)
                 .bind(address)
                 .addListener(bound -> {
                     node.metrics().gauge(PORT_METRIC, bound.isSuccess() && isOnLoopback() ? address.getPort() : 0);
-                    if (!bound.isSuccess() && !loop.isShuttingDown()) {
+                    if (!bound.isSuccess() && !closed) {
                         retryAfter(bound.cause());
                     }
-                });
+                })
+                .channel();
     }
 
     private boolean isOnLoopback() {

@@ -16,7 +16,6 @@ import granary.runtime.Loopback;
 import granary.runtime.NodeHost;
 import granary.runtime.Probe;
 import granary.runtime.disk.DiskFailedException;
-import granary.testkit.KnownBug;
 import io.netty.bootstrap.ServerBootstrap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -168,7 +167,6 @@ class OperatorHttpServerTest {
 
     /** A connection must arrive at just the wrong moment, so callers keep connecting while the node stops many times. */
     @Test
-    @KnownBug(value = "B331", failsWith = "Failed to register an accepted channel")
     void aNodeThatStopsUnderItsCallersLogsNoStackTrace() {
         var traces = new ConcurrentLinkedQueue<String>();
         var appender = new AppenderBase<ILoggingEvent>() {
