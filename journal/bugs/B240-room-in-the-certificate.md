@@ -1,55 +1,49 @@
-# B240: some attacks still break the bound on the wait
-
-**Open.**
+# B240: room in the certificate was not reserved, and attacks broke the bound on the wait
 
 ## How it showed
 
-After [B58](B58-hoarding-members.md) was fixed, `searched-one-machine.csv` on three sites gave a member at nine tenths of its reservation a wait of 7.0 s
-in the simulator, where the bound allows 4.22 s. `searched-void-and-hoard.csv` with seed 2 gave 4.28 s.
-
-At `edb24957`, after later fixes of the view's deadline and of the client, the first gave 5.6 s with seed 1 and 4.8 s with seed 2. In both runs the longest wait
-was that of a member with an ordinary load, and not the heavy one's. The run of 7.0 s did not recur, so these two were traced, block by block.
+After [B58](B58-hoarding-members.md) was fixed, `searched-one-machine.csv` on three sites gave waits of 4.8 to 7.0 s in the simulator, where the bound allows 4.22 s.
+`searched-void-and-hoard.csv` with seed 2 gave 4.3 to 4.6 s, and 6.5 s at `3051ce88`. The runs were traced block by block.
 
 ## Cause
 
-Room in the certificate is shared in turns, and is not reserved as weight is. Liars kept 300 to 600 thin batches waiting, so three blocks in four were full.
-
-1. **A lane's oldest batch can be passed over without limit.** This is the main cause. Turns go by usage, and never by age. A batch that missed the block
-   of its tick needs a quorum of signatures for itself. Its lane's younger batches go in cheaply, on the signatures of other lanes, and that raises
-   the lane's usage, so that its turn does not come. With seed 1 a batch that was certified at 1.9 s was ordered at 5.4 s, behind younger ones of its own lane.
-   The heavy member's batches waited in the same way, for up to 2.4 s, and neither its reservation nor a window held any of them back.
-2. **Junk makes honest leaders miss the deadline.** They fill their blocks to 39 kB. While ten orderers were silent, five such views in a row gave no block.
-   Later ones were notarized too late to be finalized, so that no block with batches became final for 1.8 s.
-3. **Usage lags.** It counts only final blocks, so it stood still for those 1.8 s. And when the attack begins, the liars have used nothing.
-
-`searched-void-and-hoard.csv` with seed 2 gave 4.6 s at that commit, for another reason. Its ten slow leaders took 3.0 s, where the bound allows them 2 s,
-and their views grew from 250 to 370 ms. Honest leaders' full blocks had been late before that, so the deadline had probably stretched, though the trace did not record it.
-
-Lying holders can also have junk [billed too little](B62-billed-padding.md#attempts-to-break-it).
+1. **A lane's oldest batch could be passed over without limit.** Turns went by usage, and never by age. A batch that missed the block of its tick needs a quorum of signatures
+   for itself. Its lane's younger batches went in cheaply, which raised the lane's usage, so its turn did not come. And when an attack begins, the liars have used nothing.
+2. **Leaders chose the dearest signatures.** They preferred the acknowledgements with the fewest needless ids, and so those of liars who sign each batch apart. A full block then held 500 signatures for 25 batches.
+3. **Junk filled honest leaders' blocks** to 39 kB, which takes several round trips to send. Those views were late, and the deadline stretched for the slow leaders that came next.
 
 ## Fix
 
-None yet. Two changes to the ranking of lanes helped, and are in [B62](B62-billed-padding.md). Letting one lane's oldest reserved batch take any room that is left,
-before the spare is served, changed nothing. Aggregate signatures would make a certificate small whatever liars do.
+[Room is reserved](../../docs/bounded-wait.md#room-in-the-certificate) (`RoomReservations`). A member's lane earns bytes at a fixed rate, and a batch that it can pay for gets a place in one queue, which leaders serve first.
+A leader certifies a batch with the quorum that is cheapest once it is shared. A lane with more than eight batches waiting without a place gets no places, and little room beyond a third of the certificate.
 
-The most promising fix is to **give half of the certificate out by age**. In a trial, `BatchSelection` first took the reserved batch that had waited longest, with
-all that shared its signatures, again and again until the certificate was half full. Lanes with more than twelve batches waiting were left out of that pass.
-In a second trial those lanes could also add no signatures once the certificate was half full, so that junk did not fill the blocks.
+These were tried on the way, and left `searched-void-and-hoard.csv` at 4.3 to 7.1 s: ranking lanes by what they ask over how long they have waited, which scatters a tick's batches over several blocks, and places for lanes that flood.
+While their batches still counted as sharing signatures, junk was priced too low, and `flood-and-stall.csv` gave 4.5 s.
 
-| Longest wait in seconds | As it is | By age | By age, and no filling with junk |
-|---|---:|---:|---:|
-| `searched-one-machine.csv`, seed 1 | 5.6 | 3.8 | 3.3 |
-| The same, seed 2 | 4.8 | 3.6 | |
-| The same, seed 3 | | 3.5 | |
-| `searched-void-and-hoard.csv`, seed 2 | 4.6 | 4.6 | |
-
-Neither was kept. The first is not enough, as the last row shows. The second may help there, but was not tried, and no other test was run on either. Liars can choose to keep twelve dear batches waiting in each lane, and would then get that half of every block, ahead of honest lanes.
-So the pass needs a gate that liars cannot choose, such as the room that the lane was lately billed for, and then a fresh search.
+Two other ways to break the bound remain, [B340](B340-a-lone-dear-batch.md) and [B341](B341-a-burst-stretches-the-deadline.md).
 
 ## Cost
 
-None.
+No message, format or rule of the chain changed. Each orderer prices a batch once more, and goes through its waiting batches in each view. That processor time was not measured, and the simulator does not charge it.
+A lane that floods is served more slowly, and so is an honest lane that is far over its share, or whose backlog an orderer learns of all at once.
 
 ## Tests
 
-`HeavyMemberTest` is marked as expected to fail.
+`HeavyMemberTest` and three cases of `CertificateRoomTest` failed without the fix. A fourth plays [the dodging of the bill](B62-billed-padding.md#attempts-to-break-it) against a lane within its share, and passed before too.
+
+These are the longest waits, in seconds, of single simulated runs of 6 s on three sites, with one honest member at nine tenths of its reservation. The seed is 1 unless it is given. None was run on real machines.
+
+| Attack | Longest wait |
+|---|---:|
+| `searched-one-machine.csv`, seeds 1 to 4 | 2.2; 2.3; 2.3; 3.1 |
+| `searched-void-and-hoard.csv`, seed 2 | 3.7 |
+| `searched-member-hoards.csv`; the same with seed 37 and no heavy member | 3.1; 3.4 |
+| `searched-hoard-and-stall.csv`, `searched-bare-quorum-and-flood.csv`, `searched-narrow-links.csv` | 3.2; 2.9; 1.8 |
+| `flood-and-stall.csv`, `stretched-deadline.csv`, `forged-void-and-stall.csv` | 2.9; 2.7; 2.6 |
+| `bare-quorum-and-burst.csv`, `ten-leaders-in-a-row.csv`, `hidden-blocks.csv` | 2.6; 2.5; 1.7 |
+| `padded-acknowledgements.csv`, `forged-and-void.csv`, `member-flood.csv`, `thin-hoard.csv`, `late-pieces.csv` | 1.3; 1.1; 1.1; 1.0; 0.5 |
+| `hoard-and-stall.csv`, `withhold-and-dawdle.csv`, `flood-and-censor.csv`, `throttled-dispersers.csv`, `leader.csv`, with load until 4 s after the first fault | 2.6; 2.3; 2.2; 0.6; 0.5 |
+| `pause.csv`, `lie.csv`, `crash.csv`, with load until 3 s after it | 1.6; 1.5; 0.8 |
+| `one-machine-ten-in-a-row.csv`, which is B341 | **5.6** |
+
+`delay-ramp.csv` and `wiped-executors.csv` were not run, nor were the three files that take away a quorum. No fresh search was made.

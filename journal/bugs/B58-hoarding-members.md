@@ -39,7 +39,7 @@ The seed is 1 unless it is given. Only the last two rows, and the first figure o
 | `searched-void-and-hoard.csv`, seeds 2 and 3 | **4.28**; 4.22 |
 | `searched-one-machine.csv` | **7.0** |
 
-What still exceeds the bound is [B240](B240-room-in-the-certificate.md).
+What still exceeded the bound was [B240](B240-room-in-the-certificate.md).
 
 ## Attempts to break it
 

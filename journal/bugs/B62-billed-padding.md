@@ -32,6 +32,6 @@ Lying holders that show each leader dear acknowledgements, and the other orderer
 
 Twenty lying holders sent their padded acknowledgements only to the next two of 13 leaders, for 14 lying lanes. The other orderers bill a missing acknowledgement as a bare signature.
 With 14 needless ids in each, an honest batch waited up to 388 ms to be ordered, against 92 ms when all orderers got them. With 24 it made no difference. So the bill can be dodged,
-and it cost three blocks here. That is one more way into [B240](B240-room-in-the-certificate.md), and it is not fixed.
+and it cost three blocks here. That is one more way into [B240](B240-room-in-the-certificate.md), whose fix serves the batches within their share first, whatever others were billed.
 
 `ROOM_PER_PRICE` was not varied. In the trace of B240 it ranked a lane of thin junk at about 5,000, the heavy honest lane at 4,200 and an ordinary one at 2,100, so the heavy lane's margin is thin.

@@ -76,6 +76,9 @@ final class Voter {
      * @param justNullified the views that have ended since the highest notarized block
      */
     void step(ViewState viewState, Ancestry tip, List<ViewState> justNullified) {
+        if (tip instanceof Ancestry.Known known) {
+            builder.givePlaces(known, viewState.view);
+        }
         finalizeWhatIsNotarized();
         justNullified.forEach(this::notarizeLate);
         if (voteSigner.maySignIn(viewState.view)) {

@@ -73,6 +73,9 @@ public final class AcknowledgementPool {
         /** When more than f holders had acknowledged the batch. One of them is honest, and has told every leader. */
         long vouchedMillis = ViewState.NEVER;
 
+        /** The batch's place in the queue of {@link RoomReservations}. Until it has one, it comes after all that have. */
+        long place = Long.MAX_VALUE;
+
         private Entry(SignedHeader signed, Hash id, long namedMillis, long number) {
             this.signed = signed;
             this.id = id;
@@ -82,6 +85,10 @@ public final class AcknowledgementPool {
 
         BatchHeader header() {
             return signed.header();
+        }
+
+        boolean hasPlace() {
+            return place != Long.MAX_VALUE;
         }
     }
 
@@ -217,16 +224,25 @@ public final class AcknowledgementPool {
                 .toList();
     }
 
-    /** Returns the prices that follow from the acknowledgements that are here now. */
-    CertificatePrices prices() {
-        Set<Hash> certified = vouched.stream()
+    /** Until the next {@link #prune}, these include the batches of the blocks that have just become final. */
+    List<Entry> certifiedOrJustOrdered() {
+        return vouched.stream()
                 .filter(entry -> entry.parts.size() >= genesis.storage().quorum())
-                .map(entry -> entry.id)
-                .collect(Collectors.toSet());
+                .toList();
+    }
+
+    /** Returns the prices that follow from the acknowledgements that are here now, if these batches share signatures. */
+    CertificatePrices prices(List<Entry> sharers) {
+        Set<Hash> ids = sharers.stream().map(entry -> entry.id).collect(Collectors.toSet());
         return new CertificatePrices(
                 genesis.storage(),
                 signed -> entries.containsKey(signed) ? entries.get(signed).parts : List.of(),
-                id -> certified.contains(id) || chain.hasOrdered(id));
+                ids::contains);
+    }
+
+    boolean hasPlace(SignedHeader batch) {
+        Entry entry = entries.get(batch);
+        return entry != null && entry.hasPlace();
     }
 
     /**

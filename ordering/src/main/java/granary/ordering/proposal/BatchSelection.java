@@ -4,6 +4,7 @@ import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertificateBuilder;
 import granary.protocol.chain.BlockBudget;
+import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Principal;
 import java.util.ArrayDeque;
@@ -11,19 +12,23 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
- * Chooses the batches of one block. Those within their members' reservations come first, and then those that draw on
- * the spare. In both passes the lane with the least recent usage goes next, so a scarce spare is shared equally among
- * those that wait for it.
+ * Chooses the batches of one block. Those that have places in the queue of {@link RoomReservations} come first, then any
+ * others within their members' reservations, and then those that draw on the spare. In the last two passes the lane with
+ * the least recent usage goes next, so a scarce spare is shared equally among those that wait for it.
  *
  * <p>Room in the certificate is scarce too, since Byzantine nodes can make a batch need acknowledgements that are full
- * of junk. So the reserved pass counts the room that a lane has had as well as its weight. Both passes are made in
- * rounds. In the first a lane may take only what an honest batch can need, and each round doubles that.
+ * of junk. So the reserved pass counts the room that a lane has had as well as its weight. All passes are made in
+ * rounds. In the first a lane may take only what an honest batch can need, and each round doubles that. A full block takes
+ * several round trips to send, and may miss its deadline. So lanes that flood fill only a third of the certificate.
  */
 final class BatchSelection {
     /** A batch that adds at most this many bytes to the certificate has most of its acknowledgements in it already. */
@@ -47,6 +52,11 @@ final class BatchSelection {
         long weight;
         long pricedBytes;
         int certificateBytes;
+        boolean floods;
+
+        boolean nextHasPlace() {
+            return !batches.isEmpty() && batches.element().hasPlace();
+        }
 
         /** A block holds about two bytes of certificate for each unit of weight. */
         long weightAndRoom() {
@@ -54,8 +64,22 @@ final class BatchSelection {
         }
     }
 
+    /** Which batches may take turns, and by what their lanes are ranked. */
+    private static final class Pass {
+        final Predicate<BatchHeader> fits;
+        final ToLongFunction<Waiting> usage;
+        boolean hasGivenATurn;
+
+        Pass(Predicate<BatchHeader> fits, ToLongFunction<Waiting> usage) {
+            this.fits = fits;
+            this.usage = usage;
+        }
+    }
+
     private final BlockBudget budget;
     private final CertificateBuilder certificate;
+    private final CertificatePrices prices;
+    private final Map<Hash, CertificatePrices.Quote> quotes = new HashMap<>();
     private final int maxBytes;
     private final int firstShareBytes;
     private final List<Waiting> lanes;
@@ -64,7 +88,7 @@ final class BatchSelection {
 
     /** The queue and the spare room come from {@link BackPressure}. */
     BatchSelection(
-            Committee storage,
+            CertificatePrices prices,
             int maxBytes,
             BlockBudget budget,
             List<AcknowledgementPool.Entry> certified,
@@ -74,14 +98,20 @@ final class BatchSelection {
         this.queue = queue;
         this.spareRoom = spareRoom;
         this.budget = budget;
+        this.prices = prices;
+        Committee storage = prices.storage();
         certificate = new CertificateBuilder(storage);
         this.maxBytes = maxBytes;
         firstShareBytes = AvailabilityCertificate.maxBytes(storage) / FIRST_SHARE_DIVISOR;
         var byLane = new LinkedHashMap<Principal, Waiting>();
-        certified.forEach(entry -> byLane.computeIfAbsent(entry.header().disperser(), _ -> new Waiting())
-                .batches
-                .add(entry));
+        certified.stream()
+                .sorted(Comparator.comparingLong(entry -> entry.place))
+                .forEach(entry -> byLane.computeIfAbsent(entry.header().disperser(), _ -> new Waiting())
+                        .batches
+                        .add(entry));
+        Set<Principal> flooding = RoomReservations.floodingLanes(certified);
         byLane.forEach((lane, waiting) -> {
+            waiting.floods = flooding.contains(lane);
             waiting.weight = usage.weightOf(lane);
             waiting.pricedBytes = usage.certificateBytesOf(lane);
         });
@@ -92,11 +122,38 @@ final class BatchSelection {
 
     /** Selects the batches, and charges the budget for them. */
     CertificateBuilder select() {
+        var reserved = new Pass(this::fitsReservation, Waiting::weightAndRoom);
+        var spare = new Pass(this::fitsSpare, lane -> lane.weight);
         for (int shareBytes = firstShareBytes; shareBytes < 2 * maxBytes; shareBytes *= 2) {
-            pass(shareBytes, this::fitsReservation, Waiting::weightAndRoom);
-            pass(shareBytes, this::fitsSpare, lane -> lane.weight);
+            servePlaces(shareBytes);
+            takeTurns(reserved, shareBytes);
+            takeTurns(spare, shareBytes);
         }
         return certificate;
+    }
+
+    /** Takes the batches that have places, in the order of those. That keeps a tick's batches together, to share signatures. */
+    private void servePlaces(int shareBytes) {
+        var turns = new ArrayList<>(lanes);
+        turns.removeIf(lane -> lane.floods || !lane.nextHasPlace());
+        while (!turns.isEmpty()) {
+            Waiting lane = Collections.min(turns, Comparator.comparingLong(each -> each.batches.element().place));
+            AcknowledgementPool.Entry next = lane.batches.element();
+            boolean taken = fitsReservation(next.header())
+                    && quoteFor(next).bytes() <= shareBytes
+                    && take(lane, next, maxBytes);
+            if (taken) {
+                lane.batches.remove();
+            }
+            if (!taken || !lane.nextHasPlace()) {
+                turns.remove(lane);
+            }
+        }
+        takeWhatSharesTheSignatures();
+    }
+
+    private CertificatePrices.Quote quoteFor(AcknowledgementPool.Entry entry) {
+        return quotes.computeIfAbsent(entry.id, _ -> prices.quote(entry.signed));
     }
 
     private boolean fitsReservation(BatchHeader batch) {
@@ -107,22 +164,41 @@ final class BatchSelection {
         return budget.allows(batch) && budget.weight() + batch.weight() <= spareRoom;
     }
 
-    /** A lane's turns end with its first batch that does not fit. */
-    private void pass(int shareBytes, Predicate<BatchHeader> fits, ToLongFunction<Waiting> usage) {
+    /**
+     * A lane's turns end with its first batch that does not fit. The first turn that a pass gives in a block may take any
+     * room that is left, so that junk cannot keep out every batch that is dear, or whose lane has a long backlog.
+     */
+    private void takeTurns(Pass pass, int shareBytes) {
         var turns = new ArrayList<>(lanes);
         while (!turns.isEmpty()) {
-            Waiting lane = Collections.min(turns, Comparator.comparingLong(usage));
+            Waiting lane = Collections.min(turns, Comparator.comparingLong(pass.usage));
             AcknowledgementPool.Entry next = lane.batches.peek();
             int bytesBefore = certificate.bytes();
-            if (next == null || !fits.test(next.header()) || !take(lane, next, shareBytes - lane.certificateBytes)) {
+            if (next == null
+                    || !pass.fits.test(next.header())
+                    || !take(lane, next, roomOfTurn(pass, lane, shareBytes))) {
                 turns.remove(lane);
             } else {
+                pass.hasGivenATurn = true;
                 lane.batches.remove();
                 if (certificate.bytes() - bytesBefore > MOSTLY_CERTIFIED_BYTES) {
                     takeWhatSharesTheSignatures();
                 }
             }
         }
+    }
+
+    private int roomOfTurn(Pass pass, Waiting lane, int shareBytes) {
+        return !pass.hasGivenATurn && quoteFor(lane.batches.element()).bytes() <= shareBytes
+                ? maxBytes
+                : Math.min(shareBytes - lane.certificateBytes, roomFor(lane));
+    }
+
+    /** Beyond a third of the certificate, a lane that floods may add only batches whose signatures are all in it. */
+    private int roomFor(Waiting lane) {
+        return lane.floods
+                ? Math.max(AvailabilityCertificate.HEADER_BYTES, firstShareBytes - certificate.bytes())
+                : maxBytes;
     }
 
     /**
@@ -139,15 +215,15 @@ final class BatchSelection {
             if (oldest != null && fitsReservation(oldest.header())) {
                 lane.batches.removeIf(entry -> certificate.mentions(entry.id)
                         && fitsReservation(entry.header())
-                        && take(lane, entry, MOSTLY_CERTIFIED_BYTES));
+                        && take(lane, entry, Math.min(MOSTLY_CERTIFIED_BYTES, roomFor(lane))));
             }
         }
     }
 
     private boolean take(Waiting lane, AcknowledgementPool.Entry entry, int allowedBytes) {
         int bytesBefore = certificate.bytes();
-        boolean added =
-                certificate.add(entry.signed, entry.id, entry.parts, Math.min(allowedBytes, maxBytes - bytesBefore));
+        boolean added = certificate.add(
+                entry.signed, entry.id, quoteFor(entry).parts(), Math.min(allowedBytes, maxBytes - bytesBefore));
         if (added) {
             budget.charge(entry.header());
             queue.add(entry.header().disperser(), entry.header().weight());

@@ -5,6 +5,7 @@ import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.CertificateBuilder;
 import granary.protocol.certificate.CertificateBuilder.Part;
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
@@ -17,6 +18,7 @@ import granary.protocol.verify.KnownForgers;
 import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verifier;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 
 /** Builds the block that a leader proposes, from a {@link BatchSelection} whose signatures it has checked. */
@@ -27,18 +29,61 @@ public final class BlockBuilder {
     private final BackPressure pressure;
     private final KnownForgers forgers = new KnownForgers();
     private final LaneUsage usage = new LaneUsage();
+    private final RoomReservations room;
+    private long placedView = -1;
+    private long placedMillis;
 
     public BlockBuilder(Verifier verifier, Host host, AcknowledgementPool pool, BackPressure pressure) {
         this.verifier = verifier;
         this.host = host;
         this.pool = pool;
         this.pressure = pressure;
+        room = new RoomReservations(verifier.genesis());
     }
 
     /** The pool must still have the block's batches. */
     public void onFinal(Block block) {
-        usage.onFinal(block, pool.prices());
+        CertificatePrices prices = pool.prices(pool.certifiedOrJustOrdered());
+        usage.onFinal(block, prices);
+        for (SignedHeader signed : block.certificate().batches()) {
+            if (!pool.hasPlace(signed)) {
+                room.charge(
+                        signed.header().disperser(),
+                        prices.bytesFor(signed),
+                        host.clock().steadyMillis());
+            }
+        }
         block.batches().forEach(batch -> host.monitor().count(metricOf(batch.disperser()), 1));
+    }
+
+    /** Gives out places in each view, and again while a view lasts, so that a batch is priced with the others of its tick. */
+    public void givePlaces(Ancestry.Known tip, long view) {
+        long nowMillis = host.clock().steadyMillis();
+        if (view != placedView
+                || nowMillis - placedMillis >= 2 * verifier.genesis().timing().tickMillis()) {
+            placedView = view;
+            placedMillis = nowMillis;
+            List<AcknowledgementPool.Entry> waiting = waitingAt(tip, timeAfter(tip));
+            room.givePlaces(waiting, pricesAmong(waiting), nowMillis);
+        }
+    }
+
+    /** Most batches of a lane that floods are left out, so they make no other batch cheaper. */
+    private CertificatePrices pricesAmong(List<AcknowledgementPool.Entry> waiting) {
+        Set<Principal> flooding = RoomReservations.floodingLanes(waiting);
+        return pool.prices(waiting.stream()
+                .filter(entry -> !flooding.contains(entry.header().disperser()))
+                .toList());
+    }
+
+    private long timeAfter(Ancestry.Known tip) {
+        return Math.max(host.clock().wallMillis(), tip.parent().timeMillis() + 1);
+    }
+
+    private List<AcknowledgementPool.Entry> waitingAt(Ancestry.Known tip, long timeMillis) {
+        return pool.certified(tip.batches()).stream()
+                .filter(entry -> entry.header().mayBeOrderedAt(timeMillis))
+                .toList();
     }
 
     /** A member that has a disperser uses its own lane only when it has left the shortcut. */
@@ -59,14 +104,14 @@ public final class BlockBuilder {
      */
     public Block next(Ancestry.Known tip, long view, boolean small) {
         int maxBytes = AvailabilityCertificate.maxBytes(verifier.genesis().storage()) / (small ? 3 : 1);
-        long timeMillis = Math.max(host.clock().wallMillis(), tip.parent().timeMillis() + 1);
+        long timeMillis = timeAfter(tip);
         while (true) {
             var budget = tip.budgetAt(timeMillis, verifier.genesis().capacity());
-            List<AcknowledgementPool.Entry> certified = pool.certified(tip.batches()).stream()
-                    .filter(entry -> entry.header().mayBeOrderedAt(timeMillis))
-                    .toList();
+            List<AcknowledgementPool.Entry> certified = waitingAt(tip, timeMillis);
+            CertificatePrices prices = pricesAmong(certified);
+            room.givePlaces(certified, prices, host.clock().steadyMillis());
             CertificateBuilder certificate = new BatchSelection(
-                            verifier.genesis().storage(),
+                            prices,
                             maxBytes,
                             budget,
                             certified,

@@ -5,6 +5,7 @@ import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.Committee;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,41 +18,53 @@ import java.util.function.Predicate;
  * cannot raise a price either, since the honest ones make a quorum without them.
  *
  * @param acknowledgementsOf at most one from each holder
- * @param isCertified whether a quorum has acknowledged the batch with that id
+ * @param isSharer whether the batch with that id is certified, and likely to go in the same block
  */
 record CertificatePrices(
-        Committee storage, Function<SignedHeader, List<Part>> acknowledgementsOf, Predicate<Hash> isCertified) {
-    /** An acknowledgement that has not come here counts as a bare signature. */
+        Committee storage, Function<SignedHeader, List<Part>> acknowledgementsOf, Predicate<Hash> isSharer) {
+    /** The cheapest quorum of a batch's acknowledgements, and the batch's share of the room that they take. */
+    record Quote(List<Part> parts, long bytes) {}
+
+    private record Priced(Part part, long bytes) {}
+
     long bytesFor(SignedHeader batch) {
+        return quote(batch).bytes();
+    }
+
+    /** An acknowledgement that has not come here counts as a bare signature. */
+    Quote quote(SignedHeader batch) {
         List<Part> parts = acknowledgementsOf.apply(batch);
         var holdersOfList = new HashMap<List<Hash>, Integer>();
         parts.forEach(part -> holdersOfList.merge(part.ids(), 1, Integer::sum));
         var holdersOfId = new HashMap<Hash, Integer>();
         holdersOfList.forEach((ids, holders) -> ids.forEach(id -> holdersOfId.merge(id, holders, Integer::sum)));
         var bytesOfList = new HashMap<List<Hash>, Long>();
-        long received = parts.stream()
-                .mapToLong(part -> bytesOfList.computeIfAbsent(part.ids(), ids -> shareOf(ids, holdersOfId)))
-                .sorted()
+        List<Priced> cheapest = parts.stream()
+                .map(part ->
+                        new Priced(part, bytesOfList.computeIfAbsent(part.ids(), ids -> shareOf(ids, holdersOfId))))
+                .sorted(Comparator.comparingLong(Priced::bytes))
                 .limit(storage.quorum())
-                .sum();
-        return received + (long) Math.max(0, storage.quorum() - parts.size()) * Signature.BYTES;
+                .toList();
+        return new Quote(
+                cheapest.stream().map(Priced::part).toList(),
+                cheapest.stream().mapToLong(Priced::bytes).sum()
+                        + (long) (storage.quorum() - cheapest.size()) * Signature.BYTES);
     }
 
     /**
-     * The certified batches that more than f holders name together share a signature, and the room for its other ids.
-     * Holders that name the same id share the room for it.
+     * The sharers share a signature and the room for its other ids, each as far as a quorum names it together
+     * with this one. Holders that name the same id share the room for it, unless it is a sharer that more than f name.
      */
     private long shareOf(List<Hash> ids, Map<Hash, Integer> holdersOfId) {
+        int quorum = storage.quorum();
         long bytes = Signature.BYTES;
-        int sharers = 0;
+        int sharedSignatures = 0;
         for (Hash id : ids) {
             int holders = holdersOfId.getOrDefault(id, 1);
-            if (holders > storage.faults() && isCertified.test(id)) {
-                sharers++;
-            } else {
-                bytes += Hash.BYTES / holders;
-            }
+            boolean shares = isSharer.test(id);
+            sharedSignatures += shares && 2 * holders > storage.faults() ? Math.min(holders, quorum) : 0;
+            bytes += shares && holders > storage.faults() ? 0 : Hash.BYTES / holders;
         }
-        return Math.ceilDiv(bytes, Math.max(1, sharers));
+        return Math.ceilDiv(bytes * quorum, Math.max(quorum, sharedSignatures));
     }
 }

@@ -26,8 +26,10 @@ public record AvailabilityCertificate(List<SignedHeader> batches, List<Hash> oth
         implements Encodable {
     public static final AvailabilityCertificate EMPTY = new AvailabilityCertificate(List.of(), List.of(), List.of());
 
+    /** What each batch takes, apart from its acknowledgements. */
+    public static final int HEADER_BYTES = 57 + Signature.BYTES;
+
     static final int EMPTY_BYTES = 6;
-    static final int HEADER_BYTES = 57 + Signature.BYTES;
     static final int SIGNATURE_BYTES = 2 + Signature.BYTES;
 
     /**

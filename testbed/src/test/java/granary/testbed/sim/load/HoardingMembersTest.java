@@ -37,6 +37,7 @@ class HoardingMembersTest {
                 "searched-void-and-hoard",
                 "searched-narrow-links",
                 "searched-one-machine",
+                "one-machine-ten-in-a-row",
                 "ten-leaders-in-a-row",
                 "flood-and-stall",
                 "forged-void-and-stall",

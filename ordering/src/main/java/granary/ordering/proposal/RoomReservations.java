@@ -1,0 +1,88 @@
+package granary.ordering.proposal;
+
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.Principal;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Reserves room in the certificate for each member, as the chain reserves weight. A member's lane earns bytes at a fixed
+ * rate. Once it has the price of a waiting batch, it pays, and the batch gets the next place in one queue of all lanes.
+ * Leaders serve that queue first, so nothing that is paid for later can pass the batch, unless its lane floods.
+ *
+ * <p>A batch that is ordered without a place is paid for then. So a lane that has been taking more than its share earns
+ * no places, whichever leaders it showed its batches to. Every orderer keeps its own queue, and no vote depends on it.
+ */
+final class RoomReservations {
+    /** All lanes together earn a block's room in this many ticks, since not every tick yields a block. */
+    private static final int TICKS_PER_BLOCK = 2;
+
+    /** A lane saves up, or owes, at most what it earns in this time. Only a batch that is dearer is saved up for longer. */
+    private static final long DEPTH_MILLIS = 1500;
+
+    /** A lane with more batches than this to pay for has released a hoard, or is far over its share. */
+    private static final int MAX_UNPLACED = 8;
+
+    private final long bytesPerSecond;
+
+    /** For each lane, the time by the steady clock at which it has earned all that it has paid. */
+    private final Map<Principal, Long> evenMillis = new HashMap<>();
+
+    /** For each lane whose next batch has no place yet, since when it has been saving up for that. */
+    private final Map<Principal, Long> savingSinceMillis = new HashMap<>();
+
+    private long nextPlace;
+
+    RoomReservations(Genesis genesis) {
+        bytesPerSecond = Math.ceilDiv(
+                1000L * AvailabilityCertificate.maxBytes(genesis.storage()),
+                TICKS_PER_BLOCK
+                        * genesis.timing().tickMillis()
+                        * genesis.lanes().size());
+    }
+
+    /** Returns the lanes that have too many batches waiting without a place. */
+    static Set<Principal> floodingLanes(List<AcknowledgementPool.Entry> waiting) {
+        var unplaced = new HashMap<Principal, Integer>();
+        waiting.forEach(entry -> unplaced.merge(entry.header().disperser(), entry.hasPlace() ? 0 : 1, Integer::sum));
+        unplaced.values().removeIf(count -> count <= MAX_UNPLACED);
+        return unplaced.keySet();
+    }
+
+    /** Gives a place to each waiting batch that its lane can pay for, oldest first. A lane that floods gets none. */
+    void givePlaces(List<AcknowledgementPool.Entry> waiting, CertificatePrices prices, long nowMillis) {
+        Set<Principal> flooding = floodingLanes(waiting);
+        var saving = new HashSet<Principal>();
+        for (AcknowledgementPool.Entry entry : waiting) {
+            Principal lane = entry.header().disperser();
+            if (!entry.hasPlace() && lane instanceof MemberId && !flooding.contains(lane) && !saving.contains(lane)) {
+                long paidMillis = paidMillis(
+                        lane, prices.bytesFor(entry.signed), savingSinceMillis.getOrDefault(lane, nowMillis));
+                if (paidMillis <= nowMillis) {
+                    evenMillis.put(lane, paidMillis);
+                    savingSinceMillis.remove(lane);
+                    entry.place = nextPlace++;
+                } else {
+                    saving.add(lane);
+                    savingSinceMillis.putIfAbsent(lane, nowMillis);
+                }
+            }
+        }
+        savingSinceMillis.keySet().retainAll(saving);
+    }
+
+    /** Charges a lane for a batch that was ordered without a place. */
+    void charge(Principal lane, long bytes, long nowMillis) {
+        evenMillis.put(lane, Math.min(paidMillis(lane, bytes, nowMillis), nowMillis + DEPTH_MILLIS));
+    }
+
+    private long paidMillis(Principal lane, long bytes, long askedMillis) {
+        return Math.max(evenMillis.getOrDefault(lane, Long.MIN_VALUE), askedMillis - DEPTH_MILLIS)
+                + Math.ceilDiv(1000 * (AvailabilityCertificate.HEADER_BYTES + bytes), bytesPerSecond);
+    }
+}
