@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Schedules jobs for peers fairly, with bounded concurrency and within a {@link SharedRate}. Each payer's jobs start in
  * order, and the payers that are within their rate are served in round robin. The caller bounds how many jobs a peer
  * may have waiting.
+ *
+ * <p>A rate does not bound the time that jobs take on the machine's thread, since on a slow machine it refills as fast as
+ * they spend it. So after each slice of that time no job starts until the machine's other events have had their turn.
  */
 public final class FairScheduler {
     /** Work that is done for one peer. */
@@ -21,6 +24,8 @@ public final class FairScheduler {
         /** The job must report its cost exactly once, when it has finished. It may do so before it returns. */
         void start(LongConsumer finished);
     }
+
+    private static final long SLICE_MILLIS = 5;
 
     private final Clock clock;
     private final SharedRate rate;
@@ -33,6 +38,7 @@ public final class FairScheduler {
     private long timerDueMillis = Long.MAX_VALUE;
     private int running;
     private boolean starting;
+    private long sliceUsedMillis;
 
     public FairScheduler(Clock clock, long costPerSecond, long burstEach, int jobsAtOnce) {
         this.clock = clock;
@@ -60,9 +66,21 @@ public final class FairScheduler {
         }
         starting = true;
         for (var turn = nextTurn(); turn != null; turn = nextTurn()) {
+            long beganMillis = clock.steadyMillis();
             start(turn.getKey(), turn.getValue());
+            useSlice(clock.steadyMillis() - beganMillis);
         }
         starting = false;
+    }
+
+    private void useSlice(long millis) {
+        sliceUsedMillis += millis;
+        if (sliceUsedMillis >= SLICE_MILLIS) {
+            clock.after(1, () -> {
+                sliceUsedMillis = 0;
+                startJobs();
+            });
+        }
     }
 
     private void start(Peer payer, Deque<Job> jobs) {
@@ -81,7 +99,7 @@ public final class FairScheduler {
     }
 
     private Map.@Nullable Entry<Peer, Deque<Job>> nextTurn() {
-        if (running == jobsAtOnce || waiting.isEmpty()) {
+        if (running == jobsAtOnce || waiting.isEmpty() || sliceUsedMillis >= SLICE_MILLIS) {
             return null;
         }
         long soonestMillis = Long.MAX_VALUE;

@@ -51,6 +51,25 @@ class FairSchedulerTest {
         assertThat(spent[0]).isEqualTo(1);
     }
 
+    /** Each job takes a millisecond, in which the rate earns more than the job costs. */
+    @Test
+    void jobsThatAreSlowerThanTheirRateLeaveTheThreadToOtherEvents() {
+        for (int job = 0; job < 1000; job++) {
+            scheduler.submit(new ClientId(1, 1), finished -> {
+                clock.pass(1);
+                spent[1]++;
+                finished.accept(1);
+            });
+        }
+        assertThat(spent[1]).as("jobs that ran within one event").isEqualTo(5);
+
+        scheduler.submit(new ClientId(0, 2), finished -> finished.accept(spent[0] = spent[1]));
+        clock.advance(2000);
+
+        assertThat(spent[0]).as("jobs that ran before another member's").isBetween(5L, 6L);
+        assertThat(spent[1]).isEqualTo(1000);
+    }
+
     @Test
     void membersTakeTurnsWhenItIsTheJobsThatAreSlow() {
         var started = new ArrayList<Integer>();
@@ -83,6 +102,11 @@ class FairSchedulerTest {
 
         private final List<Due> timers = new ArrayList<>();
         private long nowMillis;
+
+        /** No timer runs, as within one event. */
+        void pass(long millis) {
+            nowMillis += millis;
+        }
 
         void advance(long millis) {
             for (long endMillis = nowMillis + millis; nowMillis < endMillis; ) {
