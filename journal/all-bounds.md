@@ -5,7 +5,7 @@ heaps. The `flood` lie repeats its junk, and so does not even fill the id window
 
 ## The trial
 
-`scripts/fill-bounds` takes about seven minutes, and is not part of CI. It runs 4/4/4 real processes with the standard timing, 2 million
+`scripts/fill-bounds` is not part of CI. This section has its first form, and [a later one](#with-a-full-register) its present form. It runs 4/4/4 real processes with the standard timing, 2 million
 accounts and the index. Each executor has exactly the heap that `HeapRequirement` gives. It fails if an honest node dies, or if one of the
 honest members' 50 payments and 50 reads a second has no answer in a minute.
 
@@ -45,12 +45,42 @@ The trial has since gained the attacks behind B31, B41 to B47 and B57. The figur
 - For the second half the lying orderer proposes padded junk, and answers followers late with such frames.
 - The lying executor keeps a height pinned for 30 s at a time, and does not read its link to one honest executor. That one is paused for 600 blocks, so that it must take a snapshot. The report says whether it did.
 
-Four things are left out. No executor sends heavy replies to clients. One lying orderer of four cannot keep blocks from becoming final, as B44 needs. The relay does not hold handshakes back to time them.
-And no storage node is wiped, so none holds its follower for long.
-
 It was run twice, for 240 s at a capacity of 3,000, on a machine that had three to five times more work than cores. No honest node died, and all 24,000 honest calls were answered each time.
 In the second run the paused executor took its snapshot. Payments waited 1.9 s at the median and 24 s at most, and nothing shows how much of that was the machine. The first run's sampler failed, so it has no such figures of the nodes.
-**These attacks have not been run at length, or on a quiet machine.**
+
+It was then run once for 350 s at the standard capacity of 70,000, and passed. Executors reached 9.8 million ids, of about 21.5 million, and 2.6 million records, and had 1,794 MiB live.
+Payments waited 457 ms at the median and 10.1 s at most, and reads 19 ms and 9.3 s. The honest clients shared their process with the attackers.
+
+## With a full register
+
+The trial now takes over twenty minutes. First all 45 members fill their shares of the register, with accounts of eight keys and with active and ended holds. Then the hostile lanes alone fill the id window, and only then do the other attacks begin.
+It fails unless the register is full and the window four fifths so. The honest members have a process of their own, and one more pays through a gateway with the shipped heap. There are four more attacks:
+
+- The lying executor answers honest clients with frames of 4 MiB that decode to 80 MB, and sends more unasked (B45).
+- The relay holds each caller's last flight back for up to 10 s, and in the second half relays handshakes between orderers (B42).
+- The lying storage node is wiped and comes back honest, and must become `ready` while the lying orderer answers it with junk (B46).
+- At the end one orderer is killed, and the liar votes for all but finality. After that run another orderer is restarted, the first comes back, and payments must go on (B44).
+
+It was run twice, for 350 s at a capacity of 20,000, on 32 cores with a load of 70 to 190. **Both runs failed, and it has not been run on a quiet machine.** In neither did an honest process die.
+
+| | First run | Second run |
+|---|---|---|
+| Records, of 6,050,047 | All | All |
+| Ids, of 6,182,944 | 1,415,151 | 5,575,327 |
+| An executor's live heap at the end of the attacks, of 13,256 MiB | 2,464 | 2,331; no collection left over 3,457 |
+| A storage node's, of 384 | 87 | 47; no full collection left over 145 |
+| An orderer's after the run without finality, of 512 | 50, after 233 views | 55, after 1,218 |
+| The gateway's, of 1,024, and the heavy frames sent to all clients | 27, and 1,220 | 27, and 1,423 |
+| The wiped storage node was `ready` after | 61 s | 160 s |
+| Payments during the attacks | All 19,250 answered, within 19 s | All 36,080 answered, within 28 s |
+| Payments in the 20 s after the run without finality | All 1,100 answered, within 24 s | **953 of 1,100 had no answer in 60 s** |
+
+The first run had no time of its own for filling the window, and failed for not filling it. In the second the restarted orderers finalized again 20 s after the payments began, and the executors then took 14 to 29 s over 614 blocks.
+Their main threads had between 3 and 31% of a core meanwhile. Both runs also demanded that the paused executor adopt a snapshot. It began one each time, but was quicker to run the blocks, so that is again only reported.
+
+**Are the waits a bug?** In part. While the window filled, no payment took over 4 s. They took 9 to 28 s once the members asked for too much and an executor was paused, so that every seal needed both of the others.
+Members' reads then took at least two fifths of those executors' main threads, in long runs, which is [B393](bugs/B393-reads-keep-the-thread.md). The rest cannot be told from the machine: the same threads waited for a processor for longer than they ran.
+The whole trial has not been run since that fix. **The standard window has still not been filled on a running network.**
 
 ## What was wrong
 

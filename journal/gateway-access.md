@@ -118,3 +118,38 @@ After [B310](bugs/B310-one-caller-holds-a-route.md), B311 and [B312](bugs/B312-r
 | Unpaid signatures | 100 of 100 | 312 ms | 435 ms | 5 of 5 | 10 of 10 | 10 of 10, within 73 ms |
 
 **The run passed.** All 1,853 payments agreed with the balance. Under the floods of reads, payments and statements `/ready` came within a second of its limit, so a machine that is busier still could make it miss.
+
+### With the limits on strangers
+
+After [B326](bugs/B326-ready-is-late-beside-strangers.md) the script gained five floods, and was run once in the same way. The load average was 75 to 135.
+
+| The flood | Payments | Median | Longest | Files | Look-ups | `/ready` said 200 |
+|---|---|---|---|---|---|---|
+| Nothing | 100 of 100 | 307 ms | 605 ms | 2 of 2 | 10 of 10 | 10 of 10, within 302 ms |
+| Reads | 100 of 100 | 2,541 ms | 6,533 ms | 2 of 2 | 10 of 10 | 10 of 10, within 1,893 ms |
+| Payments | 100 of 100 | 1,992 ms | 4,489 ms | 3 of 3 | 10 of 10 | 10 of 10, within 1,023 ms |
+| Bulks | 100 of 100 | 1,094 ms | 2,223 ms | 3 of 3 | 10 of 10 | 10 of 10, within 790 ms |
+| A bad token | 100 of 100 | 308 ms | 541 ms | 5 of 5 | 10 of 10 | 10 of 10, within 48 ms |
+| Connections | 100 of 100 | 307 ms | 468 ms | 6 of 6 | 10 of 10 | 10 of 10, within 82 ms |
+| Strangers that read nothing | 100 of 100 | 159 ms | 340 ms | 6 of 6 | 10 of 10 | 10 of 10, within 34 ms |
+| Strangers that read it all | 100 of 100 | 190 ms | 315 ms | 6 of 6 | 10 of 10 | 10 of 10, within 142 ms |
+| A token that reads nothing | 100 of 100 | 455 ms | 1,196 ms | 3 of 3 | 10 of 10 | 10 of 10, within 378 ms |
+| Probes beside reads | 100 of 100 | 613 ms | 2,057 ms | 4 of 4 | 10 of 10 | 10 of 10, within 972 ms |
+| Mistakes | 100 of 100 | 328 ms | 702 ms | 4 of 4 | 10 of 10 | 10 of 10, within 152 ms |
+| Statements | 100 of 100 | 8,395 ms | 10,952 ms | 1 of 1 | 10 of 10 | 10 of 10, within 3,630 ms |
+| Stalled bodies | 100 of 100 | 8,263 ms | 13,154 ms | 1 of 1 | 10 of 10 | 9 of 10, within 4,029 ms |
+| Large trees | 100 of 100 | 464 ms | 4,185 ms | 4 of 4 | 10 of 10 | 10 of 10, within 3,562 ms |
+| Small trees | 100 of 100 | 1,385 ms | 9,530 ms | 3 of 3 | 10 of 10 | 10 of 10, within 1,235 ms |
+| The largest bulks | 100 of 100 | 890 ms | 2,845 ms | 4 of 4 | 10 of 10 | 10 of 10, within 282 ms |
+| Files of many elements | 100 of 100 | 319 ms | 751 ms | 5 of 5 | 10 of 10 | 10 of 10, within 228 ms |
+| Long attributes | 100 of 100 | 316 ms | 1,255 ms | 6 of 6 | 10 of 10 | 10 of 10, within 115 ms |
+| A silent route | 100 of 100 | 392 ms | 817 ms | 4 of 4 | 10 of 10 | 10 of 10, within 449 ms |
+| A silent route and three tokens | 100 of 100 | 245 ms | 1,340 ms | 5 of 5 | 10 of 10 | 10 of 10, within 715 ms |
+| Files from three tokens | 100 of 100 | 157 ms | 266 ms | 5 of 5 | 10 of 10 | 10 of 10, within 17 ms |
+| Look-ups | 100 of 100 | 230 ms | 356 ms | 7 of 7 | 10 of 10 | 10 of 10, within 27 ms |
+| Another site's page | 100 of 100 | 227 ms | 389 ms | 6 of 6 | 10 of 10 | 10 of 10, within 60 ms |
+| Unpaid signatures | 100 of 100 | 184 ms | 312 ms | 6 of 6 | 10 of 10 | 10 of 10, within 54 ms |
+
+The gateway lived, with one full collection. All 2,501 payments agreed with the balance, and every probe was answered within 5 s.
+**The run failed,** because one probe got 503. That answer was true: the gateway's log shows that no probe had a proof for 5 s. It was still at work on the statements of the flood before, which took up to 50 s though their callers had gone.
+So several tokens that ask for the longest statements can make a starved gateway unready for a moment. The run was not repeated, and nothing shows whether a gateway with processors of its own would do the same.

@@ -1,80 +1,75 @@
 package granary.testbed.bounds;
 
 import granary.execution.HeapRequirement;
+import granary.execution.ledger.dedup.IdWindow;
+import granary.localnet.LocalGateway;
 import granary.localnet.LocalNetwork;
 import granary.localnet.NetworkPlan;
 import granary.localnet.NodeProgram;
-import granary.localnet.NodeReport;
 import granary.member.ceremony.NetworkTerms;
+import granary.protocol.chain.BlockBudget;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
-import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.genesis.Principal;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.HostedClient;
 import granary.runtime.SetupException;
+import granary.testbed.bench.fault.DiskImage;
 import granary.testbed.byzantine.plan.AdversaryPlan;
 import granary.testbed.byzantine.plan.AdversaryPlanFile;
 import granary.testbed.byzantine.plan.Lie;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
-import java.net.URLConnection;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Runs a small network with the standard timing and the least heaps, while 14 members and a node of each layer do their
- * worst. It passes if no honest node dies and every honest call is answered. {@code scripts/fill-bounds} starts it.
+ * worst. It passes if no honest process dies, every honest call is answered, and the attacks really reached their bounds.
+ * {@code scripts/fill-bounds} starts it.
  */
 public final class BoundsTrial {
-    private static final int FIRST_HOSTILE = 30;
-    private static final int HOSTILE_MEMBERS = 14;
-    private static final int UNREAD_CONNECTIONS = 12;
-
-    /** With more of them to a holder, the member would use up its allowance there and could no longer fill its lane. */
-    private static final int UNREAD_TO_HOLDERS = 4;
-
     /** An executor takes a snapshot once it is more than 512 blocks behind. */
     private static final long MISSED_BLOCKS = 600;
 
-    private static final Duration BETWEEN_HANG_UPS = Duration.ofSeconds(45);
-    private static final int PAGE_TIMEOUT_MILLIS = 2000;
-    private static final long STEP_MILLIS = 20;
-    private static final List<String> SHOWN =
-            List.of("ids_in_window", "register_records", "lag_blocks", "pool", "unordered_weight");
+    private static final Duration TIME_TO_REPAIR = Duration.ofMinutes(5);
+    private static final Duration AFTER_OUTAGE = Duration.ofSeconds(20);
+
+    /** Honest members' thin batches and repeated transactions take the rest of the capacity. */
+    private static final int FULL_WINDOW_PERCENT = 80;
+
+    private static final NodeId FAULTY_HOLDER = NodeId.storage(0);
+    private static final NodeId FAULTY_ORDERER = NodeId.ordering(0);
+    private static final NodeId FAULTY_EXECUTOR = NodeId.execution(0);
+    private static final NodeId LAGGARD = NodeId.execution(3);
 
     private final LocalNetwork network;
+    private final LocalGateway gateway;
     private final Genesis genesis;
     private final Verifier verifier;
     private final List<NodeId> honest;
-    private final Map<Layer, SortedMap<String, Long>> peaks = new ConcurrentSkipListMap<>();
-
-    private volatile long highestHeight;
+    private final NodeSampler sampler;
+    private final List<String> failures = new ArrayList<>();
 
     private BoundsTrial(LocalNetwork network) {
         this.network = network;
+        gateway = new LocalGateway(network.dir());
         genesis = network.genesis();
         verifier = new Verifier(genesis, Ed25519.SCHEME);
         honest = genesis.nodes().stream().filter(node -> node.index() > 0).toList();
+        sampler = new NodeSampler(network, honest);
     }
 
     /** Takes an empty folder, the seconds for which to run, and the capacity. */
@@ -84,192 +79,187 @@ public final class BoundsTrial {
                 Integer.parseInt(args[2]), usual.dispersers(), usual.tickMillis(), usual.delayMillis());
         var plan = new NetworkPlan(
                 NetworkPlan.Size.SMALL, 2_000_000, 1_000_000_000, NetworkPlan.Signing.SHARED, true, terms);
-        boolean passed;
+        List<String> failures;
         try (LocalNetwork network = LocalNetwork.create(Path.of(args[0]), plan);
-                var hostile = new ClientRuntime(6);
-                var members = new ClientRuntime(2)) {
-            passed = new BoundsTrial(network).run(hostile, members, Duration.ofSeconds(Long.parseLong(args[1])));
+                var hostile = new ClientRuntime(6)) {
+            failures = new BoundsTrial(network).run(hostile, Duration.ofSeconds(Long.parseLong(args[1])));
         }
-        System.out.println(passed ? "passed" : "FAILED");
-        System.exit(passed ? 0 : 1);
+        System.out.println(failures.isEmpty() ? "passed" : "FAILED: " + String.join("; ", failures));
+        System.exit(failures.isEmpty() ? 0 : 1);
     }
 
-    private boolean run(ClientRuntime hostile, ClientRuntime members, Duration length)
-            throws InterruptedException, IOException {
-        NodeId learner = genesis.execution().nodes().getFirst();
-        List<NodeId> started =
-                genesis.nodes().stream().filter(node -> !node.equals(learner)).toList();
+    private List<String> run(ClientRuntime hostile, Duration length) throws InterruptedException, IOException {
+        startNodes();
+        inBackground(Duration.ZERO, sampler::keepSampling);
+        RegisterFiller.fillAll(hostile, verifier, network.keys());
+        gateway.start();
+        gateway.awaitListening();
+        Duration window = Duration.ofMillis(IdWindow.spanMillis(genesis.timing()));
+        Process traffic = HonestTraffic.start(network.dir(), window.plus(length));
+        var attackers = new HostileMembers(hostile, verifier, network.keys());
+        announce("The register is full, and hostile members begin to fill the id window");
+        attackers.fillLanes();
+        Thread.sleep(window);
+        var heavyExecutor = new HeavyExecutor(
+                genesis, network.keys().node(FAULTY_EXECUTOR), member -> !HostileMembers.includes(member));
+        var heavyOrderer = new CompletableFuture<HostedClient<HeavyOrderer>>();
+
+        announce("The other attacks begin");
+        startLiars(hostile);
+        attackers.askForTooMuch();
+        inBackground(Duration.ZERO, attackers::keepHangingUp);
+        inBackground(length.dividedBy(5), this::leaveBehind);
+        inBackground(length.dividedBy(2), () -> {
+            heavyOrderer.complete(replaceLyingOrderer(hostile));
+            heavyExecutor.listen(FAULTY_EXECUTOR, genesis.seat(FAULTY_EXECUTOR));
+        });
+        inBackground(length.multipliedBy(2).dividedBy(3), this::replaceLyingHolder);
+        awaitEndOf(traffic);
+        network.resume(List.of(LAGGARD));
+        require(heavyExecutor.report(), "no heavy reply was sent");
+        reportHeaps(Stream.concat(honest.stream(), Stream.of(FAULTY_HOLDER)).toList());
+        judgeExecutorsBounds();
+
+        withholdFinality(heavyOrderer.join(), length.dividedBy(3));
+        awaitEndOf(HonestTraffic.start(network.dir(), AFTER_OUTAGE));
+        List<NodeId> late = network.awaitReady(List.of(FAULTY_HOLDER, LAGGARD), TIME_TO_REPAIR);
+        require(late.isEmpty(), late + " did not become ready");
+        boolean adopted = sampler.highest(Layer.EXECUTION, "snapshot.adopted") > 0;
+        announce(LAGGARD + (adopted ? " took a snapshot" : " took NO snapshot"));
+        announce("The trial ends");
+        sampler.report();
+        return failures;
+    }
+
+    private void startNodes() {
+        List<NodeId> started = genesis.nodes().stream()
+                .filter(node -> !node.equals(FAULTY_EXECUTOR))
+                .toList();
         network.start(started, NodeProgram.TESTBED);
         List<NodeId> late = network.awaitReady(started, Duration.ofMinutes(2));
         if (!late.isEmpty()) {
             throw new SetupException(late + " did not get ready: " + network.lastLogLine(late.getFirst()));
         }
-        System.out.println("Each executor has " + HeapRequirement.of(genesis).inWords());
-        var traffic = new HonestTraffic(members, verifier, network.keys());
-        lie(Layer.STORAGE, Lie.FLOOD, Lie.HOARD, Lie.BAD_ENCODING);
-        lie(Layer.ORDERING, Lie.SLOW_LEADER);
-        NodeId laggard = genesis.execution().nodes().getLast();
-        hostile.host(
+        announce("Each executor has " + HeapRequirement.of(genesis).inWords());
+    }
+
+    private void startLiars(ClientRuntime runtime) {
+        lie(FAULTY_HOLDER, Lie.FLOOD, Lie.HOARD, Lie.BAD_ENCODING);
+        lie(FAULTY_ORDERER, Lie.SLOW_LEADER);
+        Signer key = network.keys().node(FAULTY_EXECUTOR);
+        runtime.host(
                 genesis,
-                network.keys().node(learner),
-                node -> node.layer() == Layer.EXECUTION && !node.equals(learner) && !node.equals(laggard),
+                key,
+                node -> node.layer() == Layer.EXECUTION && honest.contains(node) && !node.equals(LAGGARD),
                 host -> new GreedyStateSyncClient(host, genesis));
-        hostile.with(new UnreadConnections())
-                .host(
-                        genesis,
-                        network.keys().node(learner),
-                        laggard::equals,
-                        host -> new GreedyStateSyncClient(host, genesis));
-        startHostileMembers(hostile);
-        Thread.ofPlatform().daemon().start(this::keepSampling);
-        Thread.ofPlatform().daemon().start(() -> keepHangingUp(hostile));
-        Thread.ofPlatform().daemon().start(() -> leaveBehind(laggard, length.dividedBy(5)));
-        Thread.ofPlatform().daemon().start(() -> replaceLyingOrderer(hostile, length.dividedBy(2)));
-        long startNanos = System.nanoTime();
-        for (long millis = 0; millis < length.toMillis() && dead().isEmpty(); millis += STEP_MILLIS) {
-            TimeUnit.NANOSECONDS.sleep(startNanos + TimeUnit.MILLISECONDS.toNanos(millis) - System.nanoTime());
-            traffic.step();
-        }
-        network.resume(List.of(laggard));
-        boolean answered = traffic.report();
-        for (NodeId node : honest) {
+        runtime.with(new UnreadConnections())
+                .host(genesis, key, LAGGARD::equals, host -> new GreedyStateSyncClient(host, genesis));
+    }
+
+    private void awaitEndOf(Process traffic) throws InterruptedException {
+        require(traffic.waitFor() == 0, "an honest call was not answered");
+        honest.forEach(node -> require(network.mayBeRunning(node), node + " died: " + network.lastLogLine(node)));
+        require(gateway.process().isPresent(), "the gateway died");
+    }
+
+    private void reportHeaps(List<NodeId> nodes) throws IOException {
+        for (NodeId node : nodes) {
             Optional<ProcessHandle> process = network.process(node);
-            System.out.println(node
-                    + (process.isPresent() ? " " + HeapUse.of(process.get()) : " DIED: " + network.lastLogLine(node)));
+            require(process.isPresent(), node + " is dead: " + network.lastLogLine(node));
+            if (process.isPresent()) {
+                System.out.println(node + " " + HeapUse.of(process.get()));
+            }
         }
-        peaks.forEach((layer, figures) -> System.out.println("Highest figures in " + layer + ": " + figures));
-        long snapshots = highestOf(Layer.EXECUTION, "snapshot.adopted");
-        System.out.println(laggard + " was paused, and " + (snapshots > 0 ? "took a snapshot" : "took NO snapshot"));
-        return answered && dead().isEmpty();
+        Optional<ProcessHandle> process = gateway.process();
+        if (process.isPresent()) {
+            System.out.println("The gateway " + HeapUse.of(process.get()));
+        }
+    }
+
+    private void judgeExecutorsBounds() {
+        HeapRequirement bounds = HeapRequirement.of(genesis);
+        long mostIds = BlockBudget.maxWeightWithin(genesis.capacity(), IdWindow.spanMillis(genesis.timing()));
+        long ids = sampler.highest(Layer.EXECUTION, "ids_in_window");
+        long records = sampler.highest(Layer.EXECUTION, "register_records");
+        System.out.printf("Executors had %,d ids of %,d, and %,d records%n", ids, mostIds, records);
+        require(records >= bounds.accounts() + bounds.holds(), "the register was not filled");
+        require(100 * ids >= FULL_WINDOW_PERCENT * mostIds, "the id window was not filled, so try a lower capacity");
+    }
+
+    /**
+     * One orderer is away and the liar votes for all but finality, which is a fault more than payments survive. Another
+     * orderer must then start again on the long run.
+     */
+    private void withholdFinality(HostedClient<HeavyOrderer> liar, Duration length) throws IOException {
+        List<NodeId> away = List.of(NodeId.ordering(2));
+        List<NodeId> restarted = List.of(NodeId.ordering(1));
+        announce("Nothing can become final");
+        liar.post(HeavyOrderer::secondVotes);
+        network.kill(away);
+        long firstView = sampler.highest(Layer.ORDERING, "view");
+        LockSupport.parkNanos(length.toNanos());
+        long views = sampler.highest(Layer.ORDERING, "view") - firstView;
+        announce(views + " views passed without finality");
+        require(views >= length.toSeconds(), "too few views passed without finality");
+        reportHeaps(List.of(NodeId.ordering(1), NodeId.ordering(3)));
+        network.kill(restarted);
+        network.start(restarted, NodeProgram.TESTBED);
+        network.start(away, NodeProgram.TESTBED);
     }
 
     /** The executor then replaces its ledger by a snapshot, under the flood and with a peer that does not read. */
-    private void leaveBehind(NodeId executor, Duration delay) {
-        LockSupport.parkNanos(delay.toNanos());
-        network.pause(List.of(executor));
-        for (long until = highestHeight + MISSED_BLOCKS; highestHeight < until; ) {
+    private void leaveBehind() {
+        announce(LAGGARD + " is paused");
+        network.pause(List.of(LAGGARD));
+        long until = sampler.highest(Layer.EXECUTION, "sealed_height") + MISSED_BLOCKS;
+        while (sampler.highest(Layer.EXECUTION, "sealed_height") < until) {
             LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
         }
-        network.resume(List.of(executor));
+        network.resume(List.of(LAGGARD));
+        announce(LAGGARD + " is resumed");
     }
 
-    private void replaceLyingOrderer(ClientRuntime runtime, Duration delay) {
-        LockSupport.parkNanos(delay.toNanos());
-        NodeId liar = genesis.ordering().nodes().getFirst();
-        network.kill(List.of(liar));
-        var identity = new NodeIdentity(liar, network.keys().node(liar), verifier);
-        runtime.host(genesis, identity.signer(), node -> !node.equals(liar), host -> new HeavyOrderer(host, identity));
+    private HostedClient<HeavyOrderer> replaceLyingOrderer(ClientRuntime runtime) {
+        announce("The faulty orderer and executor begin to send heavy junk");
+        network.kill(List.of(FAULTY_ORDERER));
+        var identity = new NodeIdentity(FAULTY_ORDERER, network.keys().node(FAULTY_ORDERER), verifier);
+        return runtime.host(
+                genesis,
+                identity.signer(),
+                node -> !node.equals(FAULTY_ORDERER),
+                host -> new HeavyOrderer(host, identity));
     }
 
-    /** Holders are spared, since a member that loses its links to them cannot fill its lane. */
-    private void keepHangingUp(ClientRuntime runtime) {
-        List<Signer> members = IntStream.range(FIRST_HOSTILE, FIRST_HOSTILE + HOSTILE_MEMBERS)
-                .mapToObj(network.keys()::memberClient)
-                .toList();
-        List<NodeId> victims = List.of(NodeId.ordering(1), NodeId.execution(1));
-        for (int round = 0; ; round++) {
-            LockSupport.parkNanos(BETWEEN_HANG_UPS.toNanos());
-            HangUps.attack(runtime, genesis, members, victims.get(round % victims.size()));
-        }
+    /** Four holders survive one fault, so the wiped one takes the liar's seat. */
+    private void replaceLyingHolder() {
+        announce(FAULTY_HOLDER + " is wiped, and honest from now on");
+        network.kill(List.of(FAULTY_HOLDER));
+        new AdversaryPlanFile(network.dataDir(FAULTY_HOLDER)).write(AdversaryPlan.NONE);
+        DiskImage.empty(network.dataDir(FAULTY_HOLDER));
+        network.start(List.of(FAULTY_HOLDER), NodeProgram.TESTBED);
     }
 
-    private long highestOf(Layer layer, String metric) {
-        return peaks.getOrDefault(layer, new TreeMap<>()).getOrDefault(metric, 0L);
-    }
-
-    private List<NodeId> dead() {
-        return honest.stream().filter(node -> !network.mayBeRunning(node)).toList();
-    }
-
-    private void lie(Layer layer, Lie... lies) {
-        NodeId liar = genesis.committee(layer).nodes().getFirst();
+    private void lie(NodeId liar, Lie... lies) {
         new AdversaryPlanFile(network.dataDir(liar))
                 .write(AdversaryPlan.NONE.with(
                         liar, Stream.of(lies).map(Lie::switchName).toList()));
     }
 
-    private void startHostileMembers(ClientRuntime runtime) {
-        var history = new GreedyRequests.History();
-        var fillers = new HashMap<Principal, HostedClient<LaneFiller>>();
-        IntStream.range(FIRST_HOSTILE, FIRST_HOSTILE + HOSTILE_MEMBERS).forEach(member -> {
-            Signer key = network.keys().memberClient(member);
-            var maker = new CostlyTransactions(genesis, member, key);
-            fillers.put(
-                    new MemberId(member),
-                    runtime.host(
-                            genesis,
-                            key,
-                            node -> node.layer() == Layer.STORAGE,
-                            host -> new LaneFiller(host, verifier.batches().code(), maker, history::made)));
-            runtime.host(genesis, key, _ -> true, host -> new GreedyRequests(host, genesis, member, history, true));
-            for (int connection = 0; connection < UNREAD_CONNECTIONS; connection++) {
-                boolean toHolders = connection < UNREAD_TO_HOLDERS;
-                runtime.with(new UnreadConnections())
-                        .host(
-                                genesis,
-                                key,
-                                node -> toHolders || node.layer() != Layer.STORAGE,
-                                host -> new GreedyRequests(host, genesis, member, history, false));
-            }
-        });
-        NodeId orderer = genesis.ordering().nodes().getLast();
-        // The hostile members' own links to the orderers are full, so this one borrows the key of an idle member.
-        runtime.host(
-                genesis,
-                network.keys().memberClient(FIRST_HOSTILE - 1),
-                orderer::equals,
-                host -> new OrderedBatches(host, orderer, batch -> {
-                    history.ordered(batch);
-                    Optional.ofNullable(fillers.get(batch.disperser()))
-                            .ifPresent(filler -> filler.post(lane -> lane.ordered(batch)));
-                }));
-    }
-
-    /** Only the page of metrics has this figure. */
-    private long unsentBytes(NodeReport report) {
-        String name = "granary_link_queue_bytes ";
-        Optional<String> url = report.metricsUrl(genesis.seat(report.node()));
-        if (url.isEmpty()) {
-            return 0;
-        }
-        try (InputStream page = open(url.get())) {
-            return new String(page.readAllBytes(), StandardCharsets.UTF_8)
-                    .lines()
-                    .filter(line -> line.startsWith(name))
-                    .mapToLong(line -> (long) Double.parseDouble(line.substring(name.length())))
-                    .sum();
-        } catch (IOException unanswered) {
-            return 0;
+    private void require(boolean holds, String failure) {
+        if (!holds) {
+            failures.add(failure);
         }
     }
 
-    /** A node that is paused accepts the connection and never answers. */
-    private static InputStream open(String url) throws IOException {
-        URLConnection connection = URI.create(url).toURL().openConnection();
-        connection.setConnectTimeout(PAGE_TIMEOUT_MILLIS);
-        connection.setReadTimeout(PAGE_TIMEOUT_MILLIS);
-        return connection.getInputStream();
+    static void announce(String event) {
+        System.out.println(Instant.now().truncatedTo(ChronoUnit.SECONDS) + " " + event);
     }
 
-    private void keepSampling() {
-        for (int round = 0; ; round++) {
-            var now = new TreeMap<String, Long>();
-            for (NodeReport report : network.status(honest, Duration.ofSeconds(2))) {
-                SortedMap<String, Long> highest =
-                        peaks.computeIfAbsent(report.node().layer(), _ -> new ConcurrentSkipListMap<>());
-                highest.merge("link_queue_bytes", unsentBytes(report), Math::max);
-                report.metrics().forEach((name, value) -> {
-                    highest.merge(name, value, Math::max);
-                    if (SHOWN.contains(name)) {
-                        now.merge(name, value, Math::max);
-                    }
-                });
-            }
-            highestHeight = highestOf(Layer.EXECUTION, "sealed_height");
-            if (round % 10 == 0) {
-                System.err.println(Instant.now() + " " + now);
-            }
-            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
-        }
+    private static void inBackground(Duration delay, Runnable task) {
+        CompletableFuture.delayedExecutor(
+                        delay.toNanos(),
+                        TimeUnit.NANOSECONDS,
+                        Thread.ofPlatform().daemon()::start)
+                .execute(task);
     }
 }

@@ -4,12 +4,15 @@ import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Reservations;
+import granary.protocol.chain.Vote;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Signed;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.Message;
+import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
@@ -20,7 +23,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * A faulty orderer that never votes. It proposes the heaviest block that is not refused unchecked, and answers each
+ * A faulty orderer that never votes to finalize. It proposes the heaviest block that is not refused unchecked, and answers each
  * request for blocks late, with a whole frame of junk.
  */
 final class HeavyOrderer implements Machine {
@@ -32,6 +35,7 @@ final class HeavyOrderer implements Machine {
     private final Blocks junk;
     private final AvailabilityCertificate padding;
     private final Set<Peer> unanswered = new HashSet<>();
+    private boolean seconding;
 
     HeavyOrderer(Host host, NodeIdentity identity) {
         this.host = host;
@@ -39,6 +43,11 @@ final class HeavyOrderer implements Machine {
         genesis = identity.genesis();
         junk = HeavyJunk.blocks(genesis);
         padding = HeavyJunk.certificate(AvailabilityCertificate.maxBytes(genesis.storage()));
+    }
+
+    /** From now on it repeats the others' votes to notarize and to nullify, so that views pass with one of them away. */
+    void secondVotes() {
+        seconding = true;
     }
 
     @Override
@@ -51,8 +60,17 @@ final class HeavyOrderer implements Machine {
                 unanswered.remove(sender);
                 host.network().send(sender, junk);
             });
-        } else if (message instanceof Proposal(Block block, var _)) {
+        } else if (message instanceof Proposal(Block block, Signed<Vote> vote)) {
+            second(vote.statement());
             proposeIfNext(block.header());
+        } else if (message instanceof Cast(Signed<Vote> vote)) {
+            second(vote.statement());
+        }
+    }
+
+    private void second(Vote vote) {
+        if (seconding && vote.choice() != Vote.Choice.FINALIZE) {
+            host.network().sendToAll(genesis.ordering().nodesExcept(identity.self()), new Cast(identity.signed(vote)));
         }
     }
 

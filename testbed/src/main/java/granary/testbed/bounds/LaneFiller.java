@@ -1,6 +1,5 @@
 package granary.testbed.bounds;
 
-import granary.localnet.NetworkPlan;
 import granary.protocol.batch.BatchBytes;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
@@ -24,8 +23,8 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * A hostile member's lane. It always has full batches of new ids waiting to be ordered, and the first of them fill its share
- * of the register. It spends most of its other places at the holders on a hoard, which is one holder short of a quorum until
+ * A hostile member's lane. It always has full batches of new ids waiting to be ordered.
+ * It spends most of its other places at the holders on a hoard, which is one holder short of a quorum until
  * all hoarders release at the same moment.
  */
 final class LaneFiller implements Machine {
@@ -35,9 +34,6 @@ final class LaneFiller implements Machine {
 
     /** A hoard must be ordered within a batch's lifetime, so it is made only this long before its release. */
     private static final long HOARDING_MILLIS = 15_000;
-
-    /** Half as many again as a share of the register takes, in case some are lost. */
-    private static final int OPENING_BATCHES = 3 * NetworkPlan.SPARE.accounts() / BatchHeader.MAX_WEIGHT / 2;
 
     private record Cut(SignedHeader signed, List<Piece> pieces, List<Transaction> transactions) {}
 
@@ -53,7 +49,6 @@ final class LaneFiller implements Machine {
     private final Set<BatchHeader> hoarded = new HashSet<>();
     private final List<Unsent> withheld = new ArrayList<>();
     private final List<Unsent> unsent = new ArrayList<>();
-    private int batches;
     private boolean cutting;
 
     LaneFiller(Host host, BatchCode code, CostlyTransactions maker, Consumer<List<Transaction>> made) {
@@ -92,17 +87,14 @@ final class LaneFiller implements Machine {
         boolean toHoard = underWay.size() >= UNDER_WAY;
         if (!cutting && (!toHoard || (hoarding && hoarded.size() < HOARDED))) {
             cutting = true;
-            int number = batches++;
             var random = new SplittableRandom(host.random().nextLong());
-            host.workers().run(() -> cut(number, nowMillis, random), cut -> disperse(cut, toHoard));
+            host.workers().run(() -> cut(nowMillis, random), cut -> disperse(cut, toHoard));
         }
     }
 
-    /** Runs as a task. One batch in three opens accounts, until there have been enough. */
-    private Cut cut(int number, long nowMillis, RandomGenerator random) {
-        List<Transaction> transactions = number % 3 == 0 && number / 3 < OPENING_BATCHES
-                ? maker.openings(number / 3, nowMillis, random)
-                : maker.refusals(nowMillis, random);
+    /** Runs as a task. */
+    private Cut cut(long nowMillis, RandomGenerator random) {
+        List<Transaction> transactions = maker.refusals(nowMillis, random);
         byte[] bytes =
                 BatchBytes.join(transactions.stream().map(Transaction::bytes).toList());
         BatchCode.Coded coded = code.encode(bytes);
