@@ -796,6 +796,8 @@ But a seat that was given back can be blamed or convicted, unnoticed, for what i
 
 `OwnerPlaces.giveBack` now takes all of a request's owners, for [B391](bugs/B391-file-with-many-routes.md). `OwnerPlacesTest.placesThatAreGivenBackCanBeTakenAgain` passes a list of its one owner, and is otherwise the same.
 
+`InterbankIT.aRoutesOwnerThatIsSlowHoldsUpNoOtherSendersFile` ignored the routed file's answer, and now requires 503. Nothing else in it has changed.
+
 ## The word that a folder is new
 
 Since [B300](bugs/B300-restore-to-before-the-first-journal.md), neither a ledger's youth nor a file that is written by hand says that a folder is new.

@@ -24,6 +24,9 @@ Payments that were made before this change are not recognised after a restore.
 
 `JournalRecoveryTest.aStrangerCannotFillAJournalWithIdsThatItMakesOrCopies` replaces the test that was expected to fail, in which the stranger made the journal's own ids. It no longer can.
 
+The fix was later switched off in parts. That test fails if the secret is public, and if ids do not depend on their origin. It has only a copy of the filter, so the true ones had no test.
+`ForgottenRunsTest.onlyAnIdWithTheFingerprintOfARunIsStored` and `PaymentFingerprintsTest` are new, and each fails without its filter.
+
 ## Attempts to break it
 
 A second reader checked that `pay` and bank files pass their filters, of which the test has only a copy, and found nothing. Nobody has tried to guess ids on real processes.

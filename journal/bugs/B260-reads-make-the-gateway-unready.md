@@ -23,3 +23,5 @@ Such a probe is answered only when its own read ends, or after 4 s.
 ## Attempts to break it
 
 The flood of reads was run again.
+
+512 probes beside such a flood still got the next one a 503, which is [B392](B392-probes-beside-reads.md). Under a flood of statements, on a machine with four times more work than cores, the gateway once proved nothing for 5 s, and [said so](../gateway-access.md#with-the-limits-on-strangers).

@@ -23,3 +23,5 @@ A large body can queue behind other callers' large bodies.
 ## Attempts to break it
 
 The flood was run again. It caused no full collection, but `/ready` still took 5.8 s in one of two runs. The rest of the cause is [B312](B312-refusals-take-the-processors.md).
+
+Trees of just under 64 KiB take no turn, so three tokens sent those on 768 connections. `/ready` took at most 1.2 s, and 3.6 s under the large trees. The whole run of `scripts/gateway-crowd` had one full collection.

@@ -23,3 +23,5 @@ None.
 ## Attempts to break it
 
 A second reader found nothing, by reading only.
+
+A third reader looked for a deadlock between closing and the lock of the journal of files. There is none, since no step of the recovery is begun under that lock. Closing does wait for as long as another process holds it.

@@ -20,3 +20,7 @@ One caller can have two files, three bulks or 171 transfers depend on one owner.
 ## Tests
 
 `OwnerPlacesTest.oneCallerCannotKeepAnotherFromARoute` fails if callers are not counted. It was not tried on a running gateway.
+
+## Attempts to break it
+
+One caller with two routes still kept others from one, which is [B390](B390-one-caller-with-two-routes.md). A file with five owners was never paid, which is [B391](B391-file-with-many-routes.md).

@@ -21,3 +21,7 @@ Such a caller's 429 comes later, by 15 s with the usual `wait`.
 ## Tests
 
 `GatewaySharingTest.aCallerWithNoPlaceGetsTheNextOneThatOthersGiveBack` fails without the queue. `FairConcurrencyLimitTest` has its rules.
+
+## Attempts to break it
+
+Nothing was found by reading the queue for a place that is lost or given twice when a wait ends just as its turn comes. The three floods of routed files were run again, and the modest caller had all its 14 files paid.

@@ -21,3 +21,8 @@ A `busy` comes a second later. At most 2,048 requests pause at a time, so a floo
 ## Tests
 
 `GatewaySharingTest.aCallerThatIsOverItsShareCannotBeRefusedAsFastAsItAsks` fails without the pause. `scripts/gateway-crowd` has [the floods](../gateway-access.md#measured).
+
+## Attempts to break it
+
+Only `busy` is held back, so other cheap answers were tried in `scripts/gateway-crowd`. A token got 29,500 times 400 on 1,000 connections, and pipelined large files on 2,000. `/ready` took at most 0.4 s.
+Answers that need no token were the way round, which is [B326](B326-ready-is-late-beside-strangers.md).

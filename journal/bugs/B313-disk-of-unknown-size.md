@@ -19,3 +19,7 @@ On such a file system a caller can fill the disk, within a route's allowance.
 ## Tests
 
 `DiskReserveTest.aFileSystemThatTellsNoSizeIsNotTakenForFull` fails without it. No gateway was run on such a file system.
+
+## Attempts to break it
+
+By reading only, and none succeeded. A full disk still tells its size, so it is not taken for unknown.

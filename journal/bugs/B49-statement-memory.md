@@ -27,6 +27,9 @@ A caller's large requests can now crowd out its own small ones. `/v1/transaction
 `StatementMemoryIT` has the two original cases, which failed before. `RequestLimitsTest` adds up the limits, and failed before. It also fills the budget, and shows that one caller leaves room for another's largest request.
 `GatewaySharingTest` has a running gateway refuse memory to one caller and give it to another, and end a body that never does. The prices are estimates, which `scripts/gateway-crowd` [checks against a real heap](../gateway-access.md#measured).
 
+The fix was later switched off in parts. With a statement built whole again, both original cases still passed, and they fail only if the budget is off too. So `StatementMemoryIT.aStatementThatIsBeingWrittenIsNotHeldWhole` now measures the live heap, and fails then.
+With a budget that refuses nothing, `GatewaySharingTest` and the sum in `RequestLimitsTest` fail.
+
 ## Attempts to break it
 
 The old and the new writer gave the same bytes for statements of 0, 14 and 2,144 entries, the last with a different character in each reference.

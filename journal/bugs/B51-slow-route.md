@@ -28,6 +28,9 @@ A local HSM's signatures, and the writing of an answer to a slow reader, are not
 `InterbankIT.aRoutesOwnerThatIsSlowHoldsUpNoOtherSendersFile` failed before. `twoFilesThatWaitTogetherForARoutesOwnerPayTheirCommonPaymentOnce` guards the second look at the journal.
 `GatewaySharingTest` has the body and the earlier try. `scripts/gateway-crowd` floods a route whose owner never answers.
 
+The fix was later switched off in parts. With the owner asked under the lock again, the first test still passed, since `wait` freed the lock. `anotherSendersFileIsPaidWhileARoutesOwnerIsBeingAsked` is new, and fails then.
+The first test now also checks the routed file's own answer, and so fails if the owner's time is not taken from `wait`. Without the second look at the journal, the test of two files fails.
+
 ## Attempts to break it
 
 No way to pay twice was found, by reading. The owner is shown bodies and never the payer's signature, so it cannot submit what was thrown away. Nothing is stored or sent before the last step, so a crash before it

@@ -23,6 +23,8 @@ A caller that has asked for 5,462 transactions that have not run can ask for no 
 
 `OutcomeLookupsIT` failed before. `OutcomeLookupsTest` has the return of places. `scripts/gateway-crowd` has the flood.
 
+The fix was later switched off, so that no look-up was charged. `OutcomeLookupsIT` and `OutcomeLookupsTest` both failed.
+
 ## Attempts to break it
 
 Reading found nothing, and the flood of `scripts/gateway-crowd` was run again.

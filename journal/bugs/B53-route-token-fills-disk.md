@@ -30,6 +30,8 @@ A request that needs more than about 3,000 signatures, because its payers have d
 `InterbankIT.aTokenForARouteCannotFillItsOwnersDiskWithPaymentsThatItNeverMakes` failed before. `aBankThatMakesItsPaymentsHasMoreSignedThanItsAllowance` pays two of the largest files in a row.
 `RouteAllowancesTest` and `DiskReserveTest` have the rules. No real disk was filled.
 
+The fix was later switched off in parts. Without the allowance, the first test and all of `RouteAllowancesTest` fail. No test showed that the gateway asks its `DiskReserve`, so `RequestAdmissionTest` is new, and fails if it does not.
+
 ## Attempts to break it
 
 A disk that tells no size stopped all signing, which is [B313](B313-disk-of-unknown-size.md). On a small disk an honest caller is refused only once it has been charged as much as is left, so after about half of what was free.

@@ -3,6 +3,7 @@ package granary.cli.pay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import granary.client.journal.ForgottenIndex;
 import granary.client.journal.ForgottenTransaction;
 import granary.client.journal.TaggedIds;
 import granary.protocol.codec.Bytes;
@@ -59,14 +60,30 @@ class ForgottenRunsTest {
         assertThat(runs.paymentsOf("march")).containsExactly(PAYMENT);
     }
 
+    @Test
+    void onlyAnIdWithTheFingerprintOfARunIsStored() {
+        var random = new SplittableRandom(1);
+        long fingerprint = shown(Stream.empty()).fingerprintOf("march");
+        ForgottenIndex index = ForgottenRuns.index(IDS);
+
+        assertThat(index.fingerprintsOf(entryOf(IDS.id(1, NOW_MILLIS, fingerprint, 0))))
+                .containsExactly(fingerprint);
+        assertThat(Stream.generate(() -> entryOf(TransactionId.at(NOW_MILLIS, random)))
+                        .limit(100))
+                .allMatch(entry -> index.fingerprintsOf(entry).isEmpty());
+    }
+
+    private static Entry entryOf(TransactionId id) {
+        return new Entry(Hash.ZERO, 0, 1, 0, 1, NOW_MILLIS, 0, keyOf(id), 0, Entry.Kind.TRANSFER, 2, -5, 0, 0, 0, "");
+    }
+
     private String runOfTheFile(ForgottenRuns runs) {
         return new PaymentRunMatcher(dir, Path.of("a.csv"), ROWS, Optional.of(runs)).recognise();
     }
 
     private static ForgottenRuns shown(Stream<TransactionId> ids) {
-        List<ForgottenTransaction> forgotten = ids.map(id -> new ForgottenTransaction(new Entry(
-                        Hash.ZERO, 0, 1, 0, 1, NOW_MILLIS, 0, keyOf(id), 0, Entry.Kind.TRANSFER, 2, -5, 0, 0, 0, "")))
-                .toList();
+        List<ForgottenTransaction> forgotten =
+                ids.map(id -> new ForgottenTransaction(entryOf(id))).toList();
         return new ForgottenRuns(IDS, forgotten, List.of(), ROWS, (_, _) -> false);
     }
 
