@@ -80,7 +80,9 @@ Their main threads had between 3 and 31% of a core meanwhile. Both runs also dem
 
 **Are the waits a bug?** In part. While the window filled, no payment took over 4 s. They took 9 to 28 s once the members asked for too much and an executor was paused, so that every seal needed both of the others.
 Members' reads then took at least two fifths of those executors' main threads, in long runs, which is [B393](bugs/B393-reads-keep-the-thread.md). The rest cannot be told from the machine: the same threads waited for a processor for longer than they ran.
-The whole trial has not been run since that fix. **The standard window has still not been filled on a running network.**
+The whole trial has not been run since that fix. A shortened one, which filled neither the register nor the window, answered every call: within 12 s during the attacks, and within 25 s after 595 views without finality.
+Its paused executor stopped cleanly, as on a signal, in the second in which the shell that had started the trial ended. The signal's sender was not found.
+**The standard window has still not been filled on a running network.**
 
 ## What was wrong
 
