@@ -820,3 +820,14 @@ Since [B300](bugs/B300-restore-to-before-the-first-journal.md), neither a ledger
 | Test | Change |
 |---|---|
 | `ForwardedPiecesTest.onlyEachHoldersOwnPieceCompletesABatch` | It asserted that a parity piece does not complete a batch. Since [B307](bugs/B307-seals-too-old-on-a-slow-network.md) it must, so that line became a test of the opposite. A repeated piece and another holder's are refused as before |
+
+## The recovery with a survey
+
+A second reader checked the changes for [B40](bugs/B40-restore-from-backups.md) and [B181](bugs/B181-ready-before-links-break.md).
+
+- The two cases of `RestoreFromBackupsTest` with five of seven disks or marks lost gained the operators' new steps, and are **as strict**. So is `ResumedMemoryTest`, in which only a helper moved.
+- The new sweep `withASurveyNoBlockThatWasSeenIsLostWheneverTheDisksAre` accepted any refusal for a lost notarized block. Its comment and the journal said so, but it would have passed if every run had been refused.
+  It now accepts a refusal only if the checkers' last final block is on no disk.
+- `orderingGoesOnOnceEveryCopyOfANotarizedBlockIsLost` has the same faults, timing and seed, moved into a helper.
+  A quorum signs votes to finalize in it, which are all lost, and the checkers call that final. For a recovery that goes back, and only then, `OrderingCheckers.onGoingBack` takes back such blocks, and fails if any orderer has served one.
+  Nobody else has checked this last item.

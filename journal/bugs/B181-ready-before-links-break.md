@@ -47,3 +47,11 @@ A minute before each wipe or restore of a storage node, and longer while the cha
 - `ConfirmedReadinessTest` keeps the links whole, and orders the forgotten batch at the last moment, also after a stall and after slow blocks. The node's own `ready` is wrong until then. With a wait of 35 s, the last case fails.
 - `ConfirmedStatusTest` has the third step, and `CeremonyIT` runs the command on real processes. No real machine was resumed from a snapshot.
 - `ResumedMemoryTest.itIsNotReadyEvenBeforeItHasNoticedAnything` is expected to fail.
+
+## Attempts to break it
+
+A second reader found the argument for the open part sound, and one way to shorten the wait: after a joint recovery, [a quorum of orderers could name an old tip](B420-recovered-orderers-name-an-old-tip.md), which step 1 would take for the start.
+That is fixed. The rest was by reading. A node raises its height and notes what it owes in one event, so step 3 cannot fall between them, and no horizon lies more than a batch lifetime after its block.
+
+Two runbooks that give up a disk, and the promises, did not name `--confirm`, and now do. `node replace` and `deploy/` wipe nothing. The rolls of `scripts/nemesis` and the campaign still wait for plain `ready`, on purpose:
+they resume no memory, and so test the promise as it stands. The command exits with 0 whatever states it shows, as plain `status` does, so a script must read them.

@@ -34,6 +34,10 @@ for the last block that it saw final. A node answers only while it has no link t
 
 A block above H may have been final among the lost orderers. No node that is left has seen it and nothing was saved in it, so another takes its height.
 
+**A lost notarized block.** Step 5 fails if a disk holds the notarization of a block that no disk holds. H is then the highest view whose notarized block one disk holds with its ancestors.
+Every orderer deletes its votes and certificates above H, and is fenced through H, as if all had lost them. Steps 6 and 7 must hold for that chain, with the executors' word and not the operators', and no disk may know a final block above H.
+A try that is abandoned halfway has deleted only what the survey showed to have had no effect, and leaves no changed orderer whole.
+
 **Lost marks.** A reboot can empty the marks' folders and restart the executors together, so that step 7 fails with all data whole. `node report --never-restored` lets an operator vouch for such a disk, which then counts
 in step 1, in place of step 7. It is refused if the data records a loss or a mark contradicts it. It lasts for one report, the orderer is still fenced through H, and steps 5 and 6 still apply.
 
@@ -44,13 +48,11 @@ in step 1, in place of step 7. It is refused if the data records a loss or a mar
   Keeping the chain in a second layer would narrow this, for 11 GB a day on each node, and was not built.
 - Five executors have restarted since the halt, and too few orderers can be vouched for. The five may have sealed a block that only the lost orderers held. Every disk and memory is then as if
   it had never been proposed, while a client has its receipt. A sync before each attestation would narrow this to five lost executors' disks, and was not built.
-- A disk holds the notarization of a block that no disk holds, and that nobody saw final. Going on would be safe if that certificate were deleted everywhere, so this refusal is not forced. It was kept, because a recovery that
-  deletes nothing can always be begun again. It came in 2 of 600 runs on a rough network, both with one survivor.
 
 ## Cost
 
 Three commands, one pair of monitoring messages, and nothing while the ledger runs. The recovery needs every orderer's operator, and trusts them all. A survey also needs every storage node and executor to answer, and trusts them and
-the member that asks. Reports have five more fields.
+the member that asks. Reports have seven more fields.
 
 ## Tests
 
@@ -59,7 +61,8 @@ the member that asks. Reports have five more fields.
 - Its two cases with five of seven disks or marks lost were expected to fail, and pass with the survey. A second sweep loses two thirds or more, and must be refused if the others were cut off. A third cuts the power and loses every mark. They ran on 1,200 and 500 seeds, and lost no final block.
 - `RestoredOrderersTest` surveys real storage nodes and executors. In one case only the client still knows of a saved block, and the recovery is refused.
 - `CeremonyIT` restores two of four real orderers and recovers with the commands. It does so again with a third one's mark lost, after a survey, and then settles a transfer and passes the audit.
-- `RestoreFromBackupsTest.orderingGoesOnOnceEveryCopyOfAFinalBlockIsLost` is expected to fail, and so is its twin for a notarized block.
+- `RestoreFromBackupsTest.orderingGoesOnOnceEveryCopyOfAFinalBlockIsLost` is expected to fail, and so is `orderingGoesOnOnceTwoThirdsOfTheDisksAreRestoredAndTheExecutorsHaveRestarted`.
+- Its twin for a notarized block was expected to fail, and passes. Going back is refused if the executors have restarted or a follower saw the block final, and can be begun again.
 
 ## Attempts to break it
 
@@ -69,3 +72,12 @@ A second reader found the first four steps sound, and two holes in the procedure
 - A report of another network is refused. Another orderer's stale report is caught only by the operators' comparing their views.
 - Votes go only to orderers, and are kept only in memory. What other nodes keep of a certificate above H is its view, which ordering reaches again.
 - The checkers forget only votes and certificates above H, and fail if a block was final there. They still judge every vote of a whole orderer.
+
+A third reader attacked the survey. Tests showed three holes: [recovered orderers named an old tip](B420-recovered-orderers-name-an-old-tip.md), [a disk from before the recovery served a rival block](B422-disk-from-before-a-recovery.md), and
+[a resumed executor passes for caught up](B421-resumed-executor-in-a-survey.md), which is open. With going back, all three sweeps passed on 400 seeds. The rest was by reading:
+
+- A survey file fits only the same reports. While those still describe the disks, a node can learn only of blocks that they cover, so an older survey for them is as good as a new one.
+- `LastFinalRequest` costs a look at the links while any orderer is linked, and otherwise one hash and one read.
+- A member that saw a final block without a seal has no receipt for it, and nodes take blocks only from orderers. Its `audit` may have replayed a block that is later given up.
+- An abandoned recovery deletes the record of a loss, so the command no longer refuses an untrue `--never-restored` for that disk.
+- Both open cases hold for what the nodes keep today. Neither is a proof against keeping more, as their last sentences say.

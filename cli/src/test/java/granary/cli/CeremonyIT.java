@@ -251,6 +251,12 @@ class CeremonyIT {
         for (NodeId orderer : orderers) {
             granary(onOrderer("recover", orderer) + " --survey ~/survey.json" + reports);
         }
+        Path first = home(orderers.getFirst());
+        Files.move(first.resolve("data"), first.resolve("recovered"));
+        DiskImage.copy(first.resolve("backup"), first.resolve("data"));
+        granary(onOrderer("report", orderers.getFirst()) + " --out ~/too-old.json", ExitCode.BAD_INPUT);
+        DiskImage.delete(first.resolve("data"));
+        Files.move(first.resolve("recovered"), first.resolve("data"));
         for (NodeId orderer : orderers) {
             start(orderer);
         }

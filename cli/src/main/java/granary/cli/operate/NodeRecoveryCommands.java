@@ -6,6 +6,7 @@ import granary.cli.terminal.ExitCode;
 import granary.member.ceremony.FinalitySurveyFile;
 import granary.member.ceremony.RecoveryReportFile;
 import granary.member.node.NodeConfig;
+import granary.member.node.RecoveryNote;
 import granary.ordering.vote.FinalitySurvey;
 import granary.ordering.vote.JointRecovery;
 import granary.ordering.vote.JointRecovery.Plan;
@@ -135,7 +136,7 @@ final class NodeRecoveryCommands {
             name = "recover",
             description = {
                 "Bring ordering back after a third or more of the orderers have lost data. Every orderer's operator runs it.",
-                "It is safe only if no orderer or operator lies, and every orderer has been stopped since its report."
+                "It is safe only if no node or operator lies, and every orderer has been stopped since its report."
                         + " See 'Recover from too many lost disks' in docs/operations.md."
             })
     static final class Recover extends BaseCommand implements Callable<Integer> {
@@ -167,11 +168,15 @@ final class NodeRecoveryCommands {
                 throw new SetupException(
                         "cannot recover: " + own.node() + " has run, been recovered or changed since its report");
             }
-            if (!own.whole()) {
+            if (plan.changes(own)) {
+                if (survey != null) {
+                    new RecoveryNote(orderer.files(), orderer.node()).write();
+                }
                 orderer.fence(plan);
             }
             common.print(
-                    new TreeMap<>(Map.of("node", own.node().toString(), "view", plan.view(), "fenced", !own.whole())),
+                    new TreeMap<>(
+                            Map.of("node", own.node().toString(), "view", plan.view(), "fenced", plan.changes(own))),
                     "Ordering goes on after view %d. Start %s once every other operator has told you the same view."
                             .formatted(plan.view(), own.node()));
             return ExitCode.DONE;
@@ -206,6 +211,7 @@ final class NodeRecoveryCommands {
             if (database == null) {
                 throw new SetupException(files.dataDir() + " holds no data. Start the node once, and stop it again");
             }
+            new RecoveryNote(files, node).requireInData();
             try (var disk = ReadOnlyDisk.open(database)) {
                 return JointRecovery.Report.of(genesis, node, disk, stampInMark(), operatorVouches);
             } catch (DiskFailedException | DiskDamagedException | UnreadableDataException | IllegalStateException e) {

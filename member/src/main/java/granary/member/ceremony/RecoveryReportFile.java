@@ -26,6 +26,8 @@ public final class RecoveryReportFile {
             long markIncarnation,
             long markCount,
             long notarizedView,
+            long finalizedView,
+            long heldView,
             boolean unbroken,
             long finalHeight,
             List<String> blocksAbove,
@@ -47,6 +49,8 @@ public final class RecoveryReportFile {
                 report.marked().incarnation(),
                 report.marked().count(),
                 report.held().notarizedView(),
+                report.held().finalizedView(),
+                report.held().heldView(),
                 report.held().unbroken(),
                 report.held().finalHeight(),
                 report.held().above().stream().map(Hash::toString).toList(),
@@ -76,6 +80,8 @@ public final class RecoveryReportFile {
                 new Stamp(document.markIncarnation(), document.markCount()),
                 new HeldChain(
                         document.notarizedView(),
+                        document.finalizedView(),
+                        document.heldView(),
                         document.unbroken(),
                         document.finalHeight(),
                         document.blocksAbove().stream()

@@ -81,6 +81,7 @@ public final class ProductionNode {
         return switch (identity.self().layer()) {
             case ORDERING -> {
                 VoteMarkFile mark = config.files().voteMark(identity.genesis().network(), identity.self());
+                new RecoveryNote(config.files(), identity.self()).requireInData();
                 yield (host, disk) -> new OrderingNode(identity, host, mark.beside(disk, host.workers()));
             }
             case STORAGE -> {

@@ -77,19 +77,32 @@ public final class BlockTree {
 
     /** Describes what a leader could build on from this disk alone. */
     public HeldChain held() {
-        long notarizedView = Math.max(chain.head().view(), certificates.highestNotarizedView());
-        if (!(tip() instanceof Ancestry.Known known) || chain.missingBlocks() > 0) {
-            return new HeldChain(notarizedView, false, 0, List.of());
+        long headView = chain.head().view();
+        long notarizedView = Math.max(headView, certificates.highestNotarizedView());
+        long finalizedView = Math.max(headView, certificates.finalizedView());
+        if (chain.missingBlocks() > 0) {
+            return new HeldChain(notarizedView, finalizedView, -1, false, 0, List.of());
+        }
+        long heldView = notarizedView;
+        while (heldView > headView && !holdsWithAncestors(heldView)) {
+            heldView--;
         }
         var above = new ArrayList<Hash>();
-        long view = known.parent().view();
-        for (Hash digest = known.parent().digest(); view > chain.head().view(); ) {
+        long view = heldView;
+        for (Hash digest = requireNonNull(notarized(view)); view > headView; ) {
             above.add(digest);
             BlockHeader header = requireNonNull(pending.get(view, digest)).header();
             view = header.parentView();
             digest = header.parent();
         }
-        return new HeldChain(notarizedView, true, chain.head().height(), above.reversed());
+        boolean unbroken = tip() instanceof Ancestry.Known;
+        return new HeldChain(
+                notarizedView, finalizedView, heldView, unbroken, chain.head().height(), above.reversed());
+    }
+
+    private boolean holdsWithAncestors(long view) {
+        Hash block = notarized(view);
+        return block != null && ancestors.downFrom(view, block) instanceof Ancestry.Known;
     }
 
     /**

@@ -3,11 +3,13 @@ package granary.ordering.vote;
 import static java.util.Objects.requireNonNull;
 
 import granary.ordering.chain.HeldChain;
+import granary.ordering.vote.JointRecovery.Plan;
 import granary.ordering.vote.JointRecovery.Report;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OperatorMessage.LastFinal;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -26,6 +28,9 @@ import java.util.stream.Stream;
  *       of executors has one whose answer is complete. It is also enough that more than f orderers are whole or vouched
  *       for, since no view above their certificates was then finalized.
  * </ul>
+ *
+ * <p>If the first rule fails, every orderer goes back to the highest notarized block that one disk holds with its ancestors,
+ * as if all had lost what came after. The other two rules must hold for that chain, and no disk may know a later final block.
  */
 public record FinalitySurvey(SortedMap<NodeId, LastFinal> answers) {
     private static final String LET_THEM_EXCHANGE =
@@ -37,26 +42,52 @@ public record FinalitySurvey(SortedMap<NodeId, LastFinal> answers) {
                 .toList();
     }
 
-    Optional<String> objectionTo(Genesis genesis, List<Report> reports) {
+    /** @param keepingAll the plan that gives up no certificate */
+    Plan judge(Genesis genesis, List<Report> reports, Plan.FenceThrough keepingAll) {
         List<NodeId> silent = nodesIn(genesis).stream()
                 .filter(node -> !answers.containsKey(node))
                 .toList();
         if (!silent.isEmpty()) {
-            return Optional.of(silent + " did not answer. Each must be running, and have no link to any orderer");
+            return new Plan.Refused(silent + " did not answer. Each must be running, and have no link to any orderer");
         }
         List<HeldChain> chains = chainsToBuildOn(reports);
         if (chains.isEmpty()) {
-            return Optional.of("no orderer holds the whole chain up to the last notarized block. " + LET_THEM_EXCHANGE);
+            return goingBack(genesis, reports);
         }
         for (NodeId node : nodesIn(genesis)) {
             LastFinal seen = requireNonNull(answers.get(node));
             if (chains.stream().noneMatch(chain -> chain.includesFinal(seen.height(), seen.block()))) {
-                return Optional.of(
+                return new Plan.Refused(
                         "%s has seen block %d final, and no orderer holds it. Only a later copy of an orderer's data can help"
                                 .formatted(node, seen.height()));
             }
         }
-        return whyABlockMayBeForgotten(genesis, reports);
+        return whyABlockMayBeForgotten(genesis, reports)
+                .<Plan>map(Plan.Refused::new)
+                .orElse(keepingAll);
+    }
+
+    /** The orderers' word cannot stand in for the executors' here, since a block that is given up may have been final. */
+    private Plan goingBack(Genesis genesis, List<Report> reports) {
+        HeldChain longest = reports.stream()
+                .map(Report::held)
+                .max(Comparator.comparingLong(HeldChain::heldView))
+                .orElseThrow();
+        boolean losesNothingKnown = reports.stream()
+                        .allMatch(report -> report.held().finalizedView() <= longest.heldView())
+                && answers.values().stream().allMatch(seen -> longest.includesFinal(seen.height(), seen.block()));
+        return losesNothingKnown
+                        && unsureAmong(genesis.execution())
+                                < genesis.execution().quorum()
+                ? new Plan.FenceThrough(longest.heldView(), true)
+                : new Plan.Refused(
+                        "no orderer holds the whole chain up to the last notarized block. " + LET_THEM_EXCHANGE);
+    }
+
+    private long unsureAmong(Committee executors) {
+        return executors.nodes().stream()
+                .filter(node -> !requireNonNull(answers.get(node)).complete())
+                .count();
     }
 
     /** They all end on the same block. */
@@ -76,9 +107,7 @@ public record FinalitySurvey(SortedMap<NodeId, LastFinal> answers) {
 
     private Optional<String> whyABlockMayBeForgotten(Genesis genesis, List<Report> reports) {
         Committee executors = genesis.execution();
-        long unsure = executors.nodes().stream()
-                .filter(node -> !requireNonNull(answers.get(node)).complete())
-                .count();
+        long unsure = unsureAmong(executors);
         long current = reports.stream()
                 .filter(report -> report.whole() || report.vouched())
                 .count();

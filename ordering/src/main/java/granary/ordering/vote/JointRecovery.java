@@ -11,8 +11,7 @@ import granary.protocol.port.DiskHeader;
 import granary.protocol.port.VoteMark.Stamp;
 import granary.protocol.port.Writes;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.LongFunction;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -69,7 +68,12 @@ public final class JointRecovery {
 
     /** Whether the reports allow a recovery. */
     public sealed interface Plan {
-        record FenceThrough(long view) implements Plan {}
+        /** If it goes back, every orderer, even a whole one, deletes its votes and certificates above the view. */
+        record FenceThrough(long view, boolean goesBack) implements Plan {
+            public boolean changes(Report orderer) {
+                return goesBack || !orderer.whole();
+            }
+        }
 
         record Refused(String reason) implements Plan {}
     }
@@ -79,17 +83,18 @@ public final class JointRecovery {
         return plan(
                 orderers,
                 reports,
-                whole -> Optional.of(
+                (whole, _) -> new Plan.Refused(
                         "only %d orderers are whole, and the others may have finalized a block that no disk holds. Run 'node survey'"
                                 .formatted(whole)));
     }
 
     /** The survey must have been made after the reports, and before any orderer started again. */
     public static Plan plan(Genesis genesis, List<Report> reports, FinalitySurvey survey) {
-        return plan(genesis.ordering(), reports, _ -> survey.objectionTo(genesis, reports));
+        return plan(genesis.ordering(), reports, (_, keepingAll) -> survey.judge(genesis, reports, keepingAll));
     }
 
-    private static Plan plan(Committee orderers, List<Report> reports, LongFunction<Optional<String>> withFewWhole) {
+    private static Plan plan(
+            Committee orderers, List<Report> reports, BiFunction<Long, Plan.FenceThrough, Plan> withFewWhole) {
         List<NodeId> reported = reports.stream().map(Report::node).sorted().toList();
         if (!reported.equals(orderers.nodes())) {
             return new Plan.Refused("it needs one report from each of the %d orderers, and has those of %s"
@@ -108,12 +113,9 @@ public final class JointRecovery {
                     "%d orderers are whole, which is a quorum. %sStart them all, and the others will recover unaided"
                             .formatted(whole, first));
         }
-        Optional<String> objection = whole <= orderers.faults() ? withFewWhole.apply(whole) : Optional.empty();
-        if (objection.isPresent()) {
-            return new Plan.Refused(objection.get());
-        }
-        return new Plan.FenceThrough(
-                reports.stream().mapToLong(Report::certifiedView).max().orElseThrow());
+        var keepingAll = new Plan.FenceThrough(
+                reports.stream().mapToLong(Report::certifiedView).max().orElseThrow(), false);
+        return whole > orderers.faults() ? keepingAll : withFewWhole.apply(whole, keepingAll);
     }
 
     /** A recovery that the operators gave up before the start may have set the fence too low. */
@@ -127,12 +129,17 @@ public final class JointRecovery {
     }
 
     /**
-     * Returns the writes for an orderer that is not whole. They replace any higher fence, which it could never pass.
+     * Returns the writes for an orderer that the plan changes. They replace any higher fence, which it could never pass.
      *
      * @param fresh a {@link #freshStamp}, to be written to the vote mark afterwards
      */
     public static Writes writes(Genesis genesis, NodeId node, Plan.FenceThrough plan, Stamp fresh) {
         Writes writes = DiskHeader.of(genesis, node).delete(OrderingTable.LOSS.key());
+        if (plan.goesBack()) {
+            for (OrderingTable table : List.of(OrderingTable.VOTES, OrderingTable.CERTIFICATES)) {
+                writes.deleteRange(table.key(plan.view() + 1), table.key(Long.MAX_VALUE));
+            }
+        }
         return new StampRange(fresh, fresh).putIn(OrderingTable.FENCE.putNumber(writes, plan.view()));
     }
 }

@@ -29,6 +29,7 @@ public final class OneChain implements Observer {
     private final List<BlockHeader> headers = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
     private final List<Consumer<Block>> listeners = new ArrayList<>();
+    private long servedHeight;
 
     OneChain(Genesis genesis) {
         headers.add(BlockHeader.first(genesis));
@@ -85,6 +86,15 @@ public final class OneChain implements Observer {
         }
     }
 
+    /** Takes back the final blocks above the view. No honest orderer may have served one of them to anybody. */
+    void giveUpAbove(long view) {
+        while (tip().view() > view) {
+            Violation.unless(tip().height() > servedHeight, () -> "a block that was served is given up: " + tip());
+            headers.removeLast();
+            blocks.removeLast();
+        }
+    }
+
     void forgetAbove(long view) {
         Violation.unless(tip().view() <= view, () -> "a block is final in view " + tip().view() + ", above " + view);
         certifiedByView.keySet().removeIf(certified -> certified > view);
@@ -105,6 +115,7 @@ public final class OneChain implements Observer {
 
     private void checkServed(SimProcess from, BlockHeader header) {
         Violation.unless(has(header), () -> from + " served a block that is not final: " + header);
+        servedHeight = Math.max(servedHeight, header.height());
     }
 
     private void finalizeUpTo(Block last) {

@@ -39,6 +39,10 @@ final class OrderedCertificates {
                 .toList();
     }
 
+    void forgetAbove(long height) {
+        orderedAtHeight.values().removeIf(ordered -> ordered > height);
+    }
+
     void onFinal(Block block) {
         AvailabilityCertificate certificate = block.certificate();
         Map<Hash, Set<Integer>> holders = holdersIn(certificate);

@@ -1,6 +1,7 @@
 package granary.testbed.sim.check;
 
 import granary.protocol.chain.Vote;
+import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
@@ -19,6 +20,8 @@ public final class OrderingCheckers {
     final OrderedCertificates ordered;
     final HonestVotes honestVotes;
     private final ObservedVotes votes;
+    private final Genesis genesis;
+    private KeptReservations reservations;
 
     /** What the design lets happen to an honest node, and a scenario may nevertheless rule out. */
     enum Excuse {
@@ -30,13 +33,15 @@ public final class OrderingCheckers {
         votes = new ObservedVotes(world.keys().verifier());
         chain = new OneChain(world.genesis());
         ordered = new OrderedCertificates(world.keys().verifier());
+        genesis = world.genesis();
+        reservations = new KeptReservations(genesis);
         honestVotes = new HonestVotes(world, disks, chain);
         var blame = new FairBlame(world, excuses.contains(Excuse.CIRCUMSTANTIAL_BLAME));
 
         votes.onVote(honestVotes::onVote);
         votes.onQuorum(chain::onQuorum);
         chain.onFinal(ordered::onFinal);
-        chain.onFinal(new KeptReservations(world.genesis())::onFinal);
+        chain.onFinal(block -> reservations.onFinal(block));
 
         // Those that gather facts come before those that judge by them.
         List.of(disks, chain, votes, new ServedBlocks(), blame).forEach(world::observe);
@@ -64,6 +69,20 @@ public final class OrderingCheckers {
         chain.forgetAbove(view);
         votes.forgetAbove(view);
         recovered.forEach(voter -> honestVotes.forgetAbove(voter, view));
+    }
+
+    /**
+     * Tells the checkers of a joint recovery in which every orderer goes back to the view. A quorum may have voted to
+     * finalize later blocks, but no orderer may have served one as final.
+     */
+    public void onGoingBack(long view) {
+        chain.giveUpAbove(view);
+        ordered.forgetAbove(chain.tip().height());
+        reservations = new KeptReservations(genesis);
+        for (long height = 1; height <= chain.tip().height(); height++) {
+            reservations.onFinal(chain.block(height));
+        }
+        onJointRecovery(genesis.ordering().nodes(), view);
     }
 
     private final class ServedBlocks implements Observer {

@@ -15,9 +15,11 @@ import granary.protocol.port.VoteMark.Stamp;
 import granary.protocol.transaction.Transaction;
 import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimDisk;
+import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.ledger.Simulation;
+import granary.testkit.KnownBug;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -40,13 +42,7 @@ class RestoredOrderersTest {
         restoreAndStop();
         ledger.execution().getFirst().restart();
 
-        var plan = (Plan.FenceThrough) plan();
-        ledger.checkers().onJointRecovery(lost.stream().map(SimNode::id).toList(), plan.view());
-        for (SimNode node : lost) {
-            Stamp fresh = JointRecovery.freshStamp(world.random());
-            node.disk().tamper(JointRecovery.writes(world.genesis(), node.id(), plan, fresh));
-            node.voteMark().replace(fresh);
-        }
+        recover();
         ledger.start();
 
         assertThat(ledger.save(transfer).receipt().height())
@@ -55,6 +51,43 @@ class RestoredOrderersTest {
         ledger.execution().getLast().wipe();
         ledger.awaitReady();
         assertThat(ledger.balance(1)).isEqualTo(balance + 7);
+    }
+
+    /** The recovered orderers are a quorum, but only the survivor knows how far the chain had come. */
+    @Test
+    void noNodeTakesTheTipOfTheBackupsForThatOfTheChain() {
+        long height = ledger.save(transfer).receipt().height();
+        restoreAndStop();
+        recover();
+        lost.forEach(SimNode::start);
+        ledger.execution().forEach(SimNode::wipe);
+        SimNode executor = ledger.execution().getFirst();
+
+        assertThat(world.reaches(() -> executor.isReady() && executor.height() < height, 5000))
+                .as("ready below a saved transfer")
+                .isFalse();
+        lost.forEach(SimNode::crash);
+        assertThat(survey().answers().values()).noneMatch(seen -> seen.complete() && seen.height() < height);
+
+        ledger.start();
+        ledger.awaitReady();
+    }
+
+    /** The paused executors are the snapshots, and their twins are the lives that they forget. */
+    @Test
+    @KnownBug(value = "B421", failsWith = "to be an instance of")
+    void itIsRefusedIfTheExecutorsThatSealedABlockWereResumedFromMemory() {
+        saveAndResumeTheExecutors();
+
+        assertRefused("may have sealed a block and forgotten it");
+    }
+
+    @Test
+    void itIsRefusedOnceSuchExecutorsHaveBeenRestartedAsTheManualSays() {
+        saveAndResumeTheExecutors();
+        ledger.execution().forEach(SimNode::restart);
+
+        assertRefused("may have sealed a block and forgotten it");
     }
 
     @Test
@@ -105,6 +138,34 @@ class RestoredOrderersTest {
         ledger.storage().getLast().crash();
 
         assertRefused("did not answer");
+    }
+
+    private void saveAndResumeTheExecutors() {
+        world.runFor(2000);
+        world.links().isolate(List.of(survivor));
+        world.links()
+                .drop(sent -> sent.message() instanceof ChainMessage
+                        && ledger.storage().contains(sent.to()));
+        ledger.execution().forEach(SimNode::pause);
+        SimNetwork.Rule away = world.links().isolate(ledger.execution());
+        List<SimNode> twins =
+                ledger.execution().stream().map(SimNode::startTwin).toList();
+        ledger.save(transfer);
+        restoreAndStop();
+        lost.forEach(SimNode::crash);
+        twins.forEach(SimNode::crash);
+        away.lift();
+        ledger.execution().forEach(SimNode::resume);
+    }
+
+    private void recover() {
+        var plan = (Plan.FenceThrough) plan();
+        ledger.checkers().onJointRecovery(lost.stream().map(SimNode::id).toList(), plan.view());
+        for (SimNode node : lost) {
+            Stamp fresh = JointRecovery.freshStamp(world.random());
+            node.disk().tamper(JointRecovery.writes(world.genesis(), node.id(), plan, fresh));
+            node.voteMark().replace(fresh);
+        }
     }
 
     private void restoreAndStop() {
