@@ -71,6 +71,8 @@ run --seed 70106 --minutes 4 --size 7 --liars --sql --clocks --doctor    # 637b3
 | *status-is-true*, *clean-logs* | When `pay` was killed, the gateway answered `journal-failed` once, and logged an error, with no fault in its disk | [B330](bugs/B330-killed-command-still-holds-the-folder.md) |
 | *clean-logs* | Two executors logged a stack trace on SIGTERM | [B331](bugs/B331-stack-trace-on-sigterm.md) |
 
+A third run tried the stricter check with four nodes in each layer, on `152ee486`: `run --seed 70107 --minutes 1 --liars --cuts --clocks --doctor`. It placed 94,644 transactions, and passed every check, slow links included.
+
 These are the verdicts for `3051ce88`. The counts are of its run, which had 72 SIGKILLs, 2 empty and 3 damaged disks, a swapped folder and 9 spells of wrong clocks. It happened to have no old disk.
 *Alone* means that the ordeal ran on a network of seven with no other callers. [The drills](drills.md) had networks of four.
 
