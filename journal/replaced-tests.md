@@ -830,4 +830,4 @@ A second reader checked the changes for [B40](bugs/B40-restore-from-backups.md) 
   It now accepts a refusal only if the checkers' last final block is on no disk.
 - `orderingGoesOnOnceEveryCopyOfANotarizedBlockIsLost` has the same faults, timing and seed, moved into a helper.
   A quorum signs votes to finalize in it, which are all lost, and the checkers call that final. For a recovery that goes back, and only then, `OrderingCheckers.onGoingBack` takes back such blocks, and fails if any orderer has served one.
-  Nobody else has checked this last item.
+  A third reader found this as strict for what a client or another layer can have seen. It does excuse a quorum of votes to finalize that no orderer served.

@@ -32,7 +32,7 @@ The two cases that first showed the bug were run again: 12 MiB in place of 697, 
 ## Attempts to break it
 
 `InterruptedCommitTest` kills every orderer, or cuts its power, near the start, the middle and the end of a commit of eleven writes, while the holders keep acknowledging a batch from the bottom of the run.
-Every orderer finished the run, and ordered that batch once. It is ordered twice with the planted bug `gap-hides-no-live-batch`.
+Every orderer finished the run, and ordered that batch once. It was ordered twice with the planted bug `gap-hides-no-live-batch`. On later code this test passes with that bug, for a reason that was not traced, so the bug now names `LeadingAfterAGapTest`, which fails with it.
 
 The rest was only read, and nothing was found. A block is still written before any vote for it, and is pruned only by a write that follows the one that makes it final.
 Liars that ask for old blocks or certificates can empty both caches, but their shared rate allows about 2,000 reads a second. The time that those take on a real disk was not measured.
