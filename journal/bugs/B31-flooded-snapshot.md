@@ -29,5 +29,5 @@ Execution never waits for a pin. So a disk that falls behind by the whole log lo
 
 - **A thin link.** With twelve peers sharing 3 MB/s, a snapshot arrived. At 1 MB/s and below none did, which is [B295](B295-thin-link.md). The cause is older than the pins.
 - **A wrong page, or a pin that outlives a restart or a snapshot.** None was found by reading. A replaced ledger releases its pins, a start deletes them, and the learner checks each page against the seal.
-- **Liars that keep changing their pins on a slow disk** were simulated later, under a flood of 7 MB/s of undo records. Pins take turns, so an honest one has at least every fifth write. Beside four liars it lasted the whole minute on a disk of 36 MB/s.
-  On one of 10 MB/s it lasted the minute alone, but only 52 s beside them. So the flood above, of 20 MB/s, needs a disk of 100 MB/s. Favouring older pins would not help, since liars can keep their pins as steady as an honest peer does.
+- **Liars that keep changing their pins on a slow disk** were simulated later, under a flood of 7 MB/s of undo records. Pins took turns, so an honest one had at least every fifth write. Beside four liars it lasted the whole minute on a disk of 36 MB/s.
+  On one of 10 MB/s it lasted the minute alone, but only 52 s beside them. So the flood above, of 20 MB/s, needed a disk of 100 MB/s. That is [B460](B460-liars-starve-a-pin.md).

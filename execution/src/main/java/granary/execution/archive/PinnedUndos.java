@@ -25,7 +25,7 @@ public final class PinnedUndos {
         }
     }
 
-    /** Returns a number that no other pin of this process has. */
+    /** Returns a number above that of every earlier pin of this process. */
     public long newPin() {
         return nextPin++;
     }

@@ -9,11 +9,12 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Host;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A peer has one pin, which takes about one copy of the register on disk at most. Execution never waits for a pin: if
  * the disk falls behind by the whole log, the pin is lost, and its peer begins again.
+ *
+ * <p>Pins stand in line for the disk, since equal shares of a slow one would lose them all. A peer that changes its pin
+ * goes to the back, and one whose pin was lost while it waited keeps its place. So those ahead of an honest peer can
+ * write only a bounded amount, and a disk that keeps up with one pin is enough.
  */
 final class PinnedHeights {
     /** A pin is released when its peer has not asked for it for this long. */
@@ -45,6 +50,12 @@ final class PinnedHeights {
         final long height;
         final long madeMillis;
         long askedMillis;
+
+        /** The due pin with the lowest place is saved next. */
+        long place;
+
+        /** A pin that begins near the end of the log can be lost at will, so its loss keeps no place. */
+        boolean keepsPlace;
 
         /** How many of the log's latest blocks are not on disk for this pin, and their size. */
         int unsavedBlocks;
@@ -71,9 +82,10 @@ final class PinnedHeights {
     private final Host host;
     private final PinnedUndos stored;
     private final UndoLog log = new UndoLog();
+    private final Map<NodeId, Pin> pins = new LinkedHashMap<>();
 
-    /** The pin whose run was saved last is last. */
-    private final SequencedMap<NodeId, Pin> pins = new LinkedHashMap<>();
+    /** The places in line of the peers that have lost a pin and not yet made another. */
+    private final Map<NodeId, Long> keptPlaces = new LinkedHashMap<>();
 
     private long headHeight;
     private boolean saving;
@@ -92,8 +104,13 @@ final class PinnedHeights {
             Pin pin = Objects.requireNonNull(pins.get(peer));
             pin.unsavedBlocks++;
             pin.unsavedBytes += undo.bytes();
-            if (!log.reachesBack(pin.unsavedBlocks) || nowMillis - pin.askedMillis > LEASE_MILLIS) {
+            if (nowMillis - pin.askedMillis > LEASE_MILLIS) {
                 release(peer);
+            } else if (!log.reachesBack(pin.unsavedBlocks)) {
+                release(peer);
+                if (pin.keepsPlace) {
+                    keptPlaces.put(peer, pin.place);
+                }
             }
         }
         saveNextRun();
@@ -108,7 +125,7 @@ final class PinnedHeights {
                 return null;
             }
             release(peer);
-            pin = pin(height);
+            pin = pin(peer, height);
             pins.put(peer, pin);
         }
         pin.askedMillis = host.clock().steadyMillis();
@@ -119,10 +136,12 @@ final class PinnedHeights {
         List.copyOf(pins.keySet()).forEach(this::release);
     }
 
-    private Pin pin(long height) {
+    private Pin pin(NodeId peer, long height) {
         var pin = new Pin(stored.newPin(), height, host.clock().steadyMillis());
         pin.unsavedBlocks = (int) (headHeight - height);
         pin.unsavedBytes = bytesOf(log.last(pin.unsavedBlocks));
+        pin.place = Objects.requireNonNullElse(keptPlaces.remove(peer), pin.id);
+        pin.keepsPlace = UndoLog.fitsInHalf(pin.unsavedBlocks, pin.unsavedBytes);
         return pin;
     }
 
@@ -148,12 +167,12 @@ final class PinnedHeights {
         }
     }
 
-    /** One run is saved at a time, which bounds memory, and the pins take turns. */
+    /** One run is saved at a time, which bounds memory. */
     private void saveNextRun() {
         if (!saving) {
             pins.entrySet().stream()
                     .filter(entry -> isDue(entry.getValue()))
-                    .findFirst()
+                    .min(Comparator.comparingLong(entry -> entry.getValue().place))
                     .ifPresent(entry -> saveRun(entry.getKey(), entry.getValue()));
         }
     }
@@ -165,7 +184,6 @@ final class PinnedHeights {
 
     private void saveRun(NodeId peer, Pin pin) {
         saving = true;
-        pins.putLast(peer, pin);
         List<BlockUndo> run = firstRunOf(log.last(pin.unsavedBlocks).reversed());
         if (pin.filter == null) {
             pin.records = run.getFirst().records();

@@ -28,6 +28,11 @@ final class UndoLog {
         return blocks >= 0 && blocks <= latestFirst.size();
     }
 
+    /** Whether so many blocks of this size fill no more than half of a log. */
+    static boolean fitsInHalf(int blocks, long bytes) {
+        return blocks <= MAX_BLOCKS / 2 && bytes <= MAX_BYTES / 2;
+    }
+
     /** Returns the undo records of the last so many blocks, latest first. */
     List<BlockUndo> last(long blocks) {
         return latestFirst.stream().limit(blocks).toList();
