@@ -792,6 +792,9 @@ A second reader found it **the same for every earlier test, and weaker than its 
 But a seat that was given back can be blamed or convicted, unnoticed, for what it does honestly afterwards. A liar that keeps moving can so exempt its whole layer.
 `HonestVotes` still judges such a seat's votes. To be as strict, the checker would have to know when the message that is blamed was sent.
 
+`PastLies` now tells it. Evidence may convict such a seat only of a batch that it sent while it lied. A process may blame it only within 2 s, not counting pauses, of receiving something that it sent while it lied.
+A blame names no message, so two gaps remain: an unjust blame within those 2 s, and a blame for a void batch against a seat that dispersed while it lied. The evidence that goes with the second is checked exactly.
+
 ## Giving back a place at an owner
 
 `OwnerPlaces.giveBack` now takes all of a request's owners, for [B391](bugs/B391-file-with-many-routes.md). `OwnerPlacesTest.placesThatAreGivenBackCanBeTakenAgain` passes a list of its one owner, and is otherwise the same.

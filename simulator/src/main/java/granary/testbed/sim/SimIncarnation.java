@@ -42,6 +42,8 @@ final class SimIncarnation implements Clock, Network, Workers {
 
     private @Nullable Machine machine;
     private boolean paused;
+    private long pausedSinceMillis;
+    private long pausedMillis;
     private boolean ended;
 
     SimIncarnation(SimProcess process) {
@@ -72,6 +74,7 @@ final class SimIncarnation implements Clock, Network, Workers {
     }
 
     void pause() {
+        pausedSinceMillis = paused ? pausedSinceMillis : world.elapsedMillis();
         paused = true;
         if (threads != null) {
             threads.setPaused(true);
@@ -79,6 +82,7 @@ final class SimIncarnation implements Clock, Network, Workers {
     }
 
     void resume() {
+        pausedMillis += paused ? world.elapsedMillis() - pausedSinceMillis : 0;
         paused = false;
         if (threads != null) {
             threads.setPaused(false);
@@ -90,6 +94,10 @@ final class SimIncarnation implements Clock, Network, Workers {
 
     boolean isPaused() {
         return paused;
+    }
+
+    long pausedMillis() {
+        return pausedMillis;
     }
 
     boolean hasEnded() {

@@ -113,7 +113,7 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
         everFaulty = true;
     }
 
-    /** What such a process said while it was faulty may be held against it at any later time. */
+    /** This stays true of a node that has been reclaimed. */
     public final boolean wasEverFaulty() {
         return everFaulty;
     }
@@ -128,6 +128,11 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
 
     public final boolean isPaused() {
         return incarnation != null && incarnation.isPaused();
+    }
+
+    /** The world's elapsed time, less the pauses from which this life has resumed. */
+    public final long unpausedMillis() {
+        return world.elapsedMillis() - (incarnation == null ? 0 : incarnation.pausedMillis());
     }
 
     /** Its processors and its link, in a world that has them. */

@@ -28,17 +28,20 @@ final class FairBlame implements Observer {
 
     private final SimWorld world;
     private final Set<Fault> excused;
+    private final PastLies pastLies;
 
-    FairBlame(SimWorld world, boolean excusesCircumstantial) {
+    FairBlame(SimWorld world, PastLies pastLies, boolean excusesCircumstantial) {
         excused = excusesCircumstantial ? CIRCUMSTANTIAL : Set.of();
         this.world = world;
+        this.pastLies = pastLies;
     }
 
     @Override
     public void blamed(SimProcess accuser, Peer accused, Fault fault) {
         if (accuser.isHonest() && !excused.contains(fault)) {
             Violation.unless(
-                    mayBeAccused(accused.principal()), () -> accuser + " blames honest " + accused + " for " + fault);
+                    isFaulty(accused.principal()) || pastLies.explain(accuser, accused, fault),
+                    () -> accuser + " blames honest " + accused + " for " + fault);
         }
     }
 
@@ -58,7 +61,7 @@ final class FairBlame implements Observer {
             Violation.unless(
                     world.keys().verifier().evidence(evidence).holds(), () -> indexer + " keeps false " + evidence);
             Violation.unless(
-                    mayBeAccused(evidence.accused()),
+                    isFaulty(evidence.accused()) || pastLies.explain(evidence),
                     () -> indexer + " keeps evidence against honest " + evidence.accused() + ": " + evidence);
         }
     }
@@ -75,9 +78,9 @@ final class FairBlame implements Observer {
     }
 
     /** All of a member's clients have the same key, so the member answers for each of them. */
-    private boolean mayBeAccused(Principal accused) {
+    private boolean isFaulty(Principal accused) {
         return switch (accused) {
-            case NodeId node -> world.node(node).wasEverFaulty();
+            case NodeId node -> !world.node(node).isHonest();
             case MemberId(int member) ->
                 world.processes().stream()
                         .anyMatch(process -> process instanceof SimClient<?> client

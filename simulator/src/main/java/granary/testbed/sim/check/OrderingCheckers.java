@@ -36,7 +36,8 @@ public final class OrderingCheckers {
         genesis = world.genesis();
         reservations = new KeptReservations(genesis);
         honestVotes = new HonestVotes(world, disks, chain);
-        var blame = new FairBlame(world, excuses.contains(Excuse.CIRCUMSTANTIAL_BLAME));
+        var pastLies = new PastLies();
+        var blame = new FairBlame(world, pastLies, excuses.contains(Excuse.CIRCUMSTANTIAL_BLAME));
 
         votes.onVote(honestVotes::onVote);
         votes.onQuorum(chain::onQuorum);
@@ -44,7 +45,7 @@ public final class OrderingCheckers {
         chain.onFinal(block -> reservations.onFinal(block));
 
         // Those that gather facts come before those that judge by them.
-        List.of(disks, chain, votes, new ServedBlocks(), blame).forEach(world::observe);
+        List.of(disks, chain, votes, new ServedBlocks(), pastLies, blame).forEach(world::observe);
     }
 
     /** Sets the checkers to watch a scenario of ordering alone, in which they excuse nothing. */

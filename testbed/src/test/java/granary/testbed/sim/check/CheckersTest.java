@@ -25,6 +25,7 @@ import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.OrderingMessage;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Machine;
 import granary.protocol.port.Writes;
 import granary.protocol.register.LeafRange;
@@ -206,6 +207,25 @@ class CheckersTest {
         assertCaught(
                 "blames honest storage:1",
                 () -> ledger.execution().getFirst().monitor().blame(NodeId.storage(1), Fault.BAD_PIECE));
+    }
+
+    @Test
+    void blameOfAReclaimedNodeOnceItsLiesHaveBeenChecked() {
+        ledger.start().save(ledger.transfer(0, 1, 1));
+        SimNode seat = world.node(NodeId.storage(1));
+        SimNode accuser = world.node(NodeId.execution(1));
+        seat.markFaulty();
+        say(seat, new StorageMessage.Pieces(Hash.ZERO, List.of()));
+        world.runFor(100);
+        seat.reclaim();
+
+        accuser.monitor().blame(seat.id(), Fault.BAD_PIECE);
+
+        world.runFor(2000);
+        say(seat, new StorageMessage.Pieces(Hash.ZERO, List.of()));
+        world.runFor(100);
+        assertCaught("blames honest storage:1", () -> accuser.monitor().blame(seat.id(), Fault.BAD_PIECE));
+        assertCaught("blames honest storage:1", () -> accuser.monitor().blame(seat.id(), Fault.BAD_CODING));
     }
 
     @Test

@@ -1,0 +1,86 @@
+package granary.testbed.sim.check;
+
+import granary.protocol.certificate.SignedHeader;
+import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Principal;
+import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.verify.Fault;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimMessage;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Remembers what nodes sent while they were faulty, which is all that may be held against one that has been reclaimed.
+ * A message can be blamed only by a process that has just received it. A void batch can be judged at any time.
+ */
+final class PastLies implements Observer {
+    /** A blame names no message, so it is put down to any that the accuser may still have been checking. */
+    private static final long CHECK_MILLIS = 2000;
+
+    /** A void batch is blamed for one of these. The evidence that an executor then keeps names the batch. */
+    private static final Set<Fault> OF_BATCHES = EnumSet.of(
+            Fault.BAD_CODING,
+            Fault.FALSE_WORK,
+            Fault.MALFORMED,
+            Fault.OVERSIZED,
+            Fault.BAD_SIGNATURE,
+            Fault.WRONG_NETWORK);
+
+    /** When each process, in its present life and by its unpaused time, last received something from each liar. */
+    private final Map<SimProcess, Map<Principal, Long>> heardMillis = new HashMap<>();
+
+    private final Set<Message> sentAfterReclaim = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<SignedHeader> liarsBatches = new HashSet<>();
+    private final Set<Principal> lyingDispersers = new HashSet<>();
+
+    @Override
+    public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
+        if (from.isHonest() && from.wasEverFaulty()) {
+            sentAfterReclaim.add(message);
+        } else if (!from.isHonest()
+                && from instanceof SimNode liar
+                && message instanceof StorageMessage.Store store
+                && store.signedHeader().header().disperser().equals(liar.id())) {
+            liarsBatches.add(store.signedHeader());
+            lyingDispersers.add(liar.id());
+        }
+    }
+
+    @Override
+    public void delivered(SimMessage envelope) {
+        if (envelope.from() instanceof SimNode sender
+                && sender.wasEverFaulty()
+                && !sentAfterReclaim.contains(envelope.message())) {
+            heardMillis
+                    .computeIfAbsent(envelope.to(), _ -> new HashMap<>())
+                    .put(sender.id(), envelope.to().unpausedMillis());
+        }
+    }
+
+    @Override
+    public void stopped(SimProcess process) {
+        heardMillis.remove(process);
+    }
+
+    boolean explain(SimProcess accuser, Peer accused, Fault fault) {
+        Long heard = heardMillis.getOrDefault(accuser, Map.of()).get(accused.principal());
+        return (heard != null && accuser.unpausedMillis() - heard <= CHECK_MILLIS)
+                || (OF_BATCHES.contains(fault) && lyingDispersers.contains(accused.principal()));
+    }
+
+    /** A seat that is to be reclaimed signs no false vote or root, so only its batches can convict it. */
+    boolean explain(Evidence evidence) {
+        return evidence instanceof Evidence.VoidBatch batch && liarsBatches.contains(batch.signedHeader());
+    }
+}
