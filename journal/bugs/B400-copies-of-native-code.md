@@ -21,3 +21,7 @@ None. A process that is killed in the moment of unpacking still leaves its copy.
 ## Tests
 
 `RocksLibraryTest.aKilledProcessLeavesNoCopy`, `Pkcs11LibraryTest` and `LaunchTest` failed before the fix. `scripts/smoke-release` checks where the gateway's code comes from.
+
+## Attempts to break it
+
+By reading only: a missing temporary folder, a folder that cannot be deleted, and a second load by RocksDB itself. Nothing was found.

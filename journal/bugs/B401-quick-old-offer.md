@@ -19,3 +19,7 @@ An executor that reaches no more than f peers waits up to 10 s for offers, in pl
 ## Tests
 
 `SlowNetworkTest.aQuickLiarsOldOfferDoesNotKeepItFromTheSnapshot` failed before the fix at both delays.
+
+## Attempts to break it
+
+By reading only: with f quick liars the wait still doubles, and any further offer is an honest one. Nothing was found.

@@ -20,3 +20,7 @@ A fast clock still costs that time after two slow stretches in a row, or if a cl
 ## Tests
 
 `WrongClocksTest.clientWithAFastClockUsesItsOwnLaneRightAfterAnOutage` failed before the fix with both fast clocks.
+
+## Attempts to break it
+
+By reading only. Nothing was found beyond the cost above.

@@ -22,3 +22,7 @@ A liar can still pad a message that holds a true new result, or one reply for ea
 ## Tests
 
 Two cases of `UnwantedRepliesTest` failed before the fix. With the frames reported as unwanted, the same floods were read at under one, 1,900 and 8,200 frames a second.
+
+## Attempts to break it
+
+The cost above fell on copies that the client had itself asked for, and could feed itself. That is [B461](B461-copies-that-were-asked-for.md), and such copies are now read at full speed.

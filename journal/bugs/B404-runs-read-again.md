@@ -19,3 +19,7 @@ The first long walk reads the whole run, even for a near parent.
 ## Tests
 
 `NullifiedRunTest.leadersThatNameANearParentAndADeepOneInTurnHaveTheRunReadOnce` failed before the fix. Its other case compares a thousand random walks with the truth.
+
+## Attempts to break it
+
+By reading only: the longer walk ends at the first view that is not nullified, and its answer is still cut off at the parent. Nothing was found.

@@ -19,3 +19,7 @@ None was seen. The three waits are now 2.2, 2.2 and 3.1 s.
 ## Tests
 
 `WatchedBacklogTest.aFastClockDoesNotMakeThatLonger` failed before the fix with both clocks.
+
+## Attempts to break it
+
+By reading only: a liar's false age changes no window but its own. Nothing was found.

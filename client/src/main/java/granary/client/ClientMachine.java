@@ -12,6 +12,7 @@ import granary.client.peer.Floor;
 import granary.client.peer.LedgerClock;
 import granary.client.peer.PeerHealth;
 import granary.client.peer.ResponseVerifier;
+import granary.client.peer.WatchCounter;
 import granary.client.read.FeedPageReader;
 import granary.client.read.IndexerClient;
 import granary.client.read.RangeQuery;
@@ -65,6 +66,7 @@ public final class ClientMachine implements Machine {
     private final Floor floor = new Floor();
     private final PeerHealth peerHealth;
     private final RetryingSender sender;
+    private final WatchCounter watches;
     private final ReceiptWatcher receiptWatcher;
     private final TransactionOutbox outbox;
     private final OutcomeResolver<PendingTransaction> resolver;
@@ -88,13 +90,16 @@ public final class ClientMachine implements Machine {
         ledger = new LedgerClock(host.clock());
         var responseVerifier = new ResponseVerifier(verifier, host, peerHealth, ledger);
         sender = new RetryingSender(verifier, member, memberKey, host, peerHealth, ledger, this::onInvalid);
-        receiptWatcher = new ReceiptWatcher(host, genesis, member, new ExecutorSelector(genesis, member, peerHealth));
+        watches = new WatchCounter(host.network());
+        var watching = new Host(host.clock(), watches, host.workers(), host.monitor(), host.random());
+        receiptWatcher =
+                new ReceiptWatcher(watching, genesis, member, new ExecutorSelector(genesis, member, peerHealth));
         var window = new SendWindow(genesis, member, host.clock());
         outbox = new TransactionOutbox(genesis.timing(), host.clock(), window, sender, receiptWatcher);
         resolver = new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, outbox);
         earlyTransactions = new EarlyTransactions(host.clock(), ledger, genesis.timing());
         transactionWatcher = new TransactionWatcher(
-                host,
+                watching,
                 genesis.timing(),
                 new ExecutorSelector(genesis, member, peerHealth),
                 earlyTransactions::nowMillis);
@@ -257,7 +262,9 @@ public final class ClientMachine implements Machine {
             transactionWatcher.sentBareSeal(
                     executor, ledger.estimateMillis() - outcomes.seal().timeMillis());
         }
-        resolve(executor, outcomes.resultCount(), one -> one.outcomes(executor, outcomes));
+        // Blocks without results cost time too, so they use up what was asked for.
+        int answers = Math.max(outcomes.resultCount(), outcomes.blocks().size());
+        resolve(executor, answers, one -> one.outcomes(executor, outcomes));
     }
 
     private void resolve(NodeId executor, int answers, Predicate<OutcomeResolver<?>> offer) {
@@ -265,7 +272,8 @@ public final class ClientMachine implements Machine {
         transactionWatcher.answered(executor, answers);
         boolean forSubmitted = offer.test(resolver);
         boolean forWatched = !transactionWatcher.isIdle() && offer.test(watcherResolver);
-        if (!forSubmitted && !forWatched) {
+        boolean askedFor = watches.takeAnswers(executor, answers);
+        if (!askedFor && !forSubmitted && !forWatched) {
             host.network().unwanted(executor);
         }
     }

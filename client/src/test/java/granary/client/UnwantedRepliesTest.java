@@ -27,6 +27,7 @@ import granary.protocol.state.Result;
 import granary.protocol.state.StateSummary;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -92,6 +93,24 @@ class UnwantedRepliesTest {
                 (_, _) -> {});
 
         assertThat(executors.unwanted).containsExactly(OTHER, OTHER, OTHER);
+    }
+
+    @Test
+    void butEachExecutorThatWasAskedMaySendOneCopyOfWhatIsNoLongerOpen() {
+        TransactionKey asked = key(1);
+        var watchers = new ArrayList<NodeId>();
+        Answer _ = executors.answerTo(
+                (client, answer) -> client.outcome(asked, 1000, answer), (executor, _) -> watchers.add(executor));
+        assertThat(watchers).contains(FIRST).containsOnlyOnce(THIRD);
+
+        executors.say(FIRST, outcomes(asked));
+        executors.say(THIRD, outcomes(asked));
+        readInVain(10);
+        assertThat(executors.unwanted).isEmpty();
+
+        executors.say(THIRD, outcomes(asked));
+        readInVain(10);
+        assertThat(executors.unwanted).containsExactly(THIRD);
     }
 
     @Test
