@@ -14,7 +14,7 @@ The word that a folder is new came back with the folder, and could be used any n
 At first the word served once, by a flag in the machine's memory. That left it good wherever the flag was out of sight: in another place, or after `/dev/shm` was emptied.
 
 Now the word itself is in the machine's memory, and a ledger's youth says nothing. `NeverPaidFile` makes one note for each journal and one for the floor, named after the folder's path and
-the random content of `never-paid`. The first use deletes its note before anything is signed. Whatever loses sight of the notes loses the word, and so recovers.
+the random content of `never-paid`. The first use deletes its note, and that of any earlier word, before anything is signed. Whatever loses sight of the notes loses the word, and so recovers.
 
 Whoever makes new keys gives the word: `up` and `ceremony init`. `ceremony join` does not, since a copy from before it would join again. The operator gives it with `ceremony never-paid`.
 
@@ -30,4 +30,4 @@ Writing `never-paid` by hand no longer works. A word that is never used leaves t
 
 ## Attempts to break it
 
-Nobody else has tried yet. By reading: an operator who gives the word for a restored folder is believed. So is the first folder, within its hour, after a copy of it has paid. That is paying from two folders.
+A second reader broke it with a word that was given twice, which is [B440](B440-an-earlier-word-outlasts-the-first-journal.md), and is fixed. By reading: an operator who gives the word for a restored folder is believed. So is the first folder, within its hour, after a copy of it has paid. That is paying from two folders.

@@ -60,6 +60,28 @@ class FirstJournalTest {
         assertThat(recovering(dir, genesis)).containsExactly(true, true);
     }
 
+    /** The folder is copied with the founder's word. Then the operator gives it again, or deletes its file. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFirstJournalUsesUpEveryWordThatWasGivenForItsFolder(boolean givenAgain, @TempDir Path dir)
+            throws IOException {
+        Genesis genesis = found(dir, 0);
+        Path word = dir.resolve("never-paid");
+        byte[] copy = Files.readAllBytes(word);
+        Files.delete(word);
+        if (givenAgain) {
+            declare(dir, Instant.now());
+        }
+        assertThat(recovering(dir, genesis)).containsExactly(!givenAgain, !givenAgain);
+
+        Folders.delete(dir.resolve("payments"));
+        Folders.delete(dir.resolve("gateway"));
+        Files.delete(dir.resolve("payments.kept"));
+        Files.write(word, copy);
+
+        assertThat(recovering(dir, genesis)).containsExactly(true, true);
+    }
+
     @Test
     void aCopyOfTheOperatorsWordVouchesForNothing(@TempDir Path dir, @TempDir Path copy) throws IOException {
         Genesis genesis = found(dir, 24);

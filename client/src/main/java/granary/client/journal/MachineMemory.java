@@ -11,7 +11,10 @@ import granary.protocol.crypto.HashDomain;
 import granary.runtime.monitor.ThrottledLog;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Function;
@@ -81,10 +84,24 @@ public record MachineMemory(long boot, Path folder) {
         return Files.exists(place(name), NOFOLLOW_LINKS);
     }
 
-    /** Returns once no note of that name can be recalled. */
-    void forget(String name, Path ownedFile) throws IOException {
-        if (isTaken(name) && isOwn(place(name), ownedFile)) {
-            Files.deleteIfExists(place(name));
+    /** Returns once no note whose name begins so can be recalled. */
+    void forgetAll(String prefix, Path ownedFile) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            return;
+        }
+        try (DirectoryStream<Path> notes =
+                Files.newDirectoryStream(folder, place(prefix).getFileName() + "*")) {
+            for (Path note : notes) {
+                try {
+                    if (isOwn(note, ownedFile)) {
+                        Files.delete(note);
+                    }
+                } catch (NoSuchFileException _) {
+                    // Somebody else has deleted it.
+                }
+            }
+        } catch (DirectoryIteratorException e) {
+            throw new IOException(e);
         }
     }
 

@@ -60,22 +60,29 @@ public record NeverPaidFile(Path dir, MachineMemory machine) {
                 .isPresent();
     }
 
-    /** Must be called once that has been created, and before anything is signed or shown from it. */
+    /**
+     * Must be called once that has been created, and before anything is signed or shown from it. It ends every word that
+     * was given in this place, since a restore could bring back the file of an earlier one.
+     */
     public void spendOn(Use use) throws IOException {
-        Optional<String> name = nameOf(use);
-        if (name.isPresent()) {
-            machine.forget(name.get(), dir);
-        }
+        machine.forgetAll(prefixOf(use), dir);
+    }
+
+    private String prefixOf(Use use) throws IOException {
+        String place = dir.toRealPath().toString();
+        return "new-%016x-"
+                .formatted(HashDomain.LEAF
+                        .hash(out -> out.text(place).text(use.name()))
+                        .word0());
     }
 
     private Optional<String> nameOf(Use use) {
         try {
-            String place = dir.toRealPath().toString();
             byte[] secret = Files.readAllBytes(file());
-            return Optional.of("new-%016x"
-                    .formatted(HashDomain.LEAF
-                            .hash(out -> out.text(place).text(use.name()).sized(secret))
-                            .word0()));
+            long suffix = HashDomain.LEAF
+                    .hash(out -> out.text(use.name()).sized(secret))
+                    .word0();
+            return Optional.of(prefixOf(use) + "%016x".formatted(suffix));
         } catch (NoSuchFileException _) {
             return Optional.empty();
         } catch (IOException e) {
