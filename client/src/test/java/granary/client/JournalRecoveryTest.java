@@ -75,6 +75,7 @@ class JournalRecoveryTest {
         private long nowMillis = 1_800_000_000_000L;
         private boolean indexed = true;
         private boolean listsRefusals = true;
+        private int pagesLeft = Integer.MAX_VALUE;
 
         /** The refusal is in the block of another's payment. */
         void refuse(TransactionKey key, Outcome outcome) {
@@ -85,7 +86,7 @@ class JournalRecoveryTest {
         /** A page has one refusal at most. */
         @Override
         public RefusalPage refusals(RefusalQuery query, Duration timeout) {
-            if (!listsRefusals) {
+            if (!listsRefusals || pagesLeft-- <= 0) {
                 throw new CompletionException(new TimeoutException());
             }
             Map.Entry<Long, Result> next = refusals.ceilingEntry(query.height());
@@ -476,6 +477,33 @@ class JournalRecoveryTest {
 
         assertThat(sign("key")).isEqualTo(refused);
         assertThat(sign("new").id().timeMillis()).isEqualTo(ledger.nowMillis);
+    }
+
+    /** The executors serve two pages between one outage and the next, and another member is refused as often. */
+    @Test
+    void aRecoveryGoesOnFromTheRefusalsThatItHasRead() throws IOException {
+        var strangers = new TransactionKey(7, TransactionId.at(1, new SplittableRandom(1)), Hash.ZERO);
+        copy(folder, copy);
+        Stream.generate(() -> strangers).limit(5).forEach(key -> ledger.refuse(key, Outcome.WRONG_KEY));
+        TransactionKey refused = sign("key");
+        ledger.refuse(refused, Outcome.INSUFFICIENT_FUNDS);
+        restore();
+        assertRefuses("key");
+        ledger.nowMillis += 2 * WINDOW_MILLIS;
+
+        try (PaymentJournal journal = open()) {
+            JournalRecovery recovery = recoveryOf(journal);
+            for (int outage = 0; outage < 2; outage++) {
+                ledger.pagesLeft = 2;
+                assertThatThrownBy(() -> recovery.catchUp(TIMEOUT)).hasMessageContaining("too few executors");
+                ledger.refuse(strangers, Outcome.WRONG_KEY);
+                ledger.refuse(strangers, Outcome.WRONG_KEY);
+            }
+            ledger.pagesLeft = 2;
+            recovery.catchUp(TIMEOUT);
+
+            assertThat(sign(journal, "key")).isEqualTo(refused);
+        }
     }
 
     @Test

@@ -48,6 +48,9 @@ public final class JournalRecovery implements AutoCloseable {
     /** Most feeds have little that is new, so the first pages are short. */
     private static final int PAGE_GROWTH = 32;
 
+    /** The refusals of a gap that are still to be read. */
+    private record Unread(JournalGap gap, Optional<RefusalQuery> query) {}
+
     private final Genesis genesis;
     private final MemberFeeds feeds;
     private final JournalAccess journal;
@@ -59,6 +62,7 @@ public final class JournalRecovery implements AutoCloseable {
     private volatile boolean shared;
     private volatile boolean closed;
     private volatile boolean floorIsSafe;
+    private volatile Optional<Unread> unread = Optional.empty();
     private CompletableFuture<Void> sharedAttempt = CompletableFuture.completedFuture(null);
 
     /** Stores what it finds under the fingerprints in their ids. */
@@ -279,10 +283,16 @@ public final class JournalRecovery implements AutoCloseable {
         }
     }
 
-    /** Returns whether all the refusals were read. What has been found is kept either way. */
+    /**
+     * Returns whether all the refusals were read. What has been found is kept either way, and the next attempt reads only
+     * the rest, so that no flood of later refusals can keep a recovery from its end.
+     */
     private boolean readRefusals(JournalGap gap, MemberFeeds.Extent now, Supplier<Duration> timeLeft) {
         try {
-            Optional<RefusalQuery> query = RefusalQuery.between(gap.afterHeight(), now.height());
+            Optional<RefusalQuery> query = unread.filter(
+                            rest -> gap.restored() && rest.gap().equals(gap))
+                    .map(Unread::query)
+                    .orElseGet(() -> RefusalQuery.between(gap.afterHeight(), now.height()));
             while (query.isPresent()) {
                 RefusalPage page = feeds.refusals(query.get(), positive(timeLeft));
                 List<Result> own = page.refusals().stream()
@@ -292,6 +302,7 @@ public final class JournalRecovery implements AutoCloseable {
                     update(open -> open.memory().refusals().recall(own, ids));
                 }
                 query = query.get().after(page);
+                unread = Optional.of(new Unread(gap, query));
             }
             return true;
         } catch (CompletionException _) {
