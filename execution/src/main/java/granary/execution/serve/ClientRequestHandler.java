@@ -58,6 +58,7 @@ public final class ClientRequestHandler {
 
     public void disconnected(ClientId client) {
         blockRecords.disconnected(client);
+        refusals.disconnected(client);
         watches.disconnected(client);
     }
 

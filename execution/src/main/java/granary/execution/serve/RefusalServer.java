@@ -16,11 +16,16 @@ import granary.protocol.state.Outcome;
 import granary.protocol.state.RefusalPage;
 import granary.protocol.state.RefusalQuery;
 import granary.protocol.state.Result;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Lists the refusals among the archive's results, for a payer whose journal may have forgotten its own. A request that
- * cannot be answered in full just now is dropped, and its client repeats it.
+ * cannot be answered in full just now is dropped, and its client repeats it. A client cannot tell that from a
+ * page that is still on its way, so a repeat of a request that was taken is dropped too, and costs its link nothing.
  */
 final class RefusalServer {
     private static final int PAGES_OUT_PER_MEMBER = 4;
@@ -29,6 +34,9 @@ final class RefusalServer {
     private final Archive archive;
     private final ReadView readView;
     private final MemoryQuota pagesOut;
+
+    /** Each connection's latest requests that have been answered, or will be. */
+    private final Map<ClientId, Deque<RefusalsRequest>> taken = new HashMap<>();
 
     RefusalServer(Genesis genesis, Host host, Archive archive, ReadView readView) {
         this.host = host;
@@ -40,13 +48,29 @@ final class RefusalServer {
     void ask(ClientId client, RefusalsRequest request) {
         RefusalQuery query = request.query();
         long last = query.height() + Math.min(query.lastHeight() - query.height(), RefusalPage.MAX_BLOCKS - 1);
-        if (holds(query.height(), last) && host.network().hasRoom(client) && pagesOut.admits(client.member(), 1)) {
+        Deque<RefusalsRequest> latest = taken.computeIfAbsent(client, _ -> new ArrayDeque<>());
+        if (!latest.contains(request)
+                && holds(query.height(), last)
+                && host.network().hasRoom(client)
+                && pagesOut.admits(client.member(), 1)) {
+            if (latest.size() == PAGES_OUT_PER_MEMBER) {
+                latest.removeFirst();
+            }
+            latest.addLast(request);
             pagesOut.charge(client.member(), 1);
             archive.queryFor(client, reader -> scan(reader.blocks(), query, last), page -> {
                 pagesOut.charge(client.member(), -1);
-                host.network().send(client, new Refusals(request.request(), page));
+                if (host.network().hasRoom(client)) {
+                    host.network().send(client, new Refusals(request.request(), page));
+                } else {
+                    latest.remove(request);
+                }
             });
         }
+    }
+
+    void disconnected(ClientId client) {
+        taken.remove(client);
     }
 
     private boolean holds(long first, long last) {

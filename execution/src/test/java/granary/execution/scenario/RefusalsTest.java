@@ -71,6 +71,25 @@ class RefusalsTest {
         assertThat(payer.received(Refusals.class)).isEmpty();
     }
 
+    @Test
+    void aRepeatIsAnsweredOnlyIfTheRequestWasDropped() {
+        long last = order(1).height();
+        layer.awaitReady();
+        var request = new RefusalsRequest(0, new RefusalQuery(last, 0, last + 1));
+        payer.send(layer.executor(0).id(), request);
+        world.runFor(500);
+        assertThat(payer.received(Refusals.class)).isEmpty();
+        order(1);
+        layer.awaitReady();
+
+        for (int repeat = 0; repeat < 3; repeat++) {
+            payer.send(layer.executor(0).id(), request);
+            world.runFor(500);
+        }
+
+        assertThat(payer.received(Refusals.class)).hasSize(1);
+    }
+
     /** The first transfer, and every other one from there, is more than its payer has. */
     private ExecutedBlock order(int count) {
         return layer.order(IntStream.range(0, count)
