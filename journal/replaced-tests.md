@@ -811,6 +811,8 @@ Since [B300](bugs/B300-restore-to-before-the-first-journal.md), neither a ledger
 | `FirstJournalTest` | It gives the word through `NeverPaidFile`. The copy of the word is now a real one, in another folder. The case of a reboot no longer has a boot time to set, so it empties the memory, with and without a new boot |
 | `Terminal.ofMember`, `HsmGatewayIT`, `SilentLedgerFixture`, `scripts/nemesis`, `scripts/disk-sweep` | The new folders that they put together are given the word in the new way. No assertion changed |
 
+A second reader found these as strict. The old copy of the word stayed in its place. An unused word that is restored there now counts, and a used one is still tested.
+
 ## Tokens and refusals after a restore
 
 | Test | Change |
@@ -818,6 +820,8 @@ Since [B300](bugs/B300-restore-to-before-the-first-journal.md), neither a ledger
 | `GatewayAccessTest.aSnapshotOfTheDiskLeavesATokenRevoked` | Its steps moved into a helper, and it is no longer expected to fail. The same steps with a reboot are |
 | `JournalRecoveryTest.aForgottenKeyThatMovedNothingKeepsItsOutcome` | It only ever had an expiry, and is renamed after that. Its fake ledger now lists refusals, and its signer looks among them as the gateway does |
 | `RestoredJournalsIT`, `ForgottenRunsTest` | The first has more payments and assertions. The second passes an empty list of refusals |
+
+A second reader found these as strict. Since then `GreedyRequests` also asks for refusals, and `FalseAttestor` hides them. Neither draws a random number for it.
 
 ## Parity pieces that are forwarded
 

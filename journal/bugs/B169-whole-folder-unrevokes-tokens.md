@@ -41,4 +41,5 @@ All three, and `aRevocationThatTheMachineRememberedAtTheGatewaysStartOutlastsThe
 
 ## Attempts to break it
 
-A second reader found nothing new by reading. The story of tokens in `scripts/nemesis` passed. Both were before the machine's memory and the operator's mark, which nobody else has tried yet.
+A second reader found nothing new by reading. The story of tokens in `scripts/nemesis` passed. Both were before the machine's memory and the operator's mark, which a third reader only read. It found no way to revive a token.
+By that reading, a gateway that is started on a copy of the folder, on the same machine, revokes the operator's token there too, so the original replaces it at its next start.

@@ -34,4 +34,4 @@ An orderer lists `/dev/shm` once as it starts.
 
 ## Attempts to break it
 
-Nobody else has tried yet.
+A second reader found nothing by reading, and ran no other user against it.

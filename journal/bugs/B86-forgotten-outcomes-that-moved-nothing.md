@@ -35,6 +35,7 @@ A caller that does not retry a key after its final answer never meets this. Nor 
 - Every executor is asked, and reads 57 bytes for each transaction since the copy, within the members' rate. The client gets every member's refusals, from each. The time was not measured.
 - The brief check at each start reads refusals too, within its 5 s.
 - `pay` asks for `--run` or `--retry-refused` where it cannot tell. Another member can cause the second for an unfinished run that then recovers, with about 4,096 refused transactions.
+  With as many it can make up a lost run, once it has seen an id of a true one. That payer's new files then need `--run` until the lost run's name has been used.
 
 ## Tests
 
@@ -44,7 +45,15 @@ The first two failed when no refusal was kept. `RestoredJournalsIT` has a key, a
 
 ## Attempts to break it
 
-Two more readers found no way round the argument for an expiry, and nobody else has tried the refusals yet. By reading:
+Two more readers found no way round the argument for an expiry. A third tried the refusals, and found no second payment and no false page.
+
+- Repeats filled a slow link ([B441](B441-copies-of-refusals-fill-a-slow-link.md)), and a timeout threw away all that had been read ([B442](B442-a-recovery-reads-all-refusals-again.md)). Both are fixed.
+- `HiddenRefusalsTest` has four liars that hide a refusal, and nine executors that were wiped in turn and began from a snapshot. The true page arrives.
+- A comment said that a stranger cannot give an id a run's first serial number. It can, since that number is in the clear. Such a refusal still counts, because a true run that met a change of its payer's keys looks the same. `ForgottenRunsTest` shows what it costs.
+- `GreedyRequests` now asks for refusals too. `scripts/fill-bounds` has not been run with that.
+- The journal's format stays 2. An earlier journal has no row in the new table, which is what a journal without forgotten refusals has, and the earlier code reads no such row.
+
+By reading:
 
 - A key that was itself refused as `wrong-key` can be given a stranger's id. Its retry then expires, and moves nothing either.
 - A new bank file gets a refused file's time if it repeats one of its payments and shares its 14 bits of serial number. It then expires.

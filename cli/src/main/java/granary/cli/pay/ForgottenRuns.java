@@ -127,8 +127,9 @@ final class ForgottenRuns {
     }
 
     /**
-     * Whether all that the ledger shows of the run is refusals, and some are from the file's payers. A stranger can make
-     * an id with the form of a run's by trial, but neither have it signed nor give it a run's first serial number.
+     * Whether all that the ledger shows of the run is refusals, and some are from the file's payers. A refusal that its
+     * origin did not sign counts only with a run's first serial number, which rules out chance. A stranger can still make
+     * one by trial, and that costs a question but never a payment.
      */
     boolean wasOnlyRefused(String name) {
         return !byRun.containsKey(fingerprintOf(name))

@@ -9,6 +9,8 @@ import granary.client.journal.TaggedIds;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Hash;
 import granary.protocol.state.Entry;
+import granary.protocol.state.Outcome;
+import granary.protocol.state.Result;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.TransactionId;
@@ -58,6 +60,20 @@ class ForgottenRunsTest {
         assertThat(runOfTheFile(runs)).startsWith("recovered-");
         assertThat(runs.paymentsOf(runOfTheFile(runs))).containsExactly(PAYMENT);
         assertThat(runs.paymentsOf("march")).containsExactly(PAYMENT);
+    }
+
+    /** A run that met a change of its payer's keys looks the same as one that a stranger has made up by trial. */
+    @Test
+    void aLostRunThatWasOnlyRefusedMakesItsPayersFilesAskForANameUntilItIsOnFile() {
+        long fingerprint = shown(Stream.empty()).fingerprintOf("march");
+        var refusal = new Result(keyOf(IDS.id(1, NOW_MILLIS, fingerprint, 0)), Outcome.WRONG_KEY);
+        var runs = new ForgottenRuns(IDS, List.of(), List.of(refusal), ROWS, (_, _) -> false);
+        assertThatThrownBy(() -> runOfTheFile(runs)).hasMessageContaining("add --run recovered-");
+
+        new PaymentRunMatcher(dir, Path.of("other.csv"), List.of())
+                .note(runs.names().getFirst(), true);
+
+        assertThat(runOfTheFile(runs)).doesNotStartWith("recovered-");
     }
 
     @Test

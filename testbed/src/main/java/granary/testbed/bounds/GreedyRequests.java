@@ -17,6 +17,8 @@ import granary.protocol.port.Machine;
 import granary.protocol.port.Network;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.RecordKey;
+import granary.protocol.state.RefusalPage;
+import granary.protocol.state.RefusalQuery;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
@@ -124,6 +126,10 @@ final class GreedyRequests implements Machine {
         }
         for (int each = 0; each < 4; each++) {
             messages.add(new ClientMessage.FeedRequest(request++, member, random.nextInt(50_000), 0, 0));
+        }
+        // A span that reaches beyond the executor's last block is dropped, so they are of several lengths.
+        for (long blocks = RefusalPage.MAX_BLOCKS; blocks >= 16; blocks /= 2) {
+            messages.add(new ClientMessage.RefusalsRequest(request++, new RefusalQuery(1, 0, blocks)));
         }
         messages.add(new OperatorMessage.RootsRequest(request++, 1));
         messages.add(new OperatorMessage.RecordsRequest(request++, 0));

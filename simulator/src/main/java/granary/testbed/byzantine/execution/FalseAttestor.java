@@ -9,6 +9,7 @@ import granary.protocol.message.ClientMessage.Absent;
 import granary.protocol.message.ClientMessage.BlockResults;
 import granary.protocol.message.ClientMessage.Found;
 import granary.protocol.message.ClientMessage.Outcomes;
+import granary.protocol.message.ClientMessage.Refusals;
 import granary.protocol.message.ClientMessage.Watch;
 import granary.protocol.message.ExecutionMessage.Attested;
 import granary.protocol.message.ExecutionMessage.Progress;
@@ -27,6 +28,7 @@ import granary.protocol.state.BlockRecord;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.ProvenBlock;
 import granary.protocol.state.ProvenResult;
+import granary.protocol.state.RefusalPage;
 import granary.protocol.state.Result;
 import granary.protocol.state.Seal;
 import granary.protocol.state.StateSummary;
@@ -43,7 +45,7 @@ import java.util.TreeMap;
 /**
  * Signs the same false root as every other Byzantine executor: that of a ledger with no accounts, so that a read under
  * it is wrong and yet has a valid proof. It gives clients receipts with the opposite outcome, attests that their
- * transfers expired, gives false heights to the orderers, and accuses every lane of void batches.
+ * transfers expired, hides refusals, gives false heights to the orderers, and accuses every lane of void batches.
  */
 public final class FalseAttestor extends ByzantineBehaviour {
     private static final int ABSENCES_PER_WATCH = 16;
@@ -99,6 +101,8 @@ public final class FalseAttestor extends ByzantineBehaviour {
                         blocks.isEmpty()
                                 ? new Outcomes(falsified(seal), blocks)
                                 : falseReceipt(seal, blocks.getFirst()));
+            case Refusals(long request, RefusalPage page) ->
+                lie(to, new Refusals(request, new RefusalPage(List.of(), page.nextHeight(), page.nextPosition())));
             case Progress _ -> lie(to, new Progress(isBoasting() ? Long.MAX_VALUE : 0));
             default -> context.send(to, inHindsight(message));
         }
