@@ -23,3 +23,7 @@ Each step looks at two more files. If something else holds the folder, the error
 ## Tests
 
 `FileJournalTest.aStepWaitsForAKilledProcessToLetGoOfTheFolder` holds the folder alone, as the dying process does, and lets go once the next step waits. It failed before the fix. No test holds only the database's lock.
+
+## Attempts to break it
+
+A second reader found nothing by reading. The look at a lock cannot free one of its own process, since a folder that the process holds is not opened, and its other threads wait.

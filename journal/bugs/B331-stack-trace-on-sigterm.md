@@ -23,3 +23,7 @@ None.
 
 `OperatorHttpServerTest.aNodeThatStopsUnderItsCallersLogsNoStackTrace` stops a node up to 80 times while four callers keep connecting.
 Before the fix, in two trials of 40 stops, on 32 cores and on two, nine stops showed the trace each time.
+
+## Attempts to break it
+
+A second reader found nothing by reading. The bind, its retry and the closing all run on the one loop, so no port opens after it.
