@@ -281,7 +281,6 @@ flood before it has read its request. The test now sends it once the flood has b
 address outlives the flood, and that exactly six of the flooder's remain. A newcomer during a live flood is checked at the real limit of 4,096, by `scripts/gateway-crowd`.
 [A second reading](#a-second-reading-of-the-changes-since-62980ae) is below.
 
-
 ## Storage's and the client's tests, after the change to lanes
 
 These were ported by somebody who did not write the new protocol. [A second reading](#a-second-reading-of-the-changes-since-62980ae) is below. A test that is not listed
@@ -839,3 +838,21 @@ A second reader checked the changes for [B40](bugs/B40-restore-from-backups.md) 
 - `orderingGoesOnOnceEveryCopyOfANotarizedBlockIsLost` has the same faults, timing and seed, moved into a helper.
   A quorum signs votes to finalize in it, which are all lost, and the checkers call that final. For a recovery that goes back, and only then, `OrderingCheckers.onGoingBack` takes back such blocks, and fails if any orderer has served one.
   A third reader found this as strict for what a client or another layer can have seen. It does excuse a quorum of votes to finalize that no orderer served.
+
+  Nobody else has checked this last item.
+
+## A cause that no echo shows
+
+`MeasuredDelayTest.aCauseThatNoEchoShowsStretchesItOnceTheChainHasStoppedAndThenForLong` slowed the workers by up to 400 ms. Echoes show that since [B430](bugs/B430-slow-checks-did-not-stretch-the-deadline.md), so the test
+would have passed without the rule for a stall. It now delays the votes by 400 ms, with the same limits and seed. The old fault has a test of its own, which allows 14 views where this one allowed 39.
+
+## Attacks that relayed parents made harmless
+
+Since [B351](bugs/B351-voters-fetch-a-liars-block.md) a withheld block spoils no honest turn, so four tests no longer reached the rules that they are about. Each got a further fault, and kept its limits, load and seed.
+
+| Test | What was added | The planted bug that it catches again |
+|---|---|---|
+| `MeasuredDelayTest.liarsGainNothingByLyingInTheirEchoes` | What is relayed is lost. Without that no echo was asked for, and the test failed | `deadline-stretched-unmeasured` |
+| `MeasuredDelayTest.liarsCannotKeepItStretchedOnceTheNetworkHasRecovered` | The same | |
+| `MeasuredDelayTest.lateEchoesDoNotHelpLiarsThatSpoilOnlyTheNextTurn` | A second case, in which relayed blocks take 105 ms | `spoiled-turns-stretch-the-deadline` |
+| `PrivateNotarizationTest` | A third case, in which relayed blocks are lost | `leader-waits-for-a-nullified-block` |

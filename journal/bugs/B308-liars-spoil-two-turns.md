@@ -28,10 +28,10 @@ An earlier attempt failed, and was undone. It blamed the leader of a late notari
 Orderers have two new messages, `EchoRequest` and `Echo`. They are sent only while more than f turns have failed in two laps: at most one to each peer in a view, and one in a lap to a peer that is late.
 A slow network stretches the deadline a view or two later than before.
 
-Slowness that echoes do not show to more than f peers no longer stretches the deadline while some views are finalized. Slow checks of signatures are an example, and so are a few slow orderers whose votes liars make necessary.
+Slowness that echoes do not show to more than f peers no longer stretches the deadline while some views are finalized. A few slow orderers whose votes liars make necessary are an example. Slow checks of signatures were another, until [B430](B430-slow-checks-did-not-stretch-the-deadline.md).
 If such a cause stops the chain, it does so for two laps, which is about 10 s among 31, and again after every 32 laps. After such a stall liars can keep the deadline stretched for those 32 laps.
 
-Liars can still spoil an honest turn or two after their own, if fetching their block takes most of the deadline: that is [B351](B351-voters-fetch-a-liars-block.md).
+Liars could still spoil an honest turn or two after their own, until [B351](B351-voters-fetch-a-liars-block.md) was fixed.
 
 ## Tests
 
@@ -42,3 +42,11 @@ In 48 runs of 30 s, with 7 to 13 orderers and honest links of 30 or 36 ms, liars
 With links of 40 or 44 ms, a vote and its sync can take more than the 50 ms of the delay bound. The deadline did rise in some such runs, when the liars also sent no echoes.
 
 The ordeal `slow_network` passed on real processes, with four nodes in each layer, and so did 200 chaos runs.
+
+## Attempts to break it
+
+Slow workers broke it: that is [B430](B430-slow-checks-did-not-stretch-the-deadline.md). The two planted bugs that the fix changed are both caught. The rest was judged by reading.
+
+- A flood of `EchoRequest` earns one small answer each, only while the link has room, and only orderers may send it.
+- No number in an `Echo` is added to anything, so none overflows. Each can only make its own sender count as late, or as on time.
+- To reach the rule for a stall, liars must spoil every honest turn of two laps. B351 let each spoil two, which comes close. With that fixed, no batch waited a second in any run of its sweep.

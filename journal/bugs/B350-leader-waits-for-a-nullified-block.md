@@ -20,3 +20,8 @@ A late block is sometimes passed over where it used to be extended, and its batc
 ## Tests
 
 `PrivateNotarizationTest` fails with the planted bug `leader-waits-for-a-nullified-block`, which is the old rule. In the twelve runs of B308's sweep that had 13 orderers, the longest run without a finalization was then 7 views.
+
+## Attempts to break it
+
+By reading only. `heldBelowTip` stops at the first view that is not nullified, and never goes below the highest finalization. So its parent meets the rule in `BlockTree.under`,
+which did not change, and which each voter applies for itself. A mistake here could cost a turn, but not safety.

@@ -22,7 +22,8 @@
  *
  * Read {@code Voter} for those rules, and {@code Simplex} for how messages reach them. Every vote goes to all,
  * and each node makes its own certificates. It shows the one that opens a view to that view's leader, and a leader
- * with nothing to propose shows its highest ones to all, unless all have voted to finalize. No other is relayed: a
+ * with nothing to propose shows its highest ones to all, unless all have voted to finalize. A proposal's parent, and
+ * the certificates since, go to those whose votes do not show that they have them ({@code ParentRelay}). No other is relayed: a
  * node that lacks one asks for it ({@code BackfillClient}), and one that is stuck repeats its votes and the certificate that
  * opened its view ({@code VoteBroadcaster}). A node far behind jumps to the tip and fills in history below it ({@code BlockSync}).
  *

@@ -5,6 +5,7 @@ import granary.ordering.chain.BlockTree;
 import granary.ordering.chain.FinalizedChain;
 import granary.ordering.chain.PendingBlocks;
 import granary.ordering.view.DeadlineTimer;
+import granary.ordering.view.DelayProbe;
 import granary.ordering.view.ViewState;
 import granary.ordering.vote.SignatureCheckQueue;
 import granary.protocol.certificate.AvailabilityCertificate;
@@ -30,28 +31,33 @@ public final class ProposalValidator {
 
     private final Verifier verifier;
     private final Host host;
+
+    /** Proposals have their own queue, so that none waits for the certificates that come with it. */
     private final SignatureCheckQueue checks;
+
     private final FinalizedChain chain;
     private final PendingBlocks pending;
     private final BackPressure pressure;
     private final DeadlineTimer timer;
+    private final DelayProbe probe;
     private final Runnable changed;
 
     public ProposalValidator(
             Verifier verifier,
             Host host,
-            SignatureCheckQueue checks,
             BlockTree tree,
             BackPressure pressure,
             DeadlineTimer timer,
+            DelayProbe probe,
             Runnable changed) {
         this.verifier = verifier;
         this.host = host;
-        this.checks = checks;
+        checks = new SignatureCheckQueue(host.workers());
         chain = tree.chain();
         pending = tree.pending();
         this.pressure = pressure;
         this.timer = timer;
+        this.probe = probe;
         this.changed = changed;
     }
 
@@ -85,6 +91,9 @@ public final class ProposalValidator {
 
     private void checkCertificate(ViewState viewState, Block block) {
         viewState.certified = block.certificate().equals(AvailabilityCertificate.EMPTY);
+        if (viewState.certified) {
+            probe.onBlockChecked(viewState.leader, 0);
+        }
         checks.submit(
                 viewState.leader,
                 new SignatureCheckQueue.Check<>(
@@ -94,6 +103,7 @@ public final class ProposalValidator {
                                 .certificate(block.certificate())
                                 .holds(),
                         holds -> {
+                            probe.onBlockChecked(viewState.leader, timer.nowMillis() - viewState.proposedMillis);
                             viewState.certified = holds;
                             if (!holds) {
                                 reject(viewState, Fault.UNCERTIFIED);
@@ -145,7 +155,7 @@ public final class ProposalValidator {
     }
 
     /** The size is checked before anything is queued or stored, which bounds a leader's use of memory and disk. */
-    private boolean isOversized(Block block) {
+    public boolean isOversized(Block block) {
         Genesis genesis = verifier.genesis();
         return block.certificate().bytes() > AvailabilityCertificate.maxBytes(genesis.storage())
                 || block.reservations().memberDeficits().size()

@@ -5,6 +5,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OrderingMessage.Echo;
 import granary.protocol.message.OrderingMessage.EchoRequest;
 import granary.protocol.port.Host;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -40,16 +41,22 @@ public final class DelayProbe {
     private final int lapTurns;
     private final long roundTripMillis;
     private final Map<NodeId, Timings> peers = new LinkedHashMap<>();
+
+    /** How long this node took to check each leader's last block. */
+    private final long[] blockCheckMillis;
+
     private long turn;
     private long firstView;
     private long ownProposedView;
     private long ownSyncMillis;
+    private long voteCheckMillis;
 
     public DelayProbe(Genesis genesis, NodeId self, Host host) {
         this.self = self;
         this.host = host;
         faults = genesis.ordering().faults();
         lapTurns = genesis.ordering().size();
+        blockCheckMillis = new long[lapTurns];
         roundTripMillis = 2L * genesis.timing().delayMillis();
         genesis.ordering().nodesExcept(self).forEach(peer -> peers.put(peer, new Timings()));
     }
@@ -57,16 +64,20 @@ public final class DelayProbe {
     public void onRequest(NodeId peer, EchoRequest request) {
         if (host.network().hasRoom(peer)) {
             boolean findsDelay = areManyRecent(timings -> timings.lateTurn);
-            host.network().send(peer, new Echo(request.number(), ownSyncMillis, ownProposedView, findsDelay));
+            long handlingMillis = honestBlockCheckMillis() + ownSyncMillis;
+            host.network().send(peer, new Echo(request.number(), handlingMillis, ownProposedView, findsDelay));
         }
     }
 
-    /** A vote is synced before it leaves and an echo is not, so the last sync at each end is added. */
+    /**
+     * An echo crosses the links as a proposal and a vote do, but is neither synced nor checked. So the times of those steps
+     * are added: this node's sync, the peer's check of a block and its sync, and this node's check of the votes.
+     */
     public void onEcho(NodeId peer, Echo echo) {
         Timings timings = peers.get(peer);
         if (timings != null && timings.askedMillis != ViewState.NEVER && timings.askedTurn == echo.number()) {
-            long tookMillis = host.clock().steadyMillis() - timings.askedMillis + ownSyncMillis;
-            if (echo.syncMillis() <= roundTripMillis - tookMillis) {
+            long tookMillis = host.clock().steadyMillis() - timings.askedMillis + ownSyncMillis + voteCheckMillis;
+            if (echo.handlingMillis() <= roundTripMillis - tookMillis) {
                 timings.echo = echo;
             }
         }
@@ -83,6 +94,14 @@ public final class DelayProbe {
 
     public void onVoteSynced(long tookMillis) {
         ownSyncMillis = tookMillis;
+    }
+
+    public void onBlockChecked(NodeId leader, long tookMillis) {
+        blockCheckMillis[leader.index()] = tookMillis;
+    }
+
+    public void onVotesChecked(long tookMillis) {
+        voteCheckMillis = tookMillis;
     }
 
     /** Judges the requests whose time is up. New ones are sent only in doubt, so a healthy network carries none. */
@@ -123,6 +142,11 @@ public final class DelayProbe {
         }
         timings.askedMillis = ViewState.NEVER;
         timings.echo = null;
+    }
+
+    /** A leader chooses how hard its block is to check, so the f longest times are left out. */
+    private long honestBlockCheckMillis() {
+        return Arrays.stream(blockCheckMillis).sorted().toArray()[blockCheckMillis.length - 1 - faults];
     }
 
     private boolean areManyRecent(ToLongFunction<Timings> turnOf) {

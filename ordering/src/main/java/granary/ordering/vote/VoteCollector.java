@@ -2,6 +2,7 @@ package granary.ordering.vote;
 
 import granary.ordering.chain.CertificateStore;
 import granary.ordering.view.ActiveViews;
+import granary.ordering.view.DelayProbe;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.Vote.Choice;
 import granary.protocol.chain.VoteCertificate;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Collects votes into quorum certificates and detects equivocation, in the views around the current one. Each orderer
@@ -42,6 +44,7 @@ public final class VoteCollector {
     private final Host host;
     private final SignatureCheckQueue checks;
     private final CertificateStore certificates;
+    private final DelayProbe probe;
     private final Consumer<Verified<VoteCertificate>> certified;
     private final Consumer<Verified<Evidence>> onEquivocation;
     private final NavigableMap<Long, Ballots> byView = new TreeMap<>();
@@ -65,6 +68,7 @@ public final class VoteCollector {
             Host host,
             SignatureCheckQueue checks,
             CertificateStore certificates,
+            DelayProbe probe,
             Consumer<Verified<VoteCertificate>> certified,
             Consumer<Verified<Evidence>> onEquivocation) {
         self = identity.self();
@@ -72,6 +76,7 @@ public final class VoteCollector {
         this.host = host;
         this.checks = checks;
         this.certificates = certificates;
+        this.probe = probe;
         this.certified = certified;
         this.onEquivocation = onEquivocation;
     }
@@ -115,10 +120,18 @@ public final class VoteCollector {
     }
 
     public boolean hasNullified(NodeId voter, long view) {
-        Ballots ballots = byView.get(view);
-        return ballots != null
-                && ballots.byVoter.getOrDefault(voter.index(), List.of()).stream()
-                        .anyMatch(vote -> vote.statement().choice() == Choice.NULLIFY);
+        return votesOf(voter, view).anyMatch(vote -> vote.choice() == Choice.NULLIFY);
+    }
+
+    /** Whether the view is near enough for its votes to be kept, and the voter has not sent this one. */
+    public boolean hasMissed(NodeId voter, Vote vote) {
+        return byView.containsKey(vote.view()) && votesOf(voter, vote.view()).noneMatch(vote::equals);
+    }
+
+    /** Whether the voter's votes show that it has a certificate of this view. */
+    public boolean hasLeft(NodeId voter, long view) {
+        return votesOf(voter, view).anyMatch(vote -> vote.choice() == Choice.FINALIZE)
+                || votesOf(voter, view + 1).findAny().isPresent();
     }
 
     /** Whether every orderer has voted to finalize this near view. The honest ones alone then make a quorum. */
@@ -136,6 +149,12 @@ public final class VoteCollector {
         byView.headMap(certificates.currentView() - ActiveViews.WINDOW_VIEWS).clear();
     }
 
+    private Stream<Vote> votesOf(NodeId voter, long view) {
+        return Stream.ofNullable(byView.get(view))
+                .flatMap(ballots -> ballots.byVoter.getOrDefault(voter.index(), List.of()).stream())
+                .map(Signed::statement);
+    }
+
     private void certifyIfEnough(Vote vote, Count count) {
         int needed = verifier.genesis().ordering().quorum() - count.checked.size();
         if (count.checking || count.unchecked.size() < needed || !certificates.lacks(vote)) {
@@ -144,7 +163,9 @@ public final class VoteCollector {
         List<Signed<Vote>> votes = List.copyOf(count.unchecked.subList(0, needed));
         count.unchecked.subList(0, needed).clear();
         count.checking = true;
+        long startMillis = host.clock().steadyMillis();
         host.workers().run(() -> verifier.ordering().votes(votes, forgers), verdicts -> {
+            probe.onVotesChecked(host.clock().steadyMillis() - startMillis);
             count.checking = false;
             for (int i = 0; i < votes.size(); i++) {
                 switch (verdicts.get(i)) {

@@ -8,6 +8,7 @@ import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.Signed;
+import granary.protocol.message.OrderingMessage.BlockBody;
 import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.Certified;
 import granary.protocol.message.OrderingMessage.Proposal;
@@ -18,7 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A leader does not wait for a notarized block that it lacks, if that block's view was also nullified. */
 class PrivateNotarizationTest {
@@ -29,9 +30,9 @@ class PrivateNotarizationTest {
      * Honest messages take 40 ms. A liar sends its block to three honest voters, and the liars keep their own votes. Just
      * before the view is nullified they show the notarization to the next leader, which was not sent the block.
      */
-    @ParameterizedTest(name = "the notarization is shown: {0}")
-    @ValueSource(booleans = {false, true})
-    void theNextLeadersBlockIsFinalizedInItsOwnView(boolean shown) {
+    @ParameterizedTest(name = "the notarization is shown: {0}, the voters relay the block: {1}")
+    @CsvSource({"false, true", "true, true", "true, false"})
+    void theNextLeadersBlockIsFinalizedInItsOwnView(boolean shown, boolean relayed) {
         cluster.startLoad();
         long view = cluster.view() + 4;
         SimNode next = cluster.leaderOf(view + 1);
@@ -50,6 +51,7 @@ class PrivateNotarizationTest {
                     && envelope.from().monitor().metric("view") >= view
                     && !(envelope.carries(Proposal.class) && voters.contains(envelope.to()));
         });
+        world.links().drop(envelope -> !relayed && envelope.carries(BlockBody.class));
         world.links().delay(envelope -> envelope.from() == envelope.to() ? 0 : 40);
         world.runUntil(() -> cluster.checkers.votesOf(next.id(), view).contains(Vote.toNullify(view)));
         world.runFor(30);

@@ -41,11 +41,11 @@ public sealed interface OrderingMessage extends Message {
     /**
      * Answers an {@link EchoRequest} at once.
      *
-     * @param syncMillis how long the sender's disk took over its last vote
+     * @param handlingMillis how long the sender has lately taken to check a block and to sync its vote
      * @param proposedView the view of the last proposal that the sender has sent since it started, or zero
      * @param findsDelay whether more than f of the sender's own peers were late with their echoes
      */
-    record Echo(long number, long syncMillis, long proposedView, boolean findsDelay) implements OrderingMessage {}
+    record Echo(long number, long handlingMillis, long proposedView, boolean findsDelay) implements OrderingMessage {}
 
     /** Begins the rollback check of a node that has just started. The nonce is new in each incarnation. */
     record StartRequest(long nonce) implements OrderingMessage {}

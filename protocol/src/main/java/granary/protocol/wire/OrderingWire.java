@@ -49,10 +49,10 @@ final class OrderingWire {
                         .setThroughHeight(throughHeight));
             case History(var segment) -> out.setHistory(pack(segment));
             case EchoRequest(long number) -> out.setEchoRequest(number);
-            case Echo(long number, long syncMillis, long proposedView, boolean findsDelay) ->
+            case Echo(long number, long handlingMillis, long proposedView, boolean findsDelay) ->
                 out.setEcho(Ordering.Echo.newBuilder()
                         .setNumber(number)
-                        .setSyncMillis(syncMillis)
+                        .setHandlingMillis(handlingMillis)
                         .setProposedView(proposedView)
                         .setFindsDelay(findsDelay));
             case StartRequest(long nonce) -> out.setStartRequest(nonce);
@@ -93,7 +93,7 @@ final class OrderingWire {
     }
 
     private static Echo decode(Ordering.Echo in) {
-        return new Echo(in.getNumber(), in.getSyncMillis(), in.getProposedView(), in.getFindsDelay());
+        return new Echo(in.getNumber(), in.getHandlingMillis(), in.getProposedView(), in.getFindsDelay());
     }
 
     private static StartAnswer decode(Ordering.StartAnswer in) {
