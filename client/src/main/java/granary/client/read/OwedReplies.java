@@ -23,6 +23,9 @@ final class OwedReplies {
     /** A seal and a path are about as long as this many leaves. */
     private static final int LEAVES_PER_REPLY = 16;
 
+    /** An executor that has sent no reply for this long is taken to have no more on their way. */
+    private static final long SILENT_MILLIS = 1000;
+
     private record Request(int leaves, long askedMillis) {}
 
     private static final class Owed {
@@ -70,6 +73,15 @@ final class OwedReplies {
 
     boolean owes(NodeId executor, long request) {
         return owedBy(executor).requests.containsKey(request);
+    }
+
+    /** Whether the executor has replied to others since this request, and then fallen silent. It has probably dropped it. */
+    boolean hasLeftOut(NodeId executor, long request) {
+        Owed owed = owedBy(executor);
+        Request asked = owed.requests.get(request);
+        return asked != null
+                && owed.repliedMillis > asked.askedMillis
+                && owed.repliedMillis <= clock.steadyMillis() - SILENT_MILLIS;
     }
 
     /** Whether the executor owes less than a page of the register. */

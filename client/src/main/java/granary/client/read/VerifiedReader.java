@@ -229,13 +229,13 @@ public final class VerifiedReader {
         }
     }
 
-    /** Asks again where no reply is owed. A request may also have been lost, so the oldest read asks everywhere. */
+    /** Asks again where no reply is still to be expected. A request may also have been lost, so the oldest read asks everywhere. */
     private void repeat(Open<?, ?> read) {
         boolean oldest = asked.firstKey() == read.request;
         for (NodeId executor : executors.first(executors.size())) {
             if (read.asked.contains(executor)
                     && owed.hasRoom(executor)
-                    && (oldest || !owed.owes(executor, read.request))) {
+                    && (oldest || !owed.owes(executor, read.request) || owed.hasLeftOut(executor, read.request))) {
                 send(read, executor);
             }
         }
