@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How much work callers with no token can cause, since a load balancer's probe would queue behind it. */
@@ -57,6 +58,30 @@ class StrangersTest extends SilentLedgerFixture {
                 .isEqualTo(500)
                 .isLessThanOrEqualTo(
                         1 + Duration.ofNanos(System.nanoTime() - beganNanos).toMillis() / 5);
+    }
+
+    /** A browser sends no token when it asks whether a page may send one, and behind a proxy all have one address. */
+    @ParameterizedTest
+    @CsvSource({"OPTIONS /v1/accounts/1, 204", "GET /ready/?nonsense, 400"})
+    void strangersCannotHaveAPreflightOrAProbeRefused(String request, int expected) throws IOException {
+        restartWith("origins = \"" + FRIEND + "\"\n");
+        while (sockets.size() < 800) {
+            pipeline("GET /nothing", "", 16);
+        }
+
+        while (sockets.size() < 900) {
+            pipeline(request, "Origin: " + FRIEND + "\r\n", 1);
+        }
+
+        for (Socket socket : sockets.subList(800, 900)) {
+            assertThat(status(socket)).startsWith("HTTP/1.1 " + expected);
+        }
+    }
+
+    @Test
+    void aConnectionGetsOnlyAFewPreflights() throws IOException {
+        assertThat(answersOn(pipeline("OPTIONS /health", "Origin: " + FRIEND + "\r\n", 60)))
+                .isEqualTo(16);
     }
 
     private Socket pipeline(String request, String headers, int count) throws IOException {

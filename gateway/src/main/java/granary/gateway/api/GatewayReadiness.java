@@ -59,14 +59,19 @@ public final class GatewayReadiness {
 
     /**
      * Answers a probe that arrived this long ago, early enough for the answer to leave within 5 s of that. Its own read
-     * may be queued behind a flood of others, so any of those that is proven meanwhile serves as well.
+     * may be queued behind a flood of others, so any of those that is proven meanwhile serves as well. The read
+     * that it joins may be about to time out, and then it joins the next one, which outlasts it.
      */
     CompletableFuture<Boolean> check(Duration elapsed) {
         long readsBefore = freshReads.getAsLong();
         BooleanSupplier othersProven = () -> freshReads.getAsLong() > readsBefore;
+        long leftNanos = ANSWER_WITHIN.minus(elapsed).toNanos();
+        long dueNanos = System.nanoTime() + leftNanos;
         CompletableFuture<Boolean> answer = sharedCheck()
-                .copy()
-                .completeOnTimeout(false, ANSWER_WITHIN.minus(elapsed).toNanos(), TimeUnit.NANOSECONDS)
+                .thenCompose(proven -> proven || othersProven.getAsBoolean() || System.nanoTime() - dueNanos >= 0
+                        ? CompletableFuture.completedFuture(proven)
+                        : sharedCheck())
+                .completeOnTimeout(false, leftNanos, TimeUnit.NANOSECONDS)
                 .thenApply(proven -> proven || othersProven.getAsBoolean());
         if (!answer.isDone()) {
             CompletableFuture.delayedExecutor(FIRST_LOOK_AFTER.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)

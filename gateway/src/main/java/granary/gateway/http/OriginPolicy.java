@@ -45,6 +45,13 @@ public record OriginPolicy(Set<String> names, Set<String> origins) {
         }
     }
 
+    /** A browser asks in this way whether a page may send its token, and so cannot show the token yet. */
+    boolean isAllowedPreflight(Context context) {
+        return context.method().equals(HandlerType.OPTIONS)
+                && isForeign(context)
+                && origins.contains(String.valueOf(context.header("Origin")));
+    }
+
     static boolean isForeign(Context context) {
         String origin = context.header("Origin");
         return origin != null && !origin.replaceFirst("^https?://", "").equals(host(context));

@@ -38,7 +38,7 @@ public final class RequestAdmission {
     private final DiskReserve disk;
     private final MemoryBudget memory = new MemoryBudget(MemoryCosts.BUDGET_BYTES);
     private final RefusalPause refusals = new RefusalPause();
-    private final StrangerLimits strangers = new StrangerLimits();
+    private final StrangerLimits strangers;
     private final RequestMetrics metrics = new RequestMetrics();
     private final Map<RequestClass, FairConcurrencyLimit> places = new EnumMap<>(RequestClass.class);
 
@@ -61,6 +61,7 @@ public final class RequestAdmission {
         this.browsers = browsers;
         this.connections = connections;
         this.log = log;
+        strangers = new StrangerLimits(browsers);
     }
 
     public void addTo(JavalinConfig javalin) {

@@ -66,6 +66,20 @@ class GatewayReadinessTest {
         assertThat(readiness.check()).isCompletedWithValue(true);
     }
 
+    @Test
+    void aProbeThatJoinsAReadJustBeforeItsTimeoutHasItsOwnFourSeconds() {
+        var starved = new CompletableFuture<String>();
+        var next = new CompletableFuture<String>();
+        var readiness = new GatewayReadiness(() -> starved.isDone() ? next : starved);
+        var _ = readiness.check();
+
+        CompletableFuture<Boolean> late = readiness.check(Duration.ofDays(-1));
+        starved.completeExceptionally(new TimeoutException());
+        next.complete("proven");
+
+        assertThat(late).isCompletedWithValue(true);
+    }
+
     /** This probe has a day until its deadline, so only the other read can end its wait. */
     @Test
     void aProbeDoesNotWaitForItsDeadlineOnceAnothersReadIsProven() {
