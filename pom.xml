@@ -396,6 +396,8 @@
     </profile>
     <profile>
       <!-- Unchecked classes get their own folder, or a later checked build would take them as done. -->
+      <!-- -Dquick saves the time of the format check and static analysis, which was not measured and has no journal entry.
+           It is off so that no build skips them unasked. Turn it on while you edit and test. -->
       <id>quick</id>
       <activation>
         <property>

@@ -80,9 +80,21 @@ public record GatewayConfig(
                 revocations,
                 ibans,
                 words(settings.text(NAMES)),
+                // Origins let other sites' pages use the routes that sign nothing. There are none by default, so that
+                // no foreign page can call the gateway. Name one for a web application of your own. There is no gain to
+                // measure. See journal/gateway-access.md.
                 words(settings.text(ORIGINS)),
+                // "open" lets callers read, and send what is signed, with no token. Off because whoever reaches the
+                // port could then read the whole ledger. Turn it on only if all of them may. Any gain in speed was not
+                // measured. See journal/gateway-access.md.
                 isSecond(settings, READING, "token", "open") ? Permission.SEND : Permission.NONE,
+                // TLS hides tokens and payments on the wire. Off because it needs a certificate, and the default
+                // address is loopback. Turn it on for any other address. Its cost was not measured. See
+                // journal/gateway-access.md.
                 certificate.flatMap(chain -> key.map(secret -> new TlsFiles(chain, secret))),
+                // "behind-proxy" allows plain HTTP beyond loopback, so that a proxy can end TLS. Off because tokens
+                // would travel in the clear. Turn it on when only that proxy can reach the address. Any gain in speed
+                // was not measured. See journal/gateway-access.md.
                 isSecond(settings, PLAIN_HTTP, "loopback", "behind-proxy"));
         settings.requireNoMistakes();
         if (certificate.isPresent() != key.isPresent()) {

@@ -16,6 +16,9 @@ public final class ProtectionOptions {
                     + " The PIN is asked for, or read from the file that GRANARY_PIN_FILE names.")
     private @Nullable String token;
 
+    // Makes a stolen file useless without the passphrase, at the work of scrypt with N = 131,072 for each guess. The
+    // time was not measured. Off because every use of the key then needs the passphrase. Turn it on for a key that
+    // moves money and is not in an HSM. See journal/key-custody.md.
     @Option(
             names = "--encrypt",
             description = "Encrypt the key's file."

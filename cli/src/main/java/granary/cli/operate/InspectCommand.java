@@ -33,6 +33,9 @@ public final class InspectCommand implements Callable<Integer> {
             description = "A node's folder or its data; or, in a local network, a node such as storage:2.")
     String target;
 
+    // Saves reading the whole store. The gain was not measured. Off because damage then goes unseen. Turn it on when
+    // you want only the summary of a large folder. See journal/bugs/B4-hole-in-the-store.md for what the full reading
+    // finds.
     @Option(names = "--quick", description = "Do not read every record to count it and look for damage.")
     boolean quick;
 

@@ -29,6 +29,8 @@ final class NodeFolderCommands {
         @Option(names = "--out", required = true, paramLabel = "DIR", description = "The node's new folder.")
         Path out;
 
+        // Gains a smaller heap and less compiling, as NodeConfig says with the figures. Off because a node is meant to
+        // have a machine of its own. Turn it on when it has not. See journal/one-machine.md.
         @Option(names = "--shared-machine", description = "Other nodes will run on the same machine.")
         boolean sharedMachine;
 

@@ -56,6 +56,9 @@ final class NodeRecoveryCommands {
         @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where to write the report.")
         Path out;
 
+        // Lets a whole disk count in a joint recovery although its vote mark is lost. Off because nothing can check the
+        // claim, and a false one can lose saved transfers. Turn it on only if you know that the data was never
+        // restored. There is no gain to measure. See journal/bugs/B40-restore-from-backups.md.
         @Option(
                 names = "--never-restored",
                 description =

@@ -28,17 +28,26 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
     /** A larger network lists only the nodes that need attention. */
     private static final int MOST_NODES_LISTED = 20;
 
+    // Gains a line for every node. Off because 104 lines hide the few that matter. Turn it on to look up a healthy
+    // node. There is no gain to measure, and no journal entry.
     @Option(names = "--all", description = "List every node, also of a large network.")
     boolean all;
 
+    // Gains each node's figures without Prometheus. Off because they swamp the states. Turn it on in a script that
+    // needs them. There is no gain to measure. See journal/metrics.md.
     @Option(names = "--metrics", description = "With --json, add each node's counters, gauges and times.")
     boolean metrics;
 
+    // Saves writing Prometheus's list of targets by hand. Off because it replaces the status. Turn it on when you set
+    // up monitoring. There is no gain to measure. See journal/metrics.md.
     @Option(
             names = "--targets",
             description = "Print where your own nodes serve their metrics, as a file for Prometheus.")
     boolean targets;
 
+    // Gains a 'ready' that is true even of a node resumed from a snapshot of its memory. Off because it takes a minute,
+    // and has no answer while the chain stalls. Turn it on before you wipe or restore a storage node. See
+    // journal/bugs/B181-ready-before-links-break.md.
     @Option(
             names = "--confirm",
             description =

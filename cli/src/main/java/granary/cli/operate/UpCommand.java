@@ -63,6 +63,8 @@ public final class UpCommand extends BaseCommand implements Callable<Integer> {
     @Nullable
     Path data;
 
+    // Gains nodes that can be told to lie. Off so that the production nodes run, which cannot. Turn it on only to test
+    // or show Byzantine faults. There is no gain to measure. See journal/liars.md.
     @Option(names = "--liars", description = "Run the testbed's nodes, which 'node lie' can turn. A release has none.")
     boolean liars;
 

@@ -66,9 +66,14 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
     @Nullable
     String runName;
 
+    // Finds a file's mistakes before anything is signed. Off because it pays nothing. Turn it on for a new file, or to
+    // see what a stopped run has left. Its time was not measured. See journal/paying-a-file.md.
     @Option(names = "--check", description = "Only check the file, and say how much of it remains to be paid.")
     boolean onlyCheck;
 
+    // Pays refused rows without a new file. Off because repeating a command after a crash must not turn a refusal into
+    // a payment. Turn it on once the cause of the refusals is mended. There is no gain to measure. See
+    // journal/paying-a-file.md and journal/bugs/B86-forgotten-outcomes-that-moved-nothing.md.
     @Option(names = "--retry-refused", description = "Sign anew the rows that the ledger has refused.")
     boolean retryRefused;
 

@@ -54,6 +54,8 @@ public final class FeedCommand extends BaseCommand implements Callable<Integer> 
     @Option(names = "--cursor", paramLabel = "N", description = "The number of the first entry to show (default: 0).")
     long cursor;
 
+    // Shows new entries as they are saved. Off because the command then never ends. Turn it on to watch an account. Its
+    // delay was not measured. See journal/statements.md.
     @Option(
             names = {"-f", "--follow"},
             description = "Keep showing entries as they are saved, through any outage.")

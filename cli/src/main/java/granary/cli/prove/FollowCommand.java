@@ -41,6 +41,8 @@ public final class FollowCommand extends BaseCommand implements Callable<Integer
     @Mixin
     MemberOption memberOption;
 
+    // Gains a run that ends. Off because a follower should keep the tables current, which it did to within 0.25 s at
+    // 16,000 transfers a second. Turn it on in a scheduled job. The gain was not measured. See journal/sql-feed.md.
     @Option(
             names = "--catch-up",
             description = "End once the tables have all that the ledger has now, or at the first outage.")

@@ -59,6 +59,8 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
     @Nullable
     Path out;
 
+    // Gains a form that a spreadsheet reads: 38,798 entries were 21 MB, against 30 MB as JSON. Off because a person
+    // reads the table more easily. Turn it on to import a statement elsewhere. See journal/statements.md.
     @Option(names = "--csv", description = "Print it as CSV.")
     boolean csv;
 

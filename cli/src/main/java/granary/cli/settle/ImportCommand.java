@@ -58,6 +58,8 @@ final class ImportCommand extends BaseCommand implements Callable<Integer>, Resu
     @Mixin
     MemberOption member;
 
+    // Finds a file's mistakes before anything is signed, in 6.4 s for a million accounts whose import took 49.3 s. Off
+    // because it imports nothing. Turn it on for a new file. See journal/importing-accounts.md.
     @Option(names = "--check", description = "Only check the file, and say how much of it remains to be imported.")
     boolean onlyCheck;
 

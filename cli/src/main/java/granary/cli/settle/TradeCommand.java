@@ -122,6 +122,9 @@ public final class TradeCommand extends BaseCommand {
         @Mixin
         DraftReader reader;
 
+        // Lets a script sign with nobody at the terminal. Off because it signs whatever the drafter has put in the
+        // file. Turn it on only for a draft that nobody else can write, and otherwise use --hash. There is no gain to
+        // measure. See journal/drafts.md.
         @Option(names = "--yes", description = "Sign whatever the file now holds, without being asked.")
         boolean agreed;
 
@@ -184,6 +187,8 @@ public final class TradeCommand extends BaseCommand {
         @Parameters(paramLabel = "FILE", description = "The draft.")
         Path file;
 
+        // Saves coming back when a draft's window opens. Off because that may be days away. Turn it on when the command
+        // can be left running until then. There is no gain to measure. See journal/drafts.md.
         @Option(names = "--wait", description = "If its window lies ahead, wait for it.")
         boolean patient;
 

@@ -32,7 +32,9 @@ public final class JvmOptions {
             "-XX:CompileCommand=quiet",
             "-XX:CompileCommand=dontinline,granary.protocol.curve.Field::*",
             "-XX:+ExitOnOutOfMemoryError",
-            // The JVM's counters live in a mapped file, and a busy disk can stall a collection that updates them.
+            // The JVM's counters let jstat watch a node. They are off because they live in a mapped file, and a busy
+            // disk can stall a collection that updates them. Turn them on in GRANARY_NODE_JAVA_OPTS to study a node.
+            // The stall was not measured, and has no journal entry.
             "-XX:-UsePerfData",
             "-XX:+UseTransparentHugePages",
             // Netty passes the link's key through a key store that has no password and never leaves memory.
@@ -40,6 +42,10 @@ public final class JvmOptions {
             // Where BoringSSL does not load, the JDK's TLS parses a stranger's certificate before we can refuse its
             // length.
             "-Djdk.tls.maxHandshakeMessageSize=4096",
+            // Netty's flight-recorder events and its leak detection help to find a lost buffer. They are off because
+            // they cost time on every message. Neither was measured alone: three of Netty's switches and its pooled
+            // allocator together took a small message from 89 to 80 microseconds. Turn them on in
+            // GRANARY_NODE_JAVA_OPTS if direct memory grows. See journal/link-cost.md.
             "-Dio.netty.jfr.enabled=false",
             "-Dio.netty.leakDetection.level=disabled");
 

@@ -40,7 +40,14 @@ public record NodeConfig(
         Optional<Path> dataDir = settings.path(DATA);
         Optional<HostAndPort> listen = settings.text(LISTEN).flatMap(settings.checking(LISTEN, HostAndPort::parse));
         Optional<HostAndPort> metrics = settings.text(METRICS).flatMap(settings.checking(METRICS, HostAndPort::parse));
+        // Gains a smaller heap and less compiling: with 104 nodes on one machine, the optimising compiler fell from 41%
+        // of all samples to 0.2 cores in ordering and storage. Off because a node with a machine of its own has room
+        // for the full compiler and a larger heap, whose gain was not measured. Turn it on when several nodes share a
+        // machine. See journal/one-machine.md.
         boolean sharedMachine = settings.flag(SHARED_MACHINE).orElse(false);
+        // The index gains statements and feeds from this executor. Off because it costs 124 bytes a transfer and 11 to
+        // 12% more processor time, and only f + 1 executors need it. Turn it on at that many or more, as 'node create'
+        // and 'up' do. See journal/index-layout.md.
         IndexMode indexing = settings.text(INDEX)
                 .flatMap(settings.checking(INDEX, IndexMode::parse))
                 .orElse(IndexMode.OFF);

@@ -45,6 +45,9 @@ final class RocksSettings implements AutoCloseable {
                 .setMergeOperator(addition)
                 // What a killed process wrote without syncing is made durable before anybody reads it.
                 .setAvoidFlushDuringRecovery(false)
+                // Preallocating and recycling logs would make syncs cheaper. The gain was not measured: without them a
+                // sync took 4 ms at the median. Both are off because they hide where a log ends. Turn them on only if
+                // DamageSweepTest still passes. See journal/runtime.md.
                 .setAllowFAllocate(false)
                 .setMaxBgErrorResumeCount(0)
                 .setWriteBufferSize(staggered((large ? 24 : 8) * MIB))
@@ -52,10 +55,19 @@ final class RocksSettings implements AutoCloseable {
                 // Both column families flush together, or an old log could hold the only copy of a write and be lost
                 // unnoticed.
                 .setAtomicFlush(true)
+                // Direct I/O for flushes might save the clearing of fresh pages, which took up to 9% of samples. It is
+                // off because its one run was spoilt, so its gain was not measured. Turn it on if a run on a quiet
+                // machine shows one. See journal/one-machine.md.
                 .setBytesPerSync(MIB)
                 // An executor syncs only at a checkpoint, and should not hand the disk seconds of writes all at once.
                 .setWalBytesPerSync(large ? MIB : 0)
+                // Zstandard shrank an earlier index from 437 to 203 bytes a transfer, but raised its processor time
+                // from 12.0 to 19.3 microseconds, so compression is off. Other tables were not measured. Turn it on
+                // only if disk is dearer than processors. See journal/index-layout.md.
                 .setCompressionType(CompressionType.NO_COMPRESSION)
+                // Collecting the garbage in blob files gives back the space of expired pieces. The gain was not
+                // measured. It is off because it rewrites a quarter of them at every compaction. BlobGarbageCollector
+                // turns it on for one sweep when half of their space is garbage. See journal/runtime.md.
                 .setEnableBlobFiles(true)
                 .setMinBlobSize(BLOB_BYTES)
                 .setMaxBackgroundJobs(large ? 4 : 2)

@@ -54,6 +54,9 @@ public final class SimWorld {
     }
 
     /** A world in which links have a rate and work takes time. The keys must charge their work to the same meter. */
+    // Hardware turns on the model of links and work, which shows overload: waits of up to 195 s on real machines were
+    // under 2 s without it. It is off otherwise, so that every other seed keeps its trace. Turn it on to test waits
+    // under load. See journal/simulated-costs.md.
     public SimWorld(long seed, TestGenesis keys, Hardware hardware, WorkMeter meter) {
         this(seed, keys);
         resources = new Resources(scheduler, keys.genesis(), hardware, meter);

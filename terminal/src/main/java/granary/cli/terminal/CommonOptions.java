@@ -21,6 +21,8 @@ public final class CommonOptions {
             description = "A local network's folder, or a member's (default: .granary).")
     private @Nullable Path dir;
 
+    // Gains output that a program can parse. Off because the text is for people. Turn it on in scripts. There is no
+    // gain to measure, and no journal entry.
     @Option(names = "--json", description = "Print one JSON object. Progress goes to standard error.")
     private boolean json;
 

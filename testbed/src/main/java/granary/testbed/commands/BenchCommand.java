@@ -59,6 +59,8 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Have executors keep the index of entries, as those of 'up' do (default: on).")
     private @Nullable Boolean indexed;
 
+    // Measures accounts as a live ledger gets them. Off because they must all be opened before the load starts. Turn it
+    // on to compare them with founded ones. It is not meant to gain speed. See journal/one-register.md.
     @Option(names = "--opened", description = "Open the accounts by transactions, in place of founding them.")
     private boolean opened;
 

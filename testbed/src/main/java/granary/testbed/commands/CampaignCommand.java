@@ -26,6 +26,8 @@ public final class CampaignCommand implements Callable<Integer> {
     @Option(names = "--size", paramLabel = "small|full", description = "4/4/4 or 31/60/13 nodes (default: small).")
     private NetworkPlan.Size size = NetworkPlan.Size.SMALL;
 
+    // Saves time: the short campaign passed in 2 minutes. Off because it leaves most scenarios out. Turn it on for a
+    // quick check of a change. See journal/history-checker.md.
     @Option(names = "--short", description = "Only the faults that strike several layers, and the lost quorums.")
     private boolean isShort;
 

@@ -45,6 +45,8 @@ public final class SimCommand extends BaseCommand implements Callable<Integer> {
     @Option(names = "--threads", paramLabel = "N", description = "Runs at a time (default: one for each core).")
     int threads = Runtime.getRuntime().availableProcessors();
 
+    // Shows how a run came to fail. Off because it prints every message. Turn it on to study one seed. Its cost was not
+    // measured. See journal/simulator.md.
     @Option(names = "--trace", description = "Print every message and fault of one run to standard error.")
     boolean trace;
 

@@ -50,6 +50,9 @@ final class SimLoadOptions {
     @Nullable
     Integer cores;
 
+    // Models the 33 real machines: under delay-ramp.csv the worst p99 was 7 to 12 s with it and 2.5 s without, against
+    // a real 21.6 s. Off because a deployment gives each node a machine. Turn it on to compare with those runs. See
+    // journal/simulated-costs.md.
     @Option(
             names = "--shared-machines",
             description = "The processes share 33 machines, each with one link and its own cores.")
@@ -68,6 +71,9 @@ final class SimLoadOptions {
     @Nullable
     Path faults;
 
+    // Makes kills as harsh as a power cut: with power-loss.csv the worst p99 was 32 to 105 s, against a real 90 and 195
+    // s. Off because a kill in a faults file means SIGKILL. Turn it on to model lost power. See
+    // journal/simulated-costs.md.
     @Option(names = "--power-loss", description = "A kill loses what was not synced, and closes no connection.")
     boolean powerLoss;
 

@@ -56,6 +56,8 @@ public final class TrialCommand extends BaseCommand implements Callable<Integer>
     @Mixin
     TermsOptions terms;
 
+    // Gains nodes that can be told to lie. Off so that the production nodes run, which cannot. Turn it on only to test
+    // or show Byzantine faults. There is no gain to measure. See journal/liars.md.
     @Option(names = "--liars", description = "Run the testbed's nodes, which 'node lie' can turn.")
     boolean liars;
 
