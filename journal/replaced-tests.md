@@ -839,8 +839,6 @@ A second reader checked the changes for [B40](bugs/B40-restore-from-backups.md) 
   A quorum signs votes to finalize in it, which are all lost, and the checkers call that final. For a recovery that goes back, and only then, `OrderingCheckers.onGoingBack` takes back such blocks, and fails if any orderer has served one.
   A third reader found this as strict for what a client or another layer can have seen. It does excuse a quorum of votes to finalize that no orderer served.
 
-  Nobody else has checked this last item.
-
 ## A cause that no echo shows
 
 `MeasuredDelayTest.aCauseThatNoEchoShowsStretchesItOnceTheChainHasStoppedAndThenForLong` slowed the workers by up to 400 ms. Echoes show that since [B430](bugs/B430-slow-checks-did-not-stretch-the-deadline.md), so the test
@@ -856,3 +854,5 @@ Since [B351](bugs/B351-voters-fetch-a-liars-block.md) a withheld block spoils no
 | `MeasuredDelayTest.liarsCannotKeepItStretchedOnceTheNetworkHasRecovered` | The same | |
 | `MeasuredDelayTest.lateEchoesDoNotHelpLiarsThatSpoilOnlyTheNextTurn` | A second case, in which relayed blocks take 105 ms | `spoiled-turns-stretch-the-deadline` |
 | `PrivateNotarizationTest` | A third case, in which relayed blocks are lost | `leader-waits-for-a-nullified-block` |
+
+A second reader found the changes of these last two sections as strict. The new test of slow workers does not assert that the deadline shrinks again, as the older test still does.
