@@ -826,7 +826,7 @@ A second reader found these as strict. Since then `GreedyRequests` also asks for
 
 | Test | Change |
 |---|---|
-| `ForwardedPiecesTest.onlyEachHoldersOwnPieceCompletesABatch` | It asserted that a parity piece does not complete a batch. Since [B307](bugs/B307-seals-too-old-on-a-slow-network.md) it must, so that line became a test of the opposite. A repeated piece and another holder's are refused as before |
+| `ForwardedPiecesTest.onlyEachHoldersOwnPieceCompletesABatch` | It asserted that a parity piece does not complete a batch. Since [B307](bugs/B307-seals-too-old-on-a-slow-network.md) it must, so that line became a test of the opposite. A repeated piece and another holder's are refused as before. A second reader found it as strict: the line stated the rule that the fix changes, and a forged parity piece is caught like any other |
 
 ## The recovery with a survey
 

@@ -27,3 +27,12 @@ A batch that is not forwarded or not checked ahead still costs the round trip. T
 ## Tests
 
 `SlowNetworkTest.aBusyLedgerIsReadWithAThirdOfStorageDown` is the original case. In `SlowSealsTest` that third signs, and withholds its pieces.
+
+## Attempts to break it
+
+Forged pieces did stop reads: see [B450](B450-a-forgery-wastes-forwarded-pieces.md).
+
+By reading, they bring no wrong batch and no false accusation. Each piece is checked against the signed root before any decoding, a holder can give only its own, and parity pieces were forwarded before.
+A holder's room is as it was, and it is ignored once it is caught.
+
+A batch that was not checked ahead had up to 60 pieces hashed on the main thread, which the same fix ends. The traffic of 60 pieces on an overloaded network was not measured.

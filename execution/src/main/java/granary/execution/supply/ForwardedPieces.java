@@ -5,6 +5,7 @@ import granary.protocol.batch.Piece;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.StorageMessage.Store;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -53,13 +54,18 @@ final class ForwardedPieces {
         while (!share.oldestFirst.isEmpty()
                 && (share.oldestFirst.size() >= MAX_PIECES_EACH
                         || share.bytes + piece.data().length() > MAX_BYTES_EACH)) {
-            dropOldest(holder, share);
+            drop(holder, share.oldestFirst.firstEntry().getKey());
         }
         share.oldestFirst.put(batch, piece);
         charge(share, piece.data().length());
         SortedMap<NodeId, Piece> pieces = byBatch.computeIfAbsent(batch, _ -> new TreeMap<>());
         pieces.put(holder, piece);
         return pieces.size() == code.piecesNeeded();
+    }
+
+    /** Returns the batch's pieces by holder, and keeps them. */
+    SortedMap<NodeId, Piece> copyOf(Hash batch) {
+        return new TreeMap<>(byBatch.getOrDefault(batch, Collections.emptySortedMap()));
     }
 
     /** Removes the batch's pieces, and returns them by holder. */
@@ -80,10 +86,15 @@ final class ForwardedPieces {
         return bytes;
     }
 
-    private void dropOldest(NodeId holder, Share share) {
-        Map.Entry<Hash, Piece> oldest = share.oldestFirst.pollFirstEntry();
-        charge(share, -oldest.getValue().data().length());
-        byBatch.computeIfPresent(oldest.getKey(), (_, pieces) -> {
+    /** Removes the holder's piece of the batch, if it is here. */
+    void drop(NodeId holder, Hash batch) {
+        Share share = shares.computeIfAbsent(holder, _ -> new Share());
+        Piece piece = share.oldestFirst.remove(batch);
+        if (piece == null) {
+            return;
+        }
+        charge(share, -piece.data().length());
+        byBatch.computeIfPresent(batch, (_, pieces) -> {
             pieces.remove(holder);
             return pieces.isEmpty() ? null : pieces;
         });

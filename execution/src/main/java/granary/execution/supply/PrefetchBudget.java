@@ -65,6 +65,12 @@ final class PrefetchBudget {
                 && !ordered.containsKey(batch);
     }
 
+    /** Whether the batch has been admitted, and has no verdict yet. */
+    boolean isChecking(Hash batch) {
+        Admitted current = admitted.get(batch);
+        return current != null && current.delivery.transactions == null;
+    }
+
     /** Returns null if the batch's lane has too little of its budget left. */
     @Nullable
     BatchDelivery admit(Hash batch, BatchHeader header) {

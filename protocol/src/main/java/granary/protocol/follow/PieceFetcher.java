@@ -105,12 +105,16 @@ public final class PieceFetcher {
 
     /**
      * Fetches likewise, starting with unchecked pieces that holders have already sent. If those are enough, it calls
-     * back at once.
+     * back at once, and leaves the rest unchecked.
      */
     public void fetch(CertifiedBatch certified, SortedMap<NodeId, Piece> atHand, Consumer<List<Verified<Piece>>> done) {
         var fetch = new Fetch(certified, done);
         cancel(fetch.batch);
-        atHand.forEach((holder, piece) -> fetch.onOffer(holder, List.of(piece)));
+        atHand.forEach((holder, piece) -> {
+            if (fetch.lacking() > 0) {
+                fetch.onOffer(holder, List.of(piece));
+            }
+        });
         if (fetch.lacking() == 0) {
             fetch.finish();
             return;
