@@ -46,3 +46,9 @@ Both tests in `PagesOnASlowLinkTest` are the simulated cases. `PageWindowsTest` 
 `PageThrottleTest` and `JournalRecoveryTest.aPageThatTimesOutBehindOthersDoesNotEndTheRecovery` cover the journal.
 
 The ordeal `narrow_link` was run again, and **still failed**: 5 of 45 reads got no answer, where 23 had not. What remains is [B383](B383-reads-behind-results-on-a-narrow-link.md).
+
+## Attempts to break it
+
+Four of five indexers answered probes and swallowed every page. A reader still got each of 160 pages within 4 s (`PageWindowsTest.liarsThatAnswerOnlyProbesDoNotHoldUpAReader`). That was on a fast link only.
+
+An old total did make long pages count as short: see [B451](B451-an-old-total-makes-pages-short.md).

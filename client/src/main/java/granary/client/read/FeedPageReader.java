@@ -23,6 +23,11 @@ import java.util.function.Consumer;
 public final class FeedPageReader {
     private static final int SHORT_PAGE_ENTRIES = 64;
 
+    /** A feed may have grown by many pages since a total that is older than this. */
+    private static final long RECENT_MILLIS = 2000;
+
+    private record Total(long entries, long seenMillis) {}
+
     private final Verifier verifier;
     private final Host host;
     private final ResponseVerifier responseVerifier;
@@ -30,7 +35,7 @@ public final class FeedPageReader {
     private final IndexerClient indexers;
 
     /** The most entries that each member is known to have had, which tells how long a page will be. */
-    private final Map<Integer, Long> totals = new HashMap<>();
+    private final Map<Integer, Total> totals = new HashMap<>();
 
     public FeedPageReader(
             Verifier verifier, Host host, ResponseVerifier responseVerifier, Floor floor, IndexerClient indexers) {
@@ -58,7 +63,8 @@ public final class FeedPageReader {
     public void observe(RecordProof proof) {
         if (proof.key() instanceof RecordKey.OfBook(int member)
                 && member < verifier.genesis().members().size()) {
-            totals.merge(member, FeedPage.totalIn(proof), Math::max);
+            var seen = new Total(FeedPage.totalIn(proof), host.clock().steadyMillis());
+            totals.merge(member, seen, (older, newer) -> newer.entries >= older.entries ? newer : older);
         }
     }
 
@@ -84,11 +90,15 @@ public final class FeedPageReader {
             return (int) Math.max(0, waitUntilMillis - host.clock().steadyMillis());
         }
 
-        /** A reader that waits for news is taken to be up to date, until its member's total is known. */
+        /** A reader that waits for news is taken to be up to date, unless its member's total says otherwise. */
         @Override
         public boolean isShort() {
-            Long total = totals.get(member);
-            return total == null ? waitMillis() > 0 : FeedPage.length(cursor, total) <= SHORT_PAGE_ENTRIES;
+            Total total = totals.get(member);
+            if (total == null) {
+                return waitMillis() > 0;
+            }
+            boolean isRecent = host.clock().steadyMillis() - total.seenMillis <= RECENT_MILLIS;
+            return (isRecent || waitMillis() > 0) && FeedPage.length(cursor, total.entries) <= SHORT_PAGE_ENTRIES;
         }
 
         @Override

@@ -52,6 +52,22 @@ class PageWindowsTest {
         }
     }
 
+    /** An answered probe gives an indexer its room back. */
+    @Test
+    void liarsThatAnswerOnlyProbesDoNotHoldUpAReader() {
+        fillAPage();
+        indexed.world
+                .links()
+                .drop(envelope -> isPageFromALiar(envelope)
+                        && envelope.message() instanceof ClientMessage.Feed feed
+                        && feed.page().size() > 0);
+
+        for (int round = 0; round < 10; round++) {
+            assertAllAnswered(ask(16, 0, 0, 4000));
+            indexed.world.runFor(1500);
+        }
+    }
+
     @Test
     void longPollsLeaveRoomForPages() {
         fillAPage();

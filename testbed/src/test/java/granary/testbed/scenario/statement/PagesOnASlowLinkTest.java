@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,6 +57,22 @@ class PagesOnASlowLinkTest {
                 .isZero();
     }
 
+    /** One copy of a page from each of four indexers takes 8 s. */
+    @Test
+    void aFeedThatWasEmptyAWhileAgoIsNotTakenToBeShort() {
+        SimClient<ClientMachine> client = startedClient();
+        client.run(() -> client.machine().feed(0, 0, 0, CHECK_MILLIS, _ -> {}));
+        world.runFor(1000);
+        askForPages(withAFullPage(client, 2), CHECK_MILLIS);
+        world.runFor(3000);
+
+        var readings = new ArrayList<Optional<?>>();
+        client.run(() -> client.machine().account(1, READ_TIMEOUT_MILLIS, readings::add));
+        world.runFor(10_000);
+
+        assertThat(readings).as("a read behind the pages").singleElement().matches(Optional::isPresent);
+    }
+
     /** At 4 Mbit/s one copy of each page takes 17 s in all. */
     @ParameterizedTest
     @ValueSource(ints = {10, 4})
@@ -80,6 +97,10 @@ class PagesOnASlowLinkTest {
     }
 
     private SimClient<ClientMachine> clientWithAFullPage(int megabits) {
+        return withAFullPage(startedClient(), megabits);
+    }
+
+    private SimClient<ClientMachine> startedClient() {
         ExecutionTuning tuning = ExecutionTuning.STANDARD.with(IndexMode.KEEP);
         keys.genesis()
                 .nodes()
@@ -88,6 +109,10 @@ class PagesOnASlowLinkTest {
         SimClient<ClientMachine> client =
                 world.startClient(0, host -> new ClientMachine(keys.verifier(), 0, keys.memberSigner(0), host));
         world.runFor(8000);
+        return client;
+    }
+
+    private SimClient<ClientMachine> withAFullPage(SimClient<ClientMachine> client, int megabits) {
         var answers = new ArrayList<Answer>();
         for (int entry = 0; entry < FeedPage.FULL; entry++) {
             Transaction transfer = keys.transfer(TransactionId.at(world.wallMillis(), world.random()), 0, 1, 1);
