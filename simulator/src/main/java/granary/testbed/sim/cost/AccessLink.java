@@ -18,6 +18,7 @@ public final class AccessLink {
     private final long fullMegabits;
     private final Queue<TcpStream> turns = new ArrayDeque<>();
     private long megabits;
+    private boolean throttlesSending;
     private long delayMicros;
     private long sendingUntilNanos;
     private long throttledUntilNanos;
@@ -42,6 +43,13 @@ public final class AccessLink {
      */
     public void setThrottle(long mostMegabits) {
         megabits = Math.min(fullMegabits, mostMegabits);
+        throttlesSending = megabits < fullMegabits;
+    }
+
+    /** Limits only what comes in. */
+    public void setReceivingThrottle(long mostMegabits) {
+        megabits = Math.min(fullMegabits, mostMegabits);
+        throttlesSending = false;
     }
 
     int number() {
@@ -71,7 +79,7 @@ public final class AccessLink {
     /** Puts a segment on the wire, and says how long it takes until all of it has left. */
     long send(int wireBytes) {
         sendingUntilNanos = Math.max(sendingUntilNanos, timeline.nowMicros() * 1000) + wireBytes * 8000L / fullMegabits;
-        if (megabits < fullMegabits) {
+        if (throttlesSending) {
             throttledUntilNanos = Math.max(throttledUntilNanos, timeline.nowMicros() * 1000) + nanosFor(wireBytes);
         }
         return microsUntil(sendingUntilNanos);
