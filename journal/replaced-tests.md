@@ -828,6 +828,10 @@ A second reader found these as strict. Since then `GreedyRequests` also asks for
 |---|---|
 | `ForwardedPiecesTest.onlyEachHoldersOwnPieceCompletesABatch` | It asserted that a parity piece does not complete a batch. Since [B307](bugs/B307-seals-too-old-on-a-slow-network.md) it must, so that line became a test of the opposite. A repeated piece and another holder's are refused as before. A second reader found it as strict: the line stated the rule that the fix changes, and a forged parity piece is caught like any other |
 
+Another reader agrees: with two pieces needed, a repeated piece or another holder's would still complete the batch and fail the test.
+The same reader found `SlowSealsTest` and `PagesOnASlowLinkTest` **as strict** after [B450](bugs/B450-a-forgery-wastes-forwarded-pieces.md) and [B451](bugs/B451-an-old-total-makes-pages-short.md).
+Their older cases only had helpers split, and keep their delays, loads and assertions. A throttle in the simulator acts as it did.
+
 ## The recovery with a survey
 
 A second reader checked the changes for [B40](bugs/B40-restore-from-backups.md) and [B181](bugs/B181-ready-before-links-break.md).
