@@ -20,6 +20,7 @@ connections in one queue of 1,000 packets.
 **Work.** A process has the runtime's threads: the machine's own, four workers (eight in an executor), two background workers
 and the disk's. An event runs in an instant while its cost is added up. The thread is then busy for that long, and the event's
 messages, tasks and writes begin at the end. Links take turns of 1 ms on the thread, and threads turns of 3 ms on shared cores.
+At an orderer the storage nodes' links share one turn, as in the runtime. They rotate within it, where the runtime serves the one that has used least.
 
 | Work | Cost | From |
 |---|---|---|

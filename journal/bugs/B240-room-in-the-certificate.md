@@ -44,6 +44,6 @@ These are the longest waits, in seconds, of single simulated runs of 6 s on thre
 | `padded-acknowledgements.csv`, `forged-and-void.csv`, `member-flood.csv`, `thin-hoard.csv`, `late-pieces.csv` | 1.3; 1.1; 1.1; 1.0; 0.5 |
 | `hoard-and-stall.csv`, `withhold-and-dawdle.csv`, `flood-and-censor.csv`, `throttled-dispersers.csv`, `leader.csv`, with load until 4 s after the first fault | 2.6; 2.3; 2.2; 0.6; 0.5 |
 | `pause.csv`, `lie.csv`, `crash.csv`, with load until 3 s after it | 1.6; 1.5; 0.8 |
-| `one-machine-ten-in-a-row.csv`, which is B341 | **5.6** |
+| `one-machine-ten-in-a-row.csv`, before the fix of B341 | **5.6** |
 
 `delay-ramp.csv` and `wiped-executors.csv` were not run, nor were the three files that take away a quorum. No fresh search was made.

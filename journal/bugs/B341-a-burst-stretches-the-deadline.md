@@ -1,6 +1,6 @@
 # B341: a burst makes honest leaders late, and ten stalling leaders then get a stretched deadline
 
-**Open.** It is older than the fix of [B240](B240-room-in-the-certificate.md).
+It is older than the fix of [B240](B240-room-in-the-certificate.md).
 
 ## How it showed
 
@@ -9,7 +9,8 @@ The longest simulated wait was 5.6 s with seed 1 and 7.3 s with seed 2, where th
 
 ## Cause
 
-Fourteen members release their hoards while twenty holders sign each batch apart. Just then honest leaders' views took 250 to 400 ms, even with a block of 12 kB, probably because the orderers were busy with the acknowledgements.
+Fourteen members release their hoards while twenty holders sign each batch apart. Just then honest leaders' views took 250 to 400 ms, even with a block of 12 kB. Each holder's link had its own turn of a millisecond on an orderer's thread,
+and each step of a view waited for all of those turns.
 So honest messages did exceed the delay bound, but at the attacker's choice. The deadline rose to between 210 and 280 ms, and the ten stalling leaders came next. Once more than f views in a row had missed it, it doubled
 with each further one, to 0.7 s and then 1.8 s. That was traced with and without the fix of [B308](B308-liars-spoil-two-turns.md).
 
@@ -17,12 +18,20 @@ An attack with 30 lying members, of which 14 scatter junk and 16 hoard thin batc
 
 ## Fix
 
-None. Two things are left to try: a limit on how fast an orderer takes one holder's acknowledgements, and no doubling while the failed views in a row include one that was notarized.
+1. **At an orderer the storage nodes' links share one turn** (`Links`, `LinkScheduler`), and the one that has used least goes first. The turn lasts as long as it had to wait, between 1 ms and 1 ms for each holder.
+   So holders can at most about double the time of a view's steps, and they keep half of the thread however busy other links make it. With a fixed turn, orderers that flood could have starved the acknowledgements.
+   The simulator's model of the thread (`SimThreads`) was changed in the same way.
+2. **The deadline doubles only after more than f views in a row with no notarization** (`ViewDeadline`). A late one ends the run too, and already shows how long a leader needs.
+
+The second alone was not enough: seeds 1 and 2 gave 6.2 and 5.1 s. The deadline still follows the slowest honest turns, so those had to be made quick.
+A limit on each holder's acknowledgements in the pool was not tried, because the time goes on reading them.
 
 ## Cost
 
-None.
+No message, format or rule of the chain changed. In a burst, acknowledgements wait behind votes and proposals. On a slow network where some blocks are notarized late, the deadline grows by their times and not by doubling.
+The effect of the shared turn on the wait was measured only in the simulator.
 
 ## Tests
 
-`BurstBeforeTenLeadersTest` is expected to fail.
+`BurstBeforeTenLeadersTest` is no longer expected to fail. Its seeds 1 to 4 gave 2.7, 2.8, 2.7 and 3.1 s.
+`HolderTurnsTest` shows the shared turn on real links, and `ViewDeadlineTest.stallingLeadersDoNotDoubleItAfterSlowTurns` the second rule.

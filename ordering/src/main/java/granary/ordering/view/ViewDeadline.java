@@ -7,7 +7,7 @@ import java.util.Arrays;
 /**
  * The adaptive view timeout: how long a leader has from when its block is due until the block is notarized. It has the
  * value in genesis unless honest nodes have proved too slow for that ({@link StretchGrounds}). It then
- * follows the time that honest leaders take. While every view fails there is no such time, and it doubles.
+ * follows the time that honest leaders take. While no block is notarized there is no such time, and it doubles.
  */
 public final class ViewDeadline {
     /** This allows for three messages of four seconds each, and the same margin as at any other pace. */
@@ -30,7 +30,9 @@ public final class ViewDeadline {
     private final long[] lastTurnMillis;
     private final StretchGrounds grounds;
     private long millis;
-    private int failuresInARow;
+
+    /** Any notarization ends the run, however late it is. Otherwise f stalling leaders could prolong a run of slow turns. */
+    private int unnotarizedInARow;
 
     public ViewDeadline(Genesis genesis, DelayProbe probe) {
         leastMillis = genesis.timing().viewDeadlineMillis();
@@ -55,8 +57,8 @@ public final class ViewDeadline {
                 notarized ? tookMillis : Math.min(tookMillis, MAX_GUESSED_TURN_MILLIS),
                 recovered || beforeMillis < LONG_TURN_MILLIS ? 0 : beforeMillis - beforeMillis / 16);
         boolean missed = tookMillis >= millis;
-        failuresInARow = notarized && !missed ? 0 : failuresInARow + 1;
-        if (missed && failuresInARow > faults && grounds.hold()) {
+        unnotarizedInARow = notarized ? 0 : unnotarizedInARow + 1;
+        if (missed && unnotarizedInARow > faults && grounds.hold()) {
             // Every leader is taken to need twice as long, until its next turn shows otherwise.
             long guessMillis = Math.min(2 * millis, MAX_GUESSED_TURN_MILLIS);
             Arrays.setAll(lastTurnMillis, index -> Math.max(lastTurnMillis[index], guessMillis));
@@ -67,6 +69,7 @@ public final class ViewDeadline {
     /** Records how long a leader needed whose view had already ended when its block was notarized. */
     public void onLateNotarization(NodeId leader, long tookMillis) {
         lastTurnMillis[leader.index()] = Math.max(lastTurnMillis[leader.index()], tookMillis);
+        unnotarizedInARow = 0;
         adapt();
     }
 

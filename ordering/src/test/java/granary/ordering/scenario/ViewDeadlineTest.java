@@ -66,6 +66,31 @@ class ViewDeadlineTest {
         assertThat(full.orderers()).allMatch(node -> node.monitor().metric("view_deadline_millis") == 4000);
     }
 
+    /** Each honest turn takes two messages of 120 ms, and misses the deadline. The ten liars that follow send no block. */
+    @Test
+    void stallingLeadersDoNotDoubleItAfterSlowTurns() {
+        var full = new Cluster(1, 31);
+        full.startLoad();
+        List<SimNode> liars = full.nextLeaders(22).subList(12, 22);
+        liars.forEach(SimNode::markFaulty);
+        long lastView = full.view() + 24;
+        full.world.links().drop(envelope -> !envelope.from().isHonest() && envelope.carries(Proposal.class));
+        full.world
+                .links()
+                .delay(envelope ->
+                        envelope.from() != envelope.to() && envelope.carries(OrderingMessage.class) ? 120 : 0);
+        var deadlines = new LongSummaryStatistics();
+        full.every(
+                50,
+                () -> full.honest()
+                        .forEach(node -> deadlines.accept(node.monitor().metric("view_deadline_millis"))));
+
+        full.world.allowWaitsOf(60_000);
+        full.world.runUntil(() -> full.view() > lastView, 60_000);
+
+        assertThat(deadlines.getMax()).as("the longest deadline").isBetween(151L, 500L);
+    }
+
     /** Every leader's block would hold the same backlog, and be as slow, until eleven had failed and the deadline grew. */
     @Test
     void blockThatIsTooLargeToMeetItDoesNotStallTheChain() {

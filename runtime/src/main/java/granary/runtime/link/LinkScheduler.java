@@ -12,6 +12,9 @@ import java.util.concurrent.TimeUnit;
  * about one turn, and then the machine's own events and the other groups have theirs, so more connections buy no more
  * time. Of the links that wait, the one whose owner has used the least time goes first. While nothing else is due, one
  * turn follows another.
+ *
+ * <p>A group that must keep up whatever the others do may have longer turns. It then keeps the loop for as long as it had
+ * to wait for it, so it gets about half of the loop however many others are busy.
  */
 final class LinkScheduler {
     private static final long TURN_NANOS = 1_000_000;
@@ -20,7 +23,9 @@ final class LinkScheduler {
 
     private final EventLoop loop;
     private final Set<Link> waiting = new LinkedHashSet<>();
+    private final long longestNanos;
     private long leftNanos = TURN_NANOS;
+    private long endedNanos;
 
     /**
      * The time that the owner served last had used before that turn. An idle owner is brought up to it, so that no
@@ -28,8 +33,10 @@ final class LinkScheduler {
      */
     private long floorNanos;
 
-    LinkScheduler(EventLoop loop) {
+    /** A turn of this group is at most as long as so many ordinary ones. */
+    LinkScheduler(EventLoop loop, int mostTurns) {
         this.loop = loop;
+        longestNanos = mostTurns * TURN_NANOS;
     }
 
     /** Delivers what the link has read, now if the turn has time left. Until then its socket is not read. */
@@ -55,6 +62,7 @@ final class LinkScheduler {
             link.setReading(true);
         }
         if (leftNanos <= 0) {
+            endedNanos = System.nanoTime();
             // Unlike a plain task, a scheduled one waits until the loop has looked at the other sockets.
             var _ = loop.schedule(this::beginTurn, 0, TimeUnit.NANOSECONDS);
         }
@@ -66,7 +74,7 @@ final class LinkScheduler {
     }
 
     private void beginTurn() {
-        leftNanos = TURN_NANOS;
+        leftNanos = Math.clamp(System.nanoTime() - endedNanos, TURN_NANOS, longestNanos);
         while (leftNanos > 0 && !waiting.isEmpty()) {
             Link next = Collections.min(waiting, BY_TIME_USED);
             waiting.remove(next);

@@ -37,6 +37,9 @@ final class SimIncarnation implements Clock, Network, Workers {
     private final long steadyOffsetMillis;
     private final Deque<Runnable> backlog = new ArrayDeque<>();
 
+    /** At an orderer, all the storage nodes' links share one turn, as they do in the runtime. */
+    private final SimThreads.Turn holdersTurn;
+
     /** Null where work takes no time. */
     private final @Nullable ProcessThreads threads;
 
@@ -50,6 +53,7 @@ final class SimIncarnation implements Clock, Network, Workers {
         this.process = process;
         this.world = process.world;
         this.steadyOffsetMillis = world.random().nextLong(1_000_000) - world.elapsedMillis();
+        holdersTurn = new SimThreads.Turn(world.genesis().storage().size());
         int workers = process.isIn(Layer.EXECUTION) ? EXECUTOR_WORKERS : WORKERS;
         threads = world.resources() == null ? null : process.host().newThreads(workers);
     }
@@ -120,7 +124,8 @@ final class SimIncarnation implements Clock, Network, Workers {
     /** A new stream of frames from the sender to this life, or null where links have no rate. */
     @Nullable
     TcpStream streamFrom(SimProcess sender) {
-        return threads == null ? null : sender.host().connectTo(process.host(), threads.main());
+        var turn = process.isIn(Layer.ORDERING) && sender.isIn(Layer.STORAGE) ? holdersTurn : new SimThreads.Turn(1);
+        return threads == null ? null : sender.host().connectTo(process.host(), threads.main(), turn);
     }
 
     /** Goes on once the disk's thread has dealt with the writes. */

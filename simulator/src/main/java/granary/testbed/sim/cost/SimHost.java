@@ -58,14 +58,14 @@ public final class SimHost {
         });
     }
 
-    /** One direction of a new connection, whose frames the other process reads on the given thread. */
-    public TcpStream connectTo(SimHost other, SimThreads reader) {
+    /** One direction of a new connection, whose frames the other process reads on the given thread, in that turn. */
+    public TcpStream connectTo(SimHost other, SimThreads reader, SimThreads.Turn turn) {
         Hardware hardware = resources.hardware();
         boolean apart = hardware.areApart(link.number(), other.link.number());
         var path = new TcpStream.Path(
                 link, other.link, hardware.oneWayMicros(apart), apart ? hardware.lostPerMillion() : 0);
         return new TcpStream(
-                resources.timeline(), resources.meter(), random, path, reader, bytes -> sentBytes += bytes);
+                resources.timeline(), resources.meter(), random, path, reader, turn, bytes -> sentBytes += bytes);
     }
 
     private SimThreads threads(int count, LongUnaryOperator microsOfNanos) {

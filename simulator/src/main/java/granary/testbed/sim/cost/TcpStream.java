@@ -32,7 +32,7 @@ public final class TcpStream {
     private final Path path;
     private final SimThreads reader;
     private final IntConsumer countSent;
-    private final SimThreads.Source source = new SimThreads.Source();
+    private final SimThreads.Source source;
     private final CongestionWindow window = new CongestionWindow();
     private final Queue<Frame> undelivered = new ArrayDeque<>(4);
     private final Queue<Acknowledgement> acknowledgements = new ArrayDeque<>(4);
@@ -80,6 +80,7 @@ public final class TcpStream {
             RandomGenerator random,
             Path path,
             SimThreads reader,
+            SimThreads.Turn turn,
             IntConsumer countSent) {
         this.countSent = countSent;
         this.timeline = timeline;
@@ -87,6 +88,7 @@ public final class TcpStream {
         this.random = random;
         this.path = path;
         this.reader = reader;
+        source = new SimThreads.Source(turn);
     }
 
     public boolean hasRoom() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.testbed.bench.fault.FaultFile;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.cost.Hardware;
-import granary.testkit.KnownBug;
 import granary.testkit.Slow;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -22,7 +21,6 @@ class BurstBeforeTenLeadersTest {
     /** The wait depends much on timing, so several seeds are tried, until the first that exceeds the bound. */
     @Test
     @Slow
-    @KnownBug(value = "B341", failsWith = "the longest wait of an honest member")
     void honestMembersWaitNoLongerThanTheBound() {
         for (long seed = 1; seed <= 4; seed++) {
             var run = new LoadRun(LoadPlan.of(new Hardware(40, 500, 3, 1000, new Hardware.Sharing.Nothing()), 15_000, 6)
