@@ -1,6 +1,6 @@
 # B341: a burst makes honest leaders late, and ten stalling leaders then get a stretched deadline
 
-It is older than the fix of [B240](B240-room-in-the-certificate.md).
+Found by the developer who fixed B240, in the simulator. It is older than the fix of [B240](B240-room-in-the-certificate.md).
 
 ## How it showed
 
@@ -35,3 +35,16 @@ The effect of the shared turn on the wait was measured only in the simulator.
 
 `BurstBeforeTenLeadersTest` is no longer expected to fail. Its seeds 1 to 4 gave 2.7, 2.8, 2.7 and 3.1 s.
 `HolderTurnsTest` shows the shared turn on real links, and `ViewDeadlineTest.stallingLeadersDoNotDoubleItAfterSlowTurns` the second rule.
+
+## Attempts to break it
+
+A developer who had not written the fix compared the simulator's turns with the runtime's. The first form of the fix had two faults that only real links could show:
+
+- **A holder's link could stay unread.** What was left of a long turn was kept. A link that then needed over a millisecond was held back, and no turn was scheduled, because this one had time left.
+  It waited until other holders had used that up. The rest of a long turn now lapses, as it does in the simulator.
+- **A holder paid for the orderer's own pauses.** The time of a pause was charged to the holder whose message met it, and that one then waited until every flooding holder had used as much.
+  A holder is now charged at most a millisecond at a time, so it waits about as long as in the simulator's rotation, or less.
+
+`HolderTurnsTest` has a case for each, which fails without its cure.
+
+The second rule does not slow the deadline's growth. Among 31 orderers, every message was suddenly delayed by 0.2, 0.5, 1, 2 or 3.9 s. The times until the first and the twenty-first final block were the same with and without it, to within 20 ms.

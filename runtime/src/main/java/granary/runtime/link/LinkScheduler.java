@@ -24,7 +24,11 @@ final class LinkScheduler {
     private final EventLoop loop;
     private final Set<Link> waiting = new LinkedHashSet<>();
     private final long longestNanos;
+    private final long mostChargedNanos;
+
+    /** Between turns this is at most an ordinary turn, so a link that is left with input has used it up. */
     private long leftNanos = TURN_NANOS;
+
     private long endedNanos;
 
     /**
@@ -33,10 +37,23 @@ final class LinkScheduler {
      */
     private long floorNanos;
 
-    /** A turn of this group is at most as long as so many ordinary ones. */
-    LinkScheduler(EventLoop loop, int mostTurns) {
+    private LinkScheduler(EventLoop loop, long longestNanos, long mostChargedNanos) {
         this.loop = loop;
-        longestNanos = mostTurns * TURN_NANOS;
+        this.longestNanos = longestNanos;
+        this.mostChargedNanos = mostChargedNanos;
+    }
+
+    /** For a group with one ordinary turn, whose owners are charged all the time that their messages take. */
+    static LinkScheduler ordinary(EventLoop loop) {
+        return new LinkScheduler(loop, TURN_NANOS, Long.MAX_VALUE);
+    }
+
+    /**
+     * For so many nodes, all of which may be needed. None is charged more than an ordinary turn at a time, or one whose
+     * message met a pause of this process would wait until each flooding node had used as much.
+     */
+    static LinkScheduler keepingUp(EventLoop loop, int nodes) {
+        return new LinkScheduler(loop, nodes * TURN_NANOS, TURN_NANOS);
     }
 
     /** Delivers what the link has read, now if the turn has time left. Until then its socket is not read. */
@@ -54,7 +71,7 @@ final class LinkScheduler {
         long startNanos = System.nanoTime();
         link.deliverUntil(startNanos + TURN_NANOS);
         long tookNanos = System.nanoTime() - startNanos;
-        link.quota().used(tookNanos);
+        link.quota().used(Math.min(tookNanos, mostChargedNanos));
         leftNanos -= tookNanos;
         if (link.hasUnread()) {
             hold(link);
@@ -80,5 +97,6 @@ final class LinkScheduler {
             waiting.remove(next);
             serve(next);
         }
+        leftNanos = Math.min(leftNanos, TURN_NANOS);
     }
 }
