@@ -98,7 +98,9 @@ class HolderTurnsTest extends LinksFixture {
 
     private List<Integer> messagesBetweenEvents(long messageNanos, long eventNanos) {
         Probe orderer = net.start(ORDERER).nextIncarnation();
-        List<Probe> holders = net.genesis.storage().nodes().stream().map(this::connectedHolder).toList();
+        List<Probe> holders = net.genesis.storage().nodes().stream()
+                .map(this::connectedHolder)
+                .toList();
         var heard = new AtomicInteger();
         var sinceEvent = new AtomicInteger();
         var allSent = new CompletableFuture<Boolean>();
