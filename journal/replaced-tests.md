@@ -860,3 +860,8 @@ Since [B351](bugs/B351-voters-fetch-a-liars-block.md) a withheld block spoils no
 | `PrivateNotarizationTest` | A third case, in which relayed blocks are lost | `leader-waits-for-a-nullified-block` |
 
 A second reader found the changes of these last two sections as strict. The new test of slow workers does not assert that the deadline shrinks again, as the older test still does.
+
+## A journal's place, and the gateway's first journal
+
+Since [B502](bugs/B502-a-journal-that-was-stood-in-for.md) a journal has two notes. `JournalRecoveryTest` now picks the count by its name, and its squatter takes the names of both.
+Since [B503](bugs/B503-restore-to-before-the-gateways-first-start.md), `GatewayTest.theTokenIsPrivateAndOutlivesARestartButNotItsJournal` asks for the new journal, and the drills run `ceremony never-paid` where they wrote its file by hand.

@@ -168,6 +168,25 @@ class JournalRecoveryTest {
         assertThat(sign("new").id().timeMillis()).isEqualTo(ledger.nowMillis);
     }
 
+    /** A rename changes no file's change time, and nor does a mount. */
+    @Test
+    void aJournalThatComesBackAfterAnotherStoodInForItRecovers(@TempDir Path away) throws IOException {
+        ledger.run(sign("own"));
+        Files.move(folder, copy);
+        Files.move(copy, folder);
+        ledger.run(sign("after a move alone"));
+
+        Files.move(folder, copy);
+        ledger.run(sign("by the stand-in"));
+        Path standIn = Files.move(folder, away.resolve("journal"));
+        Files.move(copy, folder);
+
+        assertRefuses("new");
+        Files.move(folder, copy);
+        Files.move(standIn, folder);
+        assertRefuses("new");
+    }
+
     /** The first page of member 1 times out, after the book of member 0 has been read meanwhile. */
     @Test
     void aPageThatTimesOutBehindOthersDoesNotEndTheRecovery() throws IOException {
@@ -306,7 +325,9 @@ class JournalRecoveryTest {
     void nobodyWhoSawTheCountInAnEarlierBootCanTakeItsPlace() throws IOException {
         Path emptied = Files.createDirectory(folder.resolveSibling("emptied"));
         try (Stream<Path> seen = Files.list(machine.folder())) {
-            Files.createDirectory(emptied.resolve(seen.findFirst().orElseThrow().getFileName()));
+            for (Path note : seen.toList()) {
+                Files.createDirectory(emptied.resolve(note.getFileName()));
+            }
         }
         machine = new MachineMemory(2, emptied);
         assertRefuses("first");
@@ -598,7 +619,9 @@ class JournalRecoveryTest {
 
     private Path count() throws IOException {
         try (Stream<Path> files = Files.list(machine.folder())) {
-            return files.findFirst().orElseThrow();
+            return files.filter(file -> file.toString().contains("granary-journal-"))
+                    .findFirst()
+                    .orElseThrow();
         }
     }
 

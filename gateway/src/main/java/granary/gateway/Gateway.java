@@ -142,6 +142,14 @@ public final class Gateway implements AutoCloseable {
         }
     }
 
+    /** Creates the journal and the operator's token, on the operator's word that no caller will retry an older key. */
+    public static void createJournal(GatewayConfig config, Genesis genesis) {
+        if (PaymentJournal.exists(config.journal())) {
+            throw new SetupException("there is a journal in " + config.journal() + " already");
+        }
+        GatewayData.open(config, genesis, true).journal().close();
+    }
+
     /** Returns once the gateway listens. Throws a {@link SetupException} if it cannot. */
     public static Gateway start(GatewayConfig config, Credentials credentials) {
         return start(config, credentials, MAX_CONNECTIONS);

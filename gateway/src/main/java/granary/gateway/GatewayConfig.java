@@ -143,7 +143,8 @@ public record GatewayConfig(
         }
     }
 
-    Path journal() {
+    /** Returns the folder of the journal of idempotency keys. */
+    public Path journal() {
         return data.resolve("journal");
     }
 

@@ -1,5 +1,6 @@
 package granary.gateway;
 
+import granary.client.journal.NeverPaidFile;
 import granary.client.journal.PaymentJournal;
 import granary.gateway.access.Authenticator;
 import granary.protocol.genesis.Genesis;
@@ -21,7 +22,15 @@ import org.slf4j.LoggerFactory;
 record GatewayData(PaymentJournal journal, Authenticator authenticator) {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayData.class);
 
+    /**
+     * A folder with no journal may have gone back to before its first, whose secret is then gone, so that no recovery
+     * could find what it paid. A journal is therefore created only on the operator's word.
+     */
     static GatewayData open(GatewayConfig config, Genesis genesis) {
+        return open(config, genesis, config.neverPaid().vouchesFor(NeverPaidFile.Use.JOURNAL_OF_KEYS));
+    }
+
+    static GatewayData open(GatewayConfig config, Genesis genesis, boolean mayCreate) {
         boolean hasTokens =
                 Files.exists(config.tokenFile()) || Files.exists(config.tokens().folder());
         if (hasTokens && !PaymentJournal.exists(config.journal())) {
@@ -33,9 +42,19 @@ record GatewayData(PaymentJournal journal, Authenticator authenticator) {
                                     config.tokenFile(),
                                     config.tokens().folder()));
         }
+        if (!mayCreate && !PaymentJournal.exists(config.journal())) {
+            throw new SetupException(
+                    ("there is no journal in %s. If a gateway has ever run from this folder, as before a restore, a retry"
+                                    + " could pay twice, so follow 'A lost journal' in docs/gateway.md. If none has, run:"
+                                    + " granary gateway new-journal --dir %s")
+                            .formatted(
+                                    config.journal(),
+                                    config.neverPaid().dir().normalize().toAbsolutePath()));
+        }
         makePrivateFolder(config.data());
         PaymentJournal journal = PaymentJournal.open(config.journal(), genesis);
         try {
+            spendWord(config);
             config.tokens().repeatForgottenRevocations();
             if (Files.notExists(config.tokenFile())) {
                 createToken(config);
@@ -52,6 +71,14 @@ record GatewayData(PaymentJournal journal, Authenticator authenticator) {
         } catch (RuntimeException e) {
             journal.close();
             throw e;
+        }
+    }
+
+    private static void spendWord(GatewayConfig config) {
+        try {
+            config.neverPaid().spendOn(NeverPaidFile.Use.JOURNAL_OF_KEYS);
+        } catch (IOException e) {
+            throw new SetupException("cannot use up the word that the folder is new: " + e, e);
         }
     }
 

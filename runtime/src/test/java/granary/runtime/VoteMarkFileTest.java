@@ -16,10 +16,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class VoteMarkFileTest {
@@ -151,6 +154,21 @@ class VoteMarkFileTest {
         });
 
         assertThat(mark.read()).isEqualTo(STAMP);
+    }
+
+    @Test
+    @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
+    void theMachineRemembersTheMarkOfANodeThatMayNotChown() throws Exception {
+        var written = new FutureTask<>(() -> {
+            ChownFilter.install();
+            assertThatThrownBy(() -> Files.setOwner(home, Files.getOwner(home))).isInstanceOf(IOException.class);
+            open(mark()).write(STAMP, () -> {});
+            return true;
+        });
+        Thread.ofPlatform().start(written);
+        assertThat(written.get()).isTrue();
+
+        assertThat(note()).isNotEmptyFile();
     }
 
     @Test

@@ -4,6 +4,7 @@ import granary.backoffice.iso20022.AccountName;
 import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.PaymentInitiation;
 import granary.client.answer.Answer;
+import granary.client.journal.JournalPlace;
 import granary.client.journal.NeverPaidFile;
 import granary.client.journal.PaymentJournal;
 import granary.protocol.codec.Bytes;
@@ -107,7 +108,8 @@ final class FileJournal {
                 try (PaymentJournal journal = PaymentJournal.open(
                         folder,
                         genesis,
-                        lock.size() == 0 && !neverPaid.vouchesFor(NeverPaidFile.Use.JOURNAL_OF_FILES))) {
+                        lock.size() == 0 && !neverPaid.vouchesFor(NeverPaidFile.Use.JOURNAL_OF_FILES),
+                        new JournalPlace(neverPaid.dir(), "files"))) {
                     if (lock.size() == 0) {
                         neverPaid.spendOn(NeverPaidFile.Use.JOURNAL_OF_FILES);
                         lock.write(ByteBuffer.wrap(new byte[] {'\n'}));

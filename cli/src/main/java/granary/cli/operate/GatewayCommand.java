@@ -36,6 +36,7 @@ import picocli.CommandLine.Option;
             GatewayCommand.Run.class,
             GatewayCommand.Start.class,
             GatewayCommand.Stop.class,
+            GatewayCommand.NewJournal.class,
             TokenCommand.class
         })
 public final class GatewayCommand extends BaseCommand {
@@ -142,6 +143,24 @@ public final class GatewayCommand extends BaseCommand {
             gateway.start();
             gateway.awaitListening();
             common.print(asJson(common.dir()), forPeople(common.dir()).orElseThrow());
+            return ExitCode.DONE;
+        }
+    }
+
+    @Command(
+            name = "new-journal",
+            description =
+                    "Give the gateway an empty journal. A retry of a key that an earlier journal paid would pay again.")
+    static final class NewJournal extends BaseCommand implements Callable<Integer> {
+
+        @Override
+        public Integer call() {
+            GatewayConfig config = GatewayConfig.of(common.dir());
+            try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
+                Gateway.createJournal(config, ledger.genesis());
+            }
+            common.print(
+                    Map.of("journal", config.journal().toString()), "Made a new journal in " + config.journal() + ".");
             return ExitCode.DONE;
         }
     }

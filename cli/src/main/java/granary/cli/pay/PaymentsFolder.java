@@ -1,6 +1,7 @@
 package granary.cli.pay;
 
 import granary.cli.terminal.AtomicFile;
+import granary.client.journal.JournalPlace;
 import granary.client.journal.NeverPaidFile;
 import granary.client.journal.PaymentJournal;
 import granary.protocol.genesis.Genesis;
@@ -19,6 +20,11 @@ public record PaymentsFolder(Path dir) {
         if (Files.notExists(path()) && Files.notExists(trace())) {
             openJournal(genesis).close();
         }
+    }
+
+    /** Whether {@code pay} has ever had a journal here, as far as the folder shows. */
+    public boolean wasUsed() {
+        return hasHadAJournal() || !Files.notExists(path());
     }
 
     Path path() {
@@ -44,7 +50,10 @@ public record PaymentsFolder(Path dir) {
         }
         var neverPaid = new NeverPaidFile(dir);
         PaymentJournal journal = PaymentJournal.open(
-                folder, genesis, hasHadAJournal() || !neverPaid.vouchesFor(NeverPaidFile.Use.JOURNAL_OF_PAY));
+                folder,
+                genesis,
+                hasHadAJournal() || !neverPaid.vouchesFor(NeverPaidFile.Use.JOURNAL_OF_PAY),
+                new JournalPlace(dir, "pay"));
         try {
             if (!hasHadAJournal()) {
                 neverPaid.spendOn(NeverPaidFile.Use.JOURNAL_OF_PAY);

@@ -1,11 +1,15 @@
 package granary.cli.pay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.backoffice.files.FileJournalFolder;
+import granary.cli.operate.CeremonyCommand;
 import granary.client.journal.MachineMemory;
 import granary.client.journal.NeverPaidFile;
 import granary.client.journal.PaymentJournal;
+import granary.gateway.Gateway;
+import granary.gateway.GatewayConfig;
 import granary.localnet.LocalNetwork;
 import granary.localnet.NetworkPlan;
 import granary.protocol.genesis.Genesis;
@@ -24,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 /** A folder has no journal, and may be new or a copy from before its first. */
 class FirstJournalTest {
@@ -80,6 +85,33 @@ class FirstJournalTest {
         Files.write(word, copy);
 
         assertThat(recovering(dir, genesis)).containsExactly(true, true);
+    }
+
+    @Test
+    void theOperatorsWordDoesNotVouchForTheLossOfJournalsThatExisted(@TempDir Path dir) throws IOException {
+        Genesis genesis = found(dir, 0);
+        assertThat(recovering(dir, genesis)).containsExactly(false, false);
+        GatewayConfig gateway = GatewayConfig.of(dir);
+        Gateway.prepare(gateway, genesis);
+        assertThat(new CommandLine(new CeremonyCommand()).execute("never-paid", "--dir", dir.toString()))
+                .isZero();
+
+        Folders.delete(dir.resolve("payments"));
+        Folders.delete(dir.resolve("gateway"));
+        Files.delete(dir.resolve("payments.kept"));
+
+        assertThat(recovering(dir, genesis)).containsExactly(true, true);
+        assertThatThrownBy(() -> Gateway.prepare(gateway, genesis)).hasMessageContaining("a retry could pay twice");
+    }
+
+    @Test
+    void aJournalOfFilesRecoversAfterOneOnAnotherDiskStoodInForIt(@TempDir Path dir, @TempDir Path otherDisk) {
+        Genesis genesis = found(dir, 0);
+        assertThat(recovering(dir, genesis)).containsExactly(false, false);
+
+        var _ = FileJournalFolder.prepare(otherDisk.resolve("files"), new NeverPaidFile(dir), genesis);
+
+        assertThat(recovering(dir, genesis)).containsExactly(false, true);
     }
 
     @Test

@@ -29,24 +29,45 @@ final class JournalCount {
     private final MachineMemory machine;
     private final String name;
     private final Path ownedFile;
+    private final boolean placed;
     private final boolean matches;
     private Count count;
     private boolean kept;
 
-    /** A journal that is being created has no {@code stored} generation. */
-    JournalCount(MachineMemory machine, String name, Path ownedFile, OptionalLong stored) throws IOException {
+    /**
+     * A journal that is being created has no {@code stored} generation. One that is not {@code placed} would not be told
+     * of another that stood in for it, so it keeps no count.
+     */
+    JournalCount(MachineMemory machine, long journal, boolean placed, Path ownedFile, OptionalLong stored)
+            throws IOException {
         this.machine = machine;
-        this.name = "journal-" + name;
+        name = nameOf(journal);
+        this.placed = placed;
         this.ownedFile = ownedFile;
-        Optional<Count> noted = machine.recall(this.name, ownedFile, Count::read);
+        Optional<Count> noted = machine.recall(name, ownedFile, Count::read);
         long generation = stored.orElse(0);
         // A kill between the two writes leaves the database one ahead, and nothing of that generation has been sent.
-        matches = noted.map(last -> generation == last.generation() || generation == last.generation() + 1)
+        matches = noted.map(last -> placed && (generation == last.generation() || generation == last.generation() + 1))
                 .orElse(stored.isEmpty());
         count = new Count(
                 matches ? generation : new SecureRandom().nextLong(),
                 noted.map(Count::floor).orElse(0L));
-        kept = machine.note(this.name, ownedFile, count);
+        kept = placed && machine.note(name, ownedFile, count);
+    }
+
+    /** Makes another journal's count match none of its copies. The note stays, so that no other user can take its name. */
+    static void end(MachineMemory machine, long journal, Path ownedFile) throws IOException {
+        Optional<Count> noted = machine.recall(nameOf(journal), ownedFile, Count::read);
+        if (noted.isPresent()) {
+            var _ = machine.note(
+                    nameOf(journal),
+                    ownedFile,
+                    new Count(new SecureRandom().nextLong(), noted.get().floor()));
+        }
+    }
+
+    private static String nameOf(long journal) {
+        return "journal-%016x".formatted(journal);
     }
 
     /** Whether the journal was opened at the generation that the machine remembered. */
@@ -82,7 +103,7 @@ final class JournalCount {
     }
 
     private void note(Count next) throws IOException {
-        kept = machine.note(name, ownedFile, next);
+        kept = placed && machine.note(name, ownedFile, next);
         count = next;
     }
 }

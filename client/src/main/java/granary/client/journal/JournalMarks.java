@@ -3,6 +3,7 @@ package granary.client.journal;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
+import granary.protocol.crypto.Hash;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.runtime.disk.DiskFailedException;
@@ -63,7 +64,7 @@ final class JournalMarks {
     private Mark spare;
 
     /** Within one boot, a journal has the same {@code name} as all its copies. */
-    JournalMarks(Path folder, JournalDisk disk, MachineMemory machine, String name) {
+    JournalMarks(Path folder, JournalDisk disk, MachineMemory machine, long name, JournalPlace place, Hash network) {
         this.folder = folder;
         this.disk = disk;
         this.machine = machine;
@@ -75,6 +76,7 @@ final class JournalMarks {
             count = new JournalCount(
                     machine,
                     name,
+                    place.takeFor(name, network, machine, file(spare.slot())),
                     file(spare.slot()),
                     named.stream().mapToLong(Stamp::generation).findAny());
             vouched = count.matches() && (named.isEmpty() || isCurrent(named.get()));

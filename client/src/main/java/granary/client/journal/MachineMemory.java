@@ -16,6 +16,8 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.slf4j.LoggerFactory;
@@ -30,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public record MachineMemory(long boot, Path folder) {
     public static final MachineMemory LOCAL = new MachineMemory(localBoot(), Path.of("/dev/shm"));
 
+    private static final String PREFIX = "granary-";
     private static final ThrottledLog LOG = new ThrottledLog(LoggerFactory.getLogger(MachineMemory.class));
 
     /**
@@ -86,15 +89,23 @@ public record MachineMemory(long boot, Path folder) {
 
     /** Returns once no note whose name begins so can be recalled. */
     void forgetAll(String prefix, Path ownedFile) throws IOException {
-        if (!Files.isDirectory(folder)) {
-            return;
+        for (String name : namesWith(prefix, ownedFile)) {
+            Files.deleteIfExists(place(name));
         }
+    }
+
+    /** Returns the names of that user's notes that begin so. */
+    List<String> namesWith(String prefix, Path ownedFile) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            return List.of();
+        }
+        var names = new ArrayList<String>();
         try (DirectoryStream<Path> notes =
                 Files.newDirectoryStream(folder, place(prefix).getFileName() + "*")) {
             for (Path note : notes) {
                 try {
                     if (isOwn(note, ownedFile)) {
-                        Files.delete(note);
+                        names.add(note.getFileName().toString().substring(PREFIX.length()));
                     }
                 } catch (NoSuchFileException _) {
                     // Somebody else has deleted it.
@@ -103,6 +114,7 @@ public record MachineMemory(long boot, Path folder) {
         } catch (DirectoryIteratorException e) {
             throw new IOException(e);
         }
+        return names;
     }
 
     /** A note that its writer kept for itself would count for nobody, and would take the place of the owner's. */
@@ -129,7 +141,7 @@ public record MachineMemory(long boot, Path folder) {
     }
 
     private Path place(String name) {
-        return folder.resolve("granary-" + name);
+        return folder.resolve(PREFIX + name);
     }
 
     private static long localBoot() {

@@ -10,8 +10,10 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The word that a folder is new. A folder with no journal looks the same as one that has gone back to before its first,
@@ -28,6 +30,7 @@ public record NeverPaidFile(Path dir, MachineMemory machine) {
     public enum Use {
         JOURNAL_OF_PAY,
         JOURNAL_OF_FILES,
+        JOURNAL_OF_KEYS,
         FLOOR
     }
 
@@ -37,12 +40,17 @@ public record NeverPaidFile(Path dir, MachineMemory machine) {
 
     /** Gives the word as of that time, and returns whether the machine has kept it. */
     public boolean declare(Instant time) {
+        return declare(time, EnumSet.allOf(Use.class));
+    }
+
+    /** Gives it only for what the folder does not have yet. No use would end the rest, which could then vouch for a loss. */
+    public boolean declare(Instant time, Set<Use> uses) {
         byte[] secret = new byte[16];
         new SecureRandom().nextBytes(secret);
         try {
             Files.writeString(file(), HexFormat.of().formatHex(secret) + "\n");
             boolean kept = true;
-            for (Use use : Use.values()) {
+            for (Use use : uses) {
                 kept &= machine.note(nameOf(use).orElseThrow(), dir, out -> out.i64(time.toEpochMilli()));
             }
             return kept;

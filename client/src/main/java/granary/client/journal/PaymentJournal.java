@@ -67,7 +67,8 @@ public final class PaymentJournal implements AutoCloseable {
         }
     }
 
-    private PaymentJournal(Path folder, JournalDisk disk, Genesis genesis, boolean lost, MachineMemory machine) {
+    private PaymentJournal(
+            Path folder, JournalDisk disk, Genesis genesis, boolean lost, MachineMemory machine, JournalPlace place) {
         this.disk = disk;
         byte[] storedFormat = disk.get(JournalTable.FORMAT.key().toArray());
         // The first journals had format 1, and no record of it.
@@ -98,8 +99,7 @@ public final class PaymentJournal implements AutoCloseable {
         secretIds = new TaggedIds(UnreadableDataException.decodeStored(salt, Hash::read));
         // Every user can read this name. It is new in each boot, so that none can put a file there first.
         Hash secretInThisBoot = HashDomain.LEAF.hash(out -> out.raw(salt).i64(machine.boot()));
-        String name = "%016x".formatted(secretInThisBoot.word0());
-        marks = new JournalMarks(folder, disk, machine, name);
+        marks = new JournalMarks(folder, disk, machine, secretInThisBoot.word0(), place, genesis.network());
         memory = new JournalMemory(folder, disk, marks, writtenFloor);
         durableFloor.set(writtenFloor);
         // A copy that lacks no signing passes for the journal, but may lack its last floor.
@@ -113,19 +113,24 @@ public final class PaymentJournal implements AutoCloseable {
 
     /** Opens or creates the journal. Throws a {@link SetupException} if it is in use, damaged or unreadable. */
     public static PaymentJournal open(Path folder, Genesis genesis) {
-        return open(folder, genesis, false);
+        return open(folder, genesis, false, MachineMemory.LOCAL);
     }
 
     /** With {@code lost}, there has been a journal before, so one that has to be created recovers as a copy does. */
-    public static PaymentJournal open(Path folder, Genesis genesis, boolean lost) {
-        return open(folder, genesis, lost, MachineMemory.LOCAL);
+    public static PaymentJournal open(Path folder, Genesis genesis, boolean lost, JournalPlace place) {
+        return open(folder, genesis, lost, MachineMemory.LOCAL, place);
     }
 
     public static PaymentJournal open(Path folder, Genesis genesis, boolean lost, MachineMemory machine) {
+        return open(folder, genesis, lost, machine, new JournalPlace(folder, ""));
+    }
+
+    private static PaymentJournal open(
+            Path folder, Genesis genesis, boolean lost, MachineMemory machine, JournalPlace place) {
         JournalDisk disk = null;
         try {
             disk = JournalDisk.open(folder);
-            return new PaymentJournal(folder, disk, genesis, lost, machine);
+            return new PaymentJournal(folder, disk, genesis, lost, machine, place);
         } catch (DiskFailedException | DiskDamagedException | UnreadableDataException e) {
             if (disk != null) {
                 disk.close();

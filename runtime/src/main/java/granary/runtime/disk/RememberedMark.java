@@ -69,7 +69,11 @@ final class RememberedMark {
     private Path create() throws IOException {
         Path made = Files.createTempFile(SHARED_MEMORY, searchedPrefix, "");
         try {
-            Files.setOwner(made, Files.getOwner(mark));
+            // The node's systemd unit forbids every chown, even one that changes nothing.
+            Object owner = Files.getAttribute(mark, "unix:uid");
+            if (!isOf(owner, made)) {
+                Files.setAttribute(made, "unix:uid", owner, NOFOLLOW_LINKS);
+            }
         } catch (IOException e) {
             Files.delete(made);
             throw e;
