@@ -865,3 +865,8 @@ A second reader found the changes of these last two sections as strict. The new 
 
 Since [B502](bugs/B502-a-journal-that-was-stood-in-for.md) a journal has two notes. `JournalRecoveryTest` now picks the count by its name, and its squatter takes the names of both.
 Since [B503](bugs/B503-restore-to-before-the-gateways-first-start.md), `GatewayTest.theTokenIsPrivateAndOutlivesARestartButNotItsJournal` asks for the new journal, and the drills run `ceremony never-paid` where they wrote its file by hand.
+
+## Holders that answer
+
+`CertificateRoomTest.aLoneBatchThatScatteredJunkMakesDearIsOrderedWithinTheBound` was expected to fail until [B340](bugs/B340-a-lone-dear-batch.md) was fixed. Its forty honest holders are puppets, and now answer `SignAlone` as real ones do.
+Its attack, limit and seed are the same, and it still fails if no orderer asks. `ScatteredJunkTest` plays the attack against real holders. Nobody else has checked this yet.

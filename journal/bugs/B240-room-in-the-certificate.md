@@ -20,7 +20,7 @@ A leader certifies a batch with the quorum that is cheapest once it is shared. A
 These were tried on the way, and left `searched-void-and-hoard.csv` at 4.3 to 7.1 s: ranking lanes by what they ask over how long they have waited, which scatters a tick's batches over several blocks, and places for lanes that flood.
 While their batches still counted as sharing signatures, junk was priced too low, and `flood-and-stall.csv` gave 4.5 s.
 
-Two other ways to break the bound remain, [B340](B340-a-lone-dear-batch.md) and [B341](B341-a-burst-stretches-the-deadline.md).
+Two other ways to break the bound were fixed later, [B340](B340-a-lone-dear-batch.md) and [B341](B341-a-burst-stretches-the-deadline.md).
 
 ## Cost
 

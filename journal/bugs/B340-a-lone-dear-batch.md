@@ -1,6 +1,6 @@
-# B340: junk keeps out a lone batch that scattered junk has made dear
+# B340: junk kept out a lone batch that scattered junk had made dear
 
-**Open.** It is older than the fix of [B240](B240-room-in-the-certificate.md), and was found by attacking that.
+Found by a developer who attacked the fix of [B240](B240-room-in-the-certificate.md), in the simulator. It is older than that fix.
 
 ## How it showed
 
@@ -15,14 +15,34 @@ Scattered junk counts against its lane's quota of 64 for a batch's lifetime, so 
 
 ## Fix
 
-None. An orderer cannot tell this batch from one that a lying lane made dear on purpose. Serving such batches first lets fourteen liars take half of every block, which `AcknowledgementTest` forbids.
-Serving them when the lane has saved up the price would end the starving, but that takes over 4 s for each batch, and liars could save up together. Neither was built.
-A cure must make the batch cheap: acknowledgements that sign a Merkle root of their ids, or aggregate signatures. Both change a signed format.
+An orderer cannot tell this batch from one that a lying lane made dear on purpose, and serving such batches first lets fourteen liars take half of every block. So the batch is made cheap, and the order of serving stays.
+
+Every orderer prices the oldest waiting batches as if nothing shared their signatures. For one that needs over an eighth of the certificate, it sends the holders `SignAlone` (`DearBatches`).
+A holder answers with an ordinary acknowledgement of that batch alone (`LoneAcknowledgements`). It does so only for a batch that it has acknowledged since its start and still holds, and only while it may sign.
+Forty honest answers make the batch 2.7 kB. A batch that needs lying holders stays dear, and gains nothing.
 
 ## Cost
 
-None.
+- One new message. No signed or stored format changed. A storage node of an older release does not understand it, so upgrade those first.
+- With nothing faulty, at 15,000 a second on three sites, nobody was asked.
+- Liars can make every orderer ask about 80 batches a second, and so get up to 4,800 more acknowledgements a second, where it usually gets 600. A holder then sends up to 2,480 more, and as many as 3,280 if ten orderers lie.
+  It signs at most once more for each piece. An orderer keeps up to two signatures of each holder for a batch. None of this was measured on real processes.
+- A dear batch still misses a block or two. With every message taking 44 ms more, the longest time from the cut to the final block was 505 ms, and 400 ms without scattered junk.
+  Steps 3 to 5 of [the argument](../../docs/bounded-wait.md#the-argument) allow 450 ms for that when no leader is faulty, so the bound then rests on what the other steps leave unused. No whole wait over the bound has been seen.
+  To remove that round trip, acknowledgements would have to sign a Merkle root of their ids, which changes a signed format.
 
 ## Tests
 
-`CertificateRoomTest.aLoneBatchThatScatteredJunkMakesDearIsOrderedWithinTheBound` is expected to fail.
+These fail if nobody asks:
+
+- `CertificateRoomTest.aLoneBatchThatScatteredJunkMakesDearIsOrderedWithinTheBound`, which is the first case. [Its holders now answer](../replaced-tests.md#holders-that-answer).
+- Two more cases there: holders that acknowledge late, and thirty lanes of batches that stay dear. The second also fails without the orderer's rate, or without the lanes' turns.
+- `ScatteredJunkTest`, with real holders and fifteen batches of one member. Its second case also fails if a leader tries only the quorum that is cheapest when shared.
+
+Three cases of `HoldingTest` ask for a piece that is unknown or not yet synced, for one that has expired, and without end. The last fails without the holder's rate. `AcknowledgementTest` is unchanged.
+
+## Attempts to break it
+
+All were by the fix's author. A first version had no limit on an orderer's questions, and let a lying orderer draw an answer for every held piece three times a second. It also waited a tick before it asked.
+The scenario was varied, with 1 to 26 lanes that scatter, up to 16 that share the tick, and other paddings. Censoring leaders now ask for signatures in each of their turns, flooding holders do not answer, and corrupting holders forge their answers.
+No search for attacks was made.

@@ -159,6 +159,7 @@ public final class Samples {
                 new StorageMessage.LaneSuspended(),
                 new StorageMessage.LaneShared(16),
                 new StorageMessage.Acknowledged(ACKNOWLEDGEMENTS.getLast()),
+                new StorageMessage.SignAlone(List.of(HEADER.header(), OWN_HEADER.header())),
                 new StorageMessage.Forwarded(
                         List.of(new StorageMessage.Store(HEADER, BATCH.pieces().get(1)))),
                 new StorageMessage.PieceRequest(batch, 30_000),

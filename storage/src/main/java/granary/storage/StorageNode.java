@@ -21,6 +21,7 @@ import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesOffered;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.message.StorageMessage.Repairing;
+import granary.protocol.message.StorageMessage.SignAlone;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
@@ -31,6 +32,7 @@ import granary.storage.accept.AbsenceDetector;
 import granary.storage.accept.Acknowledger;
 import granary.storage.accept.LaneQuotas;
 import granary.storage.accept.LaneSharers;
+import granary.storage.accept.LoneAcknowledgements;
 import granary.storage.accept.PieceReceiver;
 import granary.storage.accept.SharedDisperser;
 import granary.storage.accept.StorageReadiness;
@@ -54,6 +56,7 @@ public final class StorageNode implements NodeMachine {
     private final LaneQuotas quotas;
     private final VoidBatchReports voidBatches;
     private final Acknowledger acknowledger;
+    private final LoneAcknowledgements loneAcknowledgements;
     private final PieceReceiver receiver;
     private final LaneSharers sharers;
     private final SharedDisperser disperser;
@@ -75,7 +78,8 @@ public final class StorageNode implements NodeMachine {
         absence = new AbsenceDetector(identity.genesis(), host.clock(), retention::onAbsence);
         quotas = new LaneQuotas(identity.genesis(), host.clock(), pieceStore);
         voidBatches = new VoidBatchReports(identity, host, quotas);
-        acknowledger = new Acknowledger(identity, host, pieceStore, readiness);
+        loneAcknowledgements = new LoneAcknowledgements(identity, host, pieceStore, readiness);
+        acknowledger = new Acknowledger(identity, host, pieceStore, readiness, loneAcknowledgements);
         sharers = new LaneSharers(host, identity.genesis().timing());
         receiver = new PieceReceiver(identity, host, quotas, pieceStore, cache, acknowledger);
         disperser = new SharedDisperser(identity, host, pieceStore, quotas, readiness);
@@ -150,6 +154,7 @@ public final class StorageNode implements NodeMachine {
             case Pieces pieces when isOf(Layer.STORAGE, sender) -> repairer.onPieces(sender, pieces);
             case Repairing _ when isOf(Layer.STORAGE, sender) -> repairer.onRepairing(sender);
             case ChainMessage chain when isOf(Layer.ORDERING, sender) -> retention.receive(sender, chain);
+            case SignAlone request when isOf(Layer.ORDERING, sender) -> loneAcknowledgements.onRequest(sender, request);
             case Voided voided when isOf(Layer.EXECUTION, sender) -> voidBatches.onReport(sender, voided.batch());
             case Pieces proof when isOf(Layer.EXECUTION, sender) -> voidBatches.onProof(sender, proof);
             default -> host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
@@ -162,6 +167,7 @@ public final class StorageNode implements NodeMachine {
 
     private void onFollowed(ChainSegment segment) {
         quotas.onFollowed(segment);
+        loneAcknowledgements.forgetSettled();
         repairer.repairMore();
     }
 

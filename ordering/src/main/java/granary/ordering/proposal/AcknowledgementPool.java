@@ -66,6 +66,10 @@ public final class AcknowledgementPool {
         final SignedHeader signed;
         final Hash id;
         final List<Part> parts = new ArrayList<>(1);
+
+        /** By holder, the later acknowledgements that name this batch alone. See {@link DearBatches}. */
+        final Map<Integer, Part> loneParts = new TreeMap<>();
+
         final long namedMillis;
         private final ExpiryKey key;
         private final BitSet holders = new BitSet();
@@ -85,6 +89,12 @@ public final class AcknowledgementPool {
 
         BatchHeader header() {
             return signed.header();
+        }
+
+        List<Part> allParts() {
+            return loneParts.isEmpty()
+                    ? parts
+                    : Stream.concat(parts.stream(), loneParts.values().stream()).toList();
         }
 
         boolean hasPlace() {
@@ -145,7 +155,11 @@ public final class AcknowledgementPool {
         boolean news = false;
         var doubtful = new ArrayList<Entry>();
         for (Entry entry : named) {
-            if (!entry.holders.get(part.holder()) && takesPlace(entry, part.holder())) {
+            if (entry.holders.get(part.holder())) {
+                if (named.size() == 1) {
+                    entry.loneParts.putIfAbsent(part.holder(), part);
+                }
+            } else if (takesPlace(entry, part.holder())) {
                 news |= join(entry, part, nowMillis);
                 if (!vouched.contains(entry)) {
                     doubtful.add(entry);
@@ -236,7 +250,7 @@ public final class AcknowledgementPool {
         Set<Hash> ids = sharers.stream().map(entry -> entry.id).collect(Collectors.toSet());
         return new CertificatePrices(
                 genesis.storage(),
-                signed -> entries.containsKey(signed) ? entries.get(signed).parts : List.of(),
+                signed -> entries.containsKey(signed) ? entries.get(signed).allParts() : List.of(),
                 ids::contains);
     }
 
@@ -255,6 +269,7 @@ public final class AcknowledgementPool {
         for (Entry entry : List.copyOf(entries.values())) {
             if (entry.parts.removeIf(part -> part.holder() == holder)) {
                 entry.holders.clear(holder);
+                entry.loneParts.remove(holder);
                 givePlaceBack(entry, holder);
                 if (entry.parts.isEmpty()) {
                     remove(entry);

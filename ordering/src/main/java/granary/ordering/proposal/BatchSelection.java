@@ -80,6 +80,7 @@ final class BatchSelection {
     private final CertificateBuilder certificate;
     private final CertificatePrices prices;
     private final Map<Hash, CertificatePrices.Quote> quotes = new HashMap<>();
+    private final Map<Hash, CertificatePrices.Quote> unsharedQuotes = new HashMap<>();
     private final int maxBytes;
     private final int firstShareBytes;
     private final List<Waiting> lanes;
@@ -156,6 +157,10 @@ final class BatchSelection {
         return quotes.computeIfAbsent(entry.id, _ -> prices.quote(entry.signed));
     }
 
+    private CertificatePrices.Quote unsharedQuoteFor(AcknowledgementPool.Entry entry) {
+        return unsharedQuotes.computeIfAbsent(entry.id, _ -> prices.unshared().quote(entry.signed));
+    }
+
     private boolean fitsReservation(BatchHeader batch) {
         return budget.reserves(batch) && queue.admits(batch);
     }
@@ -220,10 +225,14 @@ final class BatchSelection {
         }
     }
 
+    /** A quorum that is cheap once it is shared may be too large for the room. The batch may still fit by itself. */
     private boolean take(Waiting lane, AcknowledgementPool.Entry entry, int allowedBytes) {
         int bytesBefore = certificate.bytes();
-        boolean added = certificate.add(
-                entry.signed, entry.id, quoteFor(entry).parts(), Math.min(allowedBytes, maxBytes - bytesBefore));
+        int roomBytes = Math.min(allowedBytes, maxBytes - bytesBefore);
+        boolean added = certificate.add(entry.signed, entry.id, quoteFor(entry).parts(), roomBytes)
+                || (!entry.loneParts.isEmpty()
+                        && certificate.add(
+                                entry.signed, entry.id, unsharedQuoteFor(entry).parts(), roomBytes));
         if (added) {
             budget.charge(entry.header());
             queue.add(entry.header().disperser(), entry.header().weight());

@@ -30,6 +30,7 @@ public final class BlockBuilder {
     private final KnownForgers forgers = new KnownForgers();
     private final LaneUsage usage = new LaneUsage();
     private final RoomReservations room;
+    private final DearBatches dearBatches;
     private long placedView = -1;
     private long placedMillis;
 
@@ -39,6 +40,7 @@ public final class BlockBuilder {
         this.pool = pool;
         this.pressure = pressure;
         room = new RoomReservations(verifier.genesis());
+        dearBatches = new DearBatches(verifier.genesis(), host);
     }
 
     /** The pool must still have the block's batches. */
@@ -56,7 +58,10 @@ public final class BlockBuilder {
         block.batches().forEach(batch -> host.monitor().count(metricOf(batch.disperser()), 1));
     }
 
-    /** Gives out places in each view, and again while a view lasts, so that a batch is priced with the others of its tick. */
+    /**
+     * Gives out places in each view, and again while a view lasts, so that a batch is priced with the others of its tick.
+     * For those that prove dear, it asks for cheaper acknowledgements.
+     */
     public void givePlaces(Ancestry.Known tip, long view) {
         long nowMillis = host.clock().steadyMillis();
         if (view != placedView
@@ -64,7 +69,9 @@ public final class BlockBuilder {
             placedView = view;
             placedMillis = nowMillis;
             List<AcknowledgementPool.Entry> waiting = waitingAt(tip, timeAfter(tip));
-            room.givePlaces(waiting, pricesAmong(waiting), nowMillis);
+            CertificatePrices prices = pricesAmong(waiting);
+            room.givePlaces(waiting, prices, nowMillis);
+            dearBatches.askForLoneSignatures(waiting, prices);
         }
     }
 

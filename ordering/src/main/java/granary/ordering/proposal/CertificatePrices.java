@@ -7,6 +7,7 @@ import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.Committee;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -17,7 +18,7 @@ import java.util.function.Predicate;
  * has itself received. It never looks at a certificate, because a leader may pad that as it likes. Byzantine holders
  * cannot raise a price either, since the honest ones make a quorum without them.
  *
- * @param acknowledgementsOf at most one from each holder
+ * @param acknowledgementsOf at most two from each holder, of which only the cheaper counts
  * @param isSharer whether the batch with that id is certified, and likely to go in the same block
  */
 record CertificatePrices(
@@ -26,6 +27,11 @@ record CertificatePrices(
     record Quote(List<Part> parts, long bytes) {}
 
     private record Priced(Part part, long bytes) {}
+
+    /** The prices of batches that have a block to themselves. */
+    CertificatePrices unshared() {
+        return new CertificatePrices(storage, acknowledgementsOf, _ -> false);
+    }
 
     long bytesFor(SignedHeader batch) {
         return quote(batch).bytes();
@@ -39,10 +45,12 @@ record CertificatePrices(
         var holdersOfId = new HashMap<Hash, Integer>();
         holdersOfList.forEach((ids, holders) -> ids.forEach(id -> holdersOfId.merge(id, holders, Integer::sum)));
         var bytesOfList = new HashMap<List<Hash>, Long>();
+        var counted = new HashSet<Integer>();
         List<Priced> cheapest = parts.stream()
                 .map(part ->
                         new Priced(part, bytesOfList.computeIfAbsent(part.ids(), ids -> shareOf(ids, holdersOfId))))
                 .sorted(Comparator.comparingLong(Priced::bytes))
+                .filter(priced -> counted.add(priced.part().holder()))
                 .limit(storage.quorum())
                 .toList();
         return new Quote(

@@ -8,11 +8,11 @@ import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
+import granary.protocol.message.StorageMessage.SignAlone;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
-import granary.testkit.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -100,18 +100,67 @@ class CertificateRoomTest {
      * other batch shares that. They also send just enough thin batches to fill every block.
      */
     @Test
-    @KnownBug(value = "B340", failsWith = "whether the honest batch is ordered within the bound")
     void aLoneBatchThatScatteredJunkMakesDearIsOrderedWithinTheBound() {
         cluster.every(100, () -> lyingLanes(14).forEach(lane -> cluster.offer(cluster.batches.next(lane, 16))));
         cluster.world.runFor(200);
         SignedHeader batch = cluster.offer(cluster.batches.next(HONEST, 100), List.of());
         IntStream.range(0, FIRST_LIAR).forEach(holder -> tell(orderers, holder, withJunk(List.of(batch), 14)));
+        IntStream.range(0, FIRST_LIAR).forEach(holder -> signAloneIfAsked(holder, batch));
 
         cluster.world.runFor(4220);
 
         assertThat(cluster.isOrdered(batch))
                 .as("whether the honest batch is ordered within the bound")
                 .isTrue();
+    }
+
+    /** Twenty liars make up the first quorum, and the honest holders that come later have as much junk. */
+    @Test
+    void holdersThatAcknowledgeADearBatchLateAreAskedToo() {
+        cluster.every(100, () -> lyingLanes(14).forEach(lane -> cluster.offer(cluster.batches.next(lane, 16))));
+        cluster.world.runFor(200);
+        SignedHeader batch = cluster.offer(cluster.batches.next(HONEST, 100), List.of());
+        IntStream.range(0, FIRST_LIAR).forEach(holder -> signAloneIfAsked(holder, batch));
+        IntStream.range(20, 60).forEach(holder -> tell(orderers, holder, withJunk(List.of(batch), 26)));
+        cluster.world.runFor(2 * ONE_BLOCK_MILLIS);
+        IntStream.range(0, 20).forEach(holder -> tell(orderers, holder, withJunk(List.of(batch), 26)));
+
+        cluster.world.runFor(2 * ONE_BLOCK_MILLIS);
+
+        assertThat(cluster.isOrdered(batch)).isTrue();
+    }
+
+    /** The lying lanes' batches stay dear, because they need twenty liars who pad and never answer. */
+    @Test
+    void endlessDearBatchesDrawFewQuestionsAndDoNotKeepAnHonestLaneFromItsTurn() {
+        cluster.every(100, () -> lyingLanes(14).forEach(lane -> cluster.offer(cluster.batches.next(lane, 16))));
+        cluster.every(
+                200,
+                () -> lyingLanes(MEMBERS - 1).skip(14).forEach(lane -> {
+                    List<SignedHeader> dear = List.of(cluster.batches.next(lane, 16));
+                    IntStream.range(0, 20).forEach(holder -> tell(orderers, holder, dear));
+                    IntStream.range(FIRST_LIAR, 60).forEach(liar -> tell(orderers, liar, withJunk(dear, 6)));
+                }));
+        cluster.world.runFor(1000);
+        SignedHeader batch = cluster.offer(cluster.batches.next(HONEST, 100), List.of());
+        IntStream.range(0, FIRST_LIAR).forEach(holder -> signAloneIfAsked(holder, batch));
+        IntStream.range(0, FIRST_LIAR).forEach(holder -> tell(orderers, holder, withJunk(List.of(batch), 14)));
+
+        cluster.world.runFor(500);
+
+        assertThat(cluster.isOrdered(batch)).isTrue();
+        long allowedEach = 1 + SignAlone.BURST + SignAlone.perSecond(Timing.STANDARD) * 3 / 2;
+        assertThat(cluster.holder(59).received(SignAlone.class))
+                .flatExtracting(SignAlone::batches)
+                .hasSizeBetween(1, (int) allowedEach * orderers.size());
+    }
+
+    private void signAloneIfAsked(int holder, SignedHeader batch) {
+        cluster.holder(holder).on(SignAlone.class, (orderer, request) -> {
+            if (request.batches().contains(batch.header())) {
+                tell(List.of((NodeId) orderer), holder, List.of(batch));
+            }
+        });
     }
 
     private static Stream<MemberId> lyingLanes(int count) {

@@ -56,6 +56,28 @@ public sealed interface StorageMessage extends Message {
     record Acknowledged(Acknowledgement acknowledgement) implements StorageMessage {}
 
     /**
+     * An orderer asks a storage node to acknowledge each of these batches by itself, because the acknowledgements that it
+     * has name too much else. The node answers with an {@link Acknowledged} for each that it has
+     * acknowledged and still holds.
+     */
+    record SignAlone(List<BatchHeader> batches) implements StorageMessage {
+        /** An orderer asks for at most this many batches a tick. Their signatures fill half of a certificate. */
+        private static final int PER_TICK = 8;
+
+        /** It may save up for this many. */
+        public static final int BURST = MAX_OFFERED;
+
+        public SignAlone {
+            batches = List.copyOf(batches);
+            MalformedException.require(batches.size() <= MAX_OFFERED, "too many signatures are asked for");
+        }
+
+        public static long perSecond(Timing timing) {
+            return Math.ceilDiv(1000L * PER_TICK, timing.tickMillis());
+        }
+    }
+
+    /**
      * A storage node sends every executor, once a tick, the pieces to be forwarded that it has just accepted. They
      * promise nothing.
      */

@@ -47,6 +47,7 @@ public record Direction(End from, End to) {
             case STORE, PIECES_OFFERED -> is(End.MEMBER, End.HOLDER) || is(End.HOLDER, End.HOLDER);
             case PIECES_WANTED -> from == End.HOLDER;
             case ACKNOWLEDGED -> is(End.HOLDER, End.ORDERER);
+            case SIGN_ALONE -> is(End.ORDERER, End.HOLDER);
             case FORWARDED -> is(End.HOLDER, End.EXECUTOR);
             case PIECES -> (from == End.HOLDER && to != End.ORDERER) || is(End.EXECUTOR, End.HOLDER);
             case PIECE_REQUEST, REPAIRING, LANE_SUSPENDED, LANE_SHARED, KIND_NOT_SET -> true;

@@ -20,6 +20,7 @@ import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesOffered;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.message.StorageMessage.Repairing;
+import granary.protocol.message.StorageMessage.SignAlone;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.wire.generated.StorageProto.Storage;
 
@@ -36,6 +37,8 @@ final class StorageWire {
             case PiecesWanted(var batches) ->
                 out.setPiecesWanted(Storage.Batches.newBuilder().addAllBatches(packAll(batches)));
             case Acknowledged(var acknowledgement) -> out.setAcknowledged(pack(acknowledgement));
+            case SignAlone(var batches) ->
+                out.setSignAlone(Storage.Batches.newBuilder().addAllBatches(packAll(batches)));
             case Forwarded(var pieces) ->
                 out.setForwarded(Storage.Forwarded.newBuilder()
                         .addAllPieces(
@@ -60,6 +63,7 @@ final class StorageWire {
             case PIECES_WANTED ->
                 new PiecesWanted(unpackAll(in.getPiecesWanted().getBatchesList(), Hash::read));
             case ACKNOWLEDGED -> new Acknowledged(unpack(in.getAcknowledged(), Acknowledgement::read));
+            case SIGN_ALONE -> new SignAlone(unpackAll(in.getSignAlone().getBatchesList(), BatchHeader::read));
             case FORWARDED ->
                 new Forwarded(in.getForwarded().getPiecesList().stream()
                         .map(StorageWire::decodeStore)

@@ -19,6 +19,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -34,6 +35,7 @@ public final class Acknowledger {
     private final Host host;
     private final PieceStore pieceStore;
     private final StorageReadiness readiness;
+    private final LoneAcknowledgements loneAcknowledgements;
     private final List<NodeId> orderers;
 
     /** Durable pieces that wait until this node may sign. */
@@ -44,11 +46,17 @@ public final class Acknowledger {
 
     private boolean ticking;
 
-    public Acknowledger(NodeIdentity identity, Host host, PieceStore pieceStore, StorageReadiness readiness) {
+    public Acknowledger(
+            NodeIdentity identity,
+            Host host,
+            PieceStore pieceStore,
+            StorageReadiness readiness,
+            LoneAcknowledgements loneAcknowledgements) {
         this.identity = identity;
         this.host = host;
         this.pieceStore = pieceStore;
         this.readiness = readiness;
+        this.loneAcknowledgements = loneAcknowledgements;
         orderers = identity.genesis().ordering().nodes();
     }
 
@@ -106,6 +114,7 @@ public final class Acknowledger {
                 .toList();
         host.monitor().count("acknowledgements_signed", 1);
         send(new Acknowledged(acknowledgement), keys);
+        keys.forEach(key -> loneAcknowledgements.onAcknowledged(key, Objects.requireNonNull(batches.get(key.batch()))));
     }
 
     private void send(Acknowledged message, List<BatchKey> keys) {

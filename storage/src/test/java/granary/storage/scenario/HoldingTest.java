@@ -16,6 +16,7 @@ import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesOffered;
+import granary.protocol.message.StorageMessage.SignAlone;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.verify.Fault;
 import granary.testbed.sim.Observer;
@@ -240,6 +241,59 @@ class HoldingTest {
                     .doesNotHaveDuplicates()
                     .isSubsetOf(0, 1);
         }
+    }
+
+    @Test
+    void anOrdererThatAsksGetsNoSignatureForAPieceThatIsUnknownOrNotYetDurable() {
+        List<Boolean> durableWhenSigned = watchSignatures(List.of(batch));
+        ScriptedMachine orderer = layer.chain.orderers().getLast();
+        var request = new SignAlone(List.of(batch.header()));
+        orderer.send(holder.id(), request);
+        layer.world.runFor(100);
+        holder.setSlowdown(100);
+
+        batch.sendTo(List.of(holder));
+        for (int tries = 0; tries < 200; tries++) {
+            orderer.send(holder.id(), request);
+            layer.world.runFor(10);
+        }
+
+        assertThat(durableWhenSigned).hasSizeGreaterThan(2).containsOnly(true);
+    }
+
+    @Test
+    void anOrdererThatAsksGetsNoSignatureForAPieceThatHasExpired() {
+        assertThat(batch.isSignedBy(holder)).isTrue();
+        layer.world.runFor(layer.lifetimeMillis());
+        layer.outlive(batch.header(), List.of(holder));
+
+        layer.chain.orderers().getLast().send(holder.id(), new SignAlone(List.of(batch.header())));
+        layer.world.runFor(100);
+
+        assertThat(holder.monitor().metric("acknowledgements_signed_alone")).isZero();
+    }
+
+    @Test
+    void anOrdererThatAsksEndlesslyCostsOneSignatureAndTakesNothingFromTheOthers() {
+        HandCut other = HandCut.in(layer, new MemberId(3));
+        other.sendTo(List.of(holder));
+        assertThat(batch.isSignedBy(holder)).isTrue();
+        layer.world.runFor(20);
+        List<ScriptedMachine> orderers = layer.chain.orderers();
+        orderers.forEach(ScriptedMachine::forgetReceived);
+        var request = new SignAlone(List.of(batch.header()));
+
+        IntStream.range(0, 1000).forEach(_ -> orderers.get(1).send(holder.id(), request));
+        layer.world.runFor(10);
+        orderers.get(2).send(holder.id(), request);
+        layer.world.runFor(50);
+
+        assertThat(holder.monitor().metric("acknowledgements_signed_alone")).isEqualTo(1);
+        assertThat(orderers.get(0).received(Acknowledged.class)).isEmpty();
+        assertThat(orderers.get(1).received(Acknowledged.class)).hasSizeBetween(1, 3 * SignAlone.BURST);
+        assertThat(orderers.get(2).received(Acknowledged.class))
+                .extracting(answer -> answer.acknowledgement().batches())
+                .containsExactly(List.of(batch.signedHeader()));
     }
 
     /** For each time that the holder sends its signature for one of these, whether the piece would outlast a power cut. */

@@ -78,6 +78,7 @@ final class Recording implements Observer {
                 new StorageMessage.PiecesOffered(block.batches()),
                 new StorageMessage.PiecesWanted(
                         List.of(block.batches().getFirst().id())),
+                new StorageMessage.SignAlone(block.batches()),
                 new OrderingMessage.BlockRequest(block.digest()),
                 new OrderingMessage.BlockBody(block),
                 new OrderingMessage.CertificatesRequest(1, Long.MAX_VALUE),

@@ -17,12 +17,15 @@ import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.Certified;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
 import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.Acknowledged;
+import granary.protocol.message.StorageMessage.SignAlone;
 import granary.testbed.byzantine.plan.LieVariant;
 import granary.testbed.byzantine.support.AdversaryContext;
 import granary.testbed.byzantine.support.BoundedCache;
 import granary.testbed.byzantine.support.ByzantineBehaviour;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,6 +34,7 @@ import java.util.TreeMap;
  * Proposes on time and votes as it should, but its blocks name no honest lane's batch. It fills them with junk from
  * Byzantine lanes and dates them ahead, so that the next leaders find the spare capacity used up and not yet refilled.
  * It tells peers that follow the chain or backfill from it that it has no block. It passes on no certificate of votes.
+ * In each of its turns it asks every holder to sign again, one by one, for the batches that it has last heard of.
  */
 public final class CensoringLeader extends ByzantineBehaviour {
     private static final int MAX_JUNK_BATCHES = 4096;
@@ -41,6 +45,8 @@ public final class CensoringLeader extends ByzantineBehaviour {
     private final LinkedHashMap<SignedHeader, Map<Integer, CertificateBuilder.Part>> junk = new LinkedHashMap<>();
 
     private final BoundedCache<SignedHeader, Boolean> proposed = new BoundedCache<>(MAX_JUNK_BATCHES);
+
+    private final LinkedHashSet<BatchHeader> lastHeardOf = new LinkedHashSet<>();
 
     public CensoringLeader(AdversaryContext context) {
         super(context);
@@ -69,6 +75,7 @@ public final class CensoringLeader extends ByzantineBehaviour {
                 context.told();
                 forger.replace(proposal, context.uses(LieVariant.AHEAD), this::fillWithJunk)
                         .ifPresent(censored -> context.send(to, censored));
+                context.send(context.genesis().storage().nodes(), new SignAlone(List.copyOf(lastHeardOf)));
             }
             case Certified _ -> context.told();
             case Cast(var vote) when forger.hasReplaced(vote.statement()) -> {}
@@ -88,9 +95,12 @@ public final class CensoringLeader extends ByzantineBehaviour {
         } else if (message instanceof Acknowledged(var acknowledgement)
                 && !context.adversaryPlan().isLying(sender.principal())) {
             for (SignedHeader signed : acknowledgement.batches()) {
+                if (lastHeardOf.add(signed.header()) && lastHeardOf.size() > StorageMessage.MAX_OFFERED) {
+                    lastHeardOf.removeFirst();
+                }
                 if (context.adversaryPlan().isLying(signed.header().disperser()) && !proposed.has(signed)) {
                     junk.computeIfAbsent(signed, _ -> new TreeMap<>())
-                            .put(acknowledgement.holder(), CertificateBuilder.Part.of(acknowledgement));
+                            .putIfAbsent(acknowledgement.holder(), CertificateBuilder.Part.of(acknowledgement));
                 }
             }
             while (junk.size() > MAX_JUNK_BATCHES) {

@@ -8,6 +8,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage.Forwarded;
+import granary.protocol.message.StorageMessage.SignAlone;
 import granary.protocol.message.StorageMessage.Store;
 import granary.testbed.byzantine.plan.AttackIntensity;
 import granary.testbed.byzantine.plan.Lie;
@@ -21,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Floods as a storage node can without a lane. It acknowledges batches that do not exist, in every lane, to fill the
- * orderers' memory. It acknowledges each flooder's thin batch alone and padded, to fill the certificate. It sends executors
- * pieces of no batch.
+ * orderers' memory. It acknowledges each flooder's thin batch alone and padded, to fill the certificate, and
+ * makes no batch cheaper when it is asked to. It sends executors pieces of no batch.
  */
 public final class FloodingHolder extends ByzantineBehaviour {
     private final AttackIntensity intensity;
@@ -47,7 +48,9 @@ public final class FloodingHolder extends ByzantineBehaviour {
                     >> Math.floorMod(signed.header().id().word1(), 6);
             context.send(context.genesis().ordering().nodes(), Forgery.padded(context, signed, padding));
         }
-        context.deliver(sender, message);
+        if (!(message instanceof SignAlone)) {
+            context.deliver(sender, message);
+        }
     }
 
     @Override

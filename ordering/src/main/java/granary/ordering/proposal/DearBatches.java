@@ -1,0 +1,148 @@
+package granary.ordering.proposal;
+
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.CertificateBuilder.Part;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Principal;
+import granary.protocol.limit.TokenBucket;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.message.StorageMessage.SignAlone;
+import granary.protocol.port.Host;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Makes dear batches cheap. Lying lanes can send each holder different junk, which a certificate must then carry for the
+ * honest batches of that tick. When a waiting batch has a high price, this orderer asks its holders to acknowledge it
+ * alone. The honest holders make a quorum, so a batch that was sent to all then needs only their signatures. A batch that
+ * stays dear needs lying holders, which is its own lane's doing.
+ *
+ * <p>Every orderer asks for itself, so what liars show to the others makes no difference to its blocks. Liars can make any
+ * number of batches dear, and each question brings an answer from every holder. So the questions have a fixed rate, which
+ * the lanes share in turns.
+ */
+final class DearBatches {
+    /** A batch is dear if its price is over the certificate divided by this. A lane that has been quiet can pay that at once. */
+    private static final int DEAR_DIVISOR = 8;
+
+    /** Only so many of each lane's oldest batches are priced, which bounds the work that a backlog of junk can cause. */
+    private static final int PRICED_PER_LANE = 8;
+
+    /** What is known of a batch's price, and who has been asked about it. It lasts for a receipt deadline. */
+    private static final class Review {
+        final AcknowledgementPool.Entry entry;
+        final BitSet asked = new BitSet();
+        long sinceMillis;
+        int pricedParts;
+        boolean isDear;
+        boolean hasHadTurn;
+
+        Review(AcknowledgementPool.Entry entry, long sinceMillis) {
+            this.entry = entry;
+            this.sinceMillis = sinceMillis;
+        }
+    }
+
+    private final Genesis genesis;
+    private final Host host;
+    private final TokenBucket rate;
+    private final Map<AcknowledgementPool.Entry, Review> reviews = new HashMap<>();
+    private final Map<Principal, Long> lastTurns = new HashMap<>();
+    private long turns;
+
+    DearBatches(Genesis genesis, Host host) {
+        this.genesis = genesis;
+        this.host = host;
+        rate = new TokenBucket(
+                SignAlone.perSecond(genesis.timing()),
+                SignAlone.BURST,
+                host.clock().steadyMillis());
+    }
+
+    /** The batches come oldest first. A holder that has not answered is asked again after a receipt deadline. */
+    void askForLoneSignatures(List<AcknowledgementPool.Entry> waiting, CertificatePrices prices) {
+        long nowMillis = host.clock().steadyMillis();
+        reviews.values()
+                .removeIf(review ->
+                        nowMillis - review.sinceMillis >= genesis.timing().receiptDeadlineMillis());
+        List<Review> dear = dearAmong(waiting, prices.unshared(), nowMillis);
+        giveTurns(dear, nowMillis);
+        var byHolder = new TreeMap<Integer, List<BatchHeader>>();
+        for (Review review : dear) {
+            for (int holder : review.hasHadTurn ? holdersToAsk(review) : List.<Integer>of()) {
+                review.asked.set(holder);
+                byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(review.entry.header());
+            }
+        }
+        byHolder.forEach((holder, batches) -> ask(NodeId.storage(holder), batches));
+    }
+
+    /** No other batch is counted on to share the price, because that one may be a liar's, or may be left out. */
+    private List<Review> dearAmong(
+            List<AcknowledgementPool.Entry> waiting, CertificatePrices unshared, long nowMillis) {
+        int dearBytes = AvailabilityCertificate.maxBytes(genesis.storage()) / DEAR_DIVISOR;
+        var seenOfLane = new HashMap<Principal, Integer>();
+        var dear = new ArrayList<Review>();
+        for (AcknowledgementPool.Entry entry : waiting) {
+            if (seenOfLane.merge(entry.header().disperser(), 1, Integer::sum) <= PRICED_PER_LANE) {
+                Review review = reviews.computeIfAbsent(entry, _ -> new Review(entry, nowMillis));
+                if (review.pricedParts != entry.parts.size()) {
+                    review.pricedParts = entry.parts.size();
+                    review.isDear = unshared.bytesFor(entry.signed) > dearBytes;
+                }
+                if (review.isDear) {
+                    dear.add(review);
+                }
+            }
+        }
+        return dear;
+    }
+
+    /** The lane whose last turn is longest ago goes next. One turn covers the holders that acknowledge the batch later. */
+    private void giveTurns(List<Review> dear, long nowMillis) {
+        var byLane = new LinkedHashMap<Principal, Deque<Review>>();
+        dear.stream()
+                .filter(review -> !review.hasHadTurn && !holdersToAsk(review).isEmpty())
+                .forEach(review -> byLane.computeIfAbsent(review.entry.header().disperser(), _ -> new ArrayDeque<>())
+                        .add(review));
+        while (!byLane.isEmpty() && rate.waitMillis(nowMillis) == 0) {
+            Principal lane =
+                    Collections.min(byLane.keySet(), Comparator.comparing(each -> lastTurns.getOrDefault(each, 0L)));
+            Review review = Objects.requireNonNull(byLane.get(lane)).remove();
+            byLane.values().removeIf(Deque::isEmpty);
+            review.hasHadTurn = true;
+            review.sinceMillis = nowMillis;
+            lastTurns.put(lane, ++turns);
+            rate.spend(1, nowMillis);
+        }
+    }
+
+    private static List<Integer> holdersToAsk(Review review) {
+        return review.entry.parts.stream()
+                .filter(part -> part.ids().size() > 1)
+                .map(Part::holder)
+                .filter(holder -> !review.asked.get(holder) && !review.entry.loneParts.containsKey(holder))
+                .toList();
+    }
+
+    private void ask(NodeId holder, List<BatchHeader> batches) {
+        for (int from = 0;
+                from < batches.size() && host.network().hasRoom(holder);
+                from += StorageMessage.MAX_OFFERED) {
+            int to = Math.min(batches.size(), from + StorageMessage.MAX_OFFERED);
+            host.network().send(holder, new SignAlone(batches.subList(from, to)));
+        }
+    }
+}

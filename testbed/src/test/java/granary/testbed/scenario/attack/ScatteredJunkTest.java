@@ -1,0 +1,164 @@
+package granary.testbed.scenario.attack;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.ordering.OrderingNode;
+import granary.protocol.batch.BatchCode;
+import granary.protocol.certificate.Acknowledgement;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.SignedHeader;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.crypto.Hash;
+import granary.protocol.follow.ChainFollower;
+import granary.protocol.genesis.Capacity;
+import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Timing;
+import granary.protocol.message.ChainMessage;
+import granary.protocol.message.ExecutionMessage.Progress;
+import granary.protocol.message.StorageMessage.Acknowledged;
+import granary.protocol.message.StorageMessage.Store;
+import granary.storage.StorageNode;
+import granary.testbed.sim.NetworkSize;
+import granary.testbed.sim.ScriptedMachine;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimWorld;
+import granary.testbed.sim.TestGenesis;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Real orderers and forty real holders, on a ledger where one honest member sends. In the ticks of its batches, lying lanes
+ * send each holder different junk. In all ticks, fourteen others send thin batches to twenty of the holders. The twenty
+ * lying holders sign for those apart, and pad their acknowledgements just enough to fill every block.
+ */
+class ScatteredJunkTest {
+    private static final int MEMBERS = 45;
+    private static final int FIRST_LIAR = 40;
+    private static final int HONEST = 0;
+    private static final int FILLERS = 14;
+    private static final int SCATTERERS = 14;
+    private static final int PADDING = 2;
+    private static final int BATCHES = 15;
+    private static final int TICK_MILLIS = 100;
+
+    /** What the bound allows from the cut to the final block when no leader is faulty, which is 2T + 5δ. */
+    private static final long LIMIT_MILLIS = 450;
+
+    private final SimWorld world = new SimWorld(
+            1, new TestGenesis(new NetworkSize(7, 60, 4), Timing.STANDARD, Capacity.standard(MEMBERS, 60)));
+    private final List<NodeId> orderers = world.genesis().ordering().nodes();
+    private final BatchCode code = world.keys().verifier().batches().code();
+    private final BatchCode.Coded contents = code.encode(new byte[200]);
+    private final List<ScriptedMachine> members =
+            IntStream.range(0, MEMBERS).mapToObj(world::scriptedClient).toList();
+    private final List<ScriptedMachine> lyingHolders = IntStream.range(FIRST_LIAR, 60)
+            .mapToObj(holder -> world.scripted(NodeId.storage(holder)))
+            .toList();
+    private final List<ScriptedMachine> executors =
+            world.genesis().execution().nodes().stream().map(world::scripted).toList();
+    private final Map<Hash, Long> cutMillis = new HashMap<>();
+    private final Map<Hash, Long> orderedMillis = new HashMap<>();
+    private long made;
+
+    /** Batches that share the tick make the honest one seem cheap, although its signatures still need half a certificate. */
+    @ParameterizedTest(name = "{0} other lanes share the tick")
+    @ValueSource(ints = {0, 12})
+    void honestBatchesAreOrderedWithinTheBound(int sharers) {
+        startLedger();
+        for (int tick = -10; tick < 2 * BATCHES + 10 && (tick < 2 * BATCHES || !allAreOrdered()); tick++) {
+            IntStream.rangeClosed(1, FILLERS).forEach(this::fill);
+            if (tick >= 0 && tick < 2 * BATCHES && tick % 2 == 0) {
+                cutMillis.put(disperse(HONEST, 0, FIRST_LIAR).header().id(), world.elapsedMillis());
+                int firstSharer = FILLERS + 1 + SCATTERERS;
+                IntStream.range(FILLERS + 1, firstSharer).forEach(this::scatter);
+                IntStream.range(firstSharer, firstSharer + sharers).forEach(lane -> disperse(lane, 0, FIRST_LIAR));
+            }
+            world.runFor(TICK_MILLIS);
+        }
+
+        assertThat(allAreOrdered()).as("whether the honest batches are ordered").isTrue();
+        assertThat(cutMillis.keySet().stream().map(batch -> orderedMillis.get(batch) - cutMillis.get(batch)))
+                .allMatch(waitMillis -> waitMillis <= LIMIT_MILLIS);
+    }
+
+    private boolean allAreOrdered() {
+        return orderedMillis.keySet().containsAll(cutMillis.keySet());
+    }
+
+    /** Returns at the start of a tick. */
+    private void startLedger() {
+        var nodes = new ArrayList<SimNode>();
+        orderers.forEach(orderer -> nodes.add(world.start(orderer, OrderingNode::new)));
+        IntStream.range(0, FIRST_LIAR)
+                .forEach(holder -> nodes.add(world.start(NodeId.storage(holder), StorageNode::new)));
+        ScriptedMachine reader = executors.getFirst();
+        world.runFor(10);
+        var follower = new ChainFollower(
+                world.keys().verifier(),
+                reader.host(),
+                ChainFollower.Pace.LIVE,
+                BlockHeader.first(world.genesis()),
+                segment -> segment.value().blocks().forEach(this::onFinal));
+        reader.on(ChainMessage.class, (orderer, message) -> follower.receive((NodeId) orderer, message));
+        follower.start();
+        world.pollUntil(() -> "nodes to be ready", () -> nodes.stream().allMatch(SimNode::isReady));
+        world.runFor(2000 + Math.floorMod(-world.wallMillis(), TICK_MILLIS));
+    }
+
+    private void onFinal(Block block) {
+        block.batches().forEach(batch -> orderedMillis.put(batch.id(), world.elapsedMillis()));
+        executors.forEach(executor ->
+                executor.sendToAll(orderers, new Progress(block.header().height())));
+    }
+
+    private void scatter(int lane) {
+        IntStream.range(0, FIRST_LIAR).forEach(holder -> disperse(lane, holder, holder + 1));
+    }
+
+    private void fill(int lane) {
+        SignedHeader thin = disperse(lane, 0, FIRST_LIAR / 2);
+        for (int holder = FIRST_LIAR; holder < 60; holder++) {
+            List<SignedHeader> named = Stream.concat(
+                            Stream.of(thin),
+                            Stream.generate(() -> cut(MEMBERS - 1, -60_000)).limit(PADDING))
+                    .toList();
+            var signature = world.keys()
+                    .identity(NodeId.storage(holder))
+                    .sign(Acknowledgement.held(
+                            named.stream().map(signed -> signed.header().id()).toList()));
+            lyingHolders
+                    .get(holder - FIRST_LIAR)
+                    .sendToAll(orderers, new Acknowledged(new Acknowledgement(named, holder, signature)));
+        }
+    }
+
+    private SignedHeader disperse(int lane, int firstHolder, int endHolder) {
+        SignedHeader signed = cut(lane, 0);
+        for (int holder = firstHolder; holder < endHolder; holder++) {
+            var store = new Store(
+                    signed,
+                    contents.pieces().get(code.pieceOf(holder, signed.header().id())));
+            members.get(lane).send(NodeId.storage(holder), store);
+        }
+        return signed;
+    }
+
+    /** Batches of one lane and tick differ only in their expiry. */
+    private SignedHeader cut(int lane, long shiftMillis) {
+        long millis = world.wallMillis() + shiftMillis;
+        long expiryMillis = millis + world.genesis().timing().batchLifetimeMillis() - made++ % 10_000;
+        var header = new BatchHeader(
+                new MemberId(lane), contents.batch().length(), 1, contents.root(), millis, expiryMillis);
+        return new SignedHeader(
+                header,
+                world.keys().memberSigner(lane).sign(world.genesis().bytesToSign(SignedHeader.cut(header.id()))));
+    }
+}
