@@ -1,6 +1,6 @@
 # B382: one heavy lane stops reads when messages take nearly four seconds
 
-This bug is open.
+Found by the developer who fixed B307, in the simulator.
 
 ## How it showed
 
@@ -15,12 +15,19 @@ By reading, a holder that forwards a false piece has the same effect on that bat
 
 ## Fix
 
-None was tried. The bounds keep batches that are never ordered from filling executors, so they cannot just be raised. Executors would have to learn of a block, with its certificate, before it is final.
+Only the holders' bound mattered. An executor keeps the pieces that it does not check ahead, and uses them when the block comes, with no round trip.
+
+While its newest block is over 8 s old, a holder forwards until the lane has a block's weight unordered, which is the most that a client's send window holds. The executors' bounds are unchanged.
 
 ## Cost
 
-Only answers are lost, and none is wrong.
+There is none while blocks are prompt. While they are late, which includes a stall, a lane can have sixteen full batches forwarded that are never ordered, where it had one to six.
+Holders still send only to executors whose links have room. Such pieces can push out others that wait at an executor, which are then fetched. That traffic was not measured at full size.
 
 ## Tests
 
-`SlowSealsTest.aHeavyLaneDoesNotStopReads` is expected to fail at 500 transfers a second. Its control, at 20, passes.
+`SlowSealsTest.aHeavyLaneDoesNotStopReads` failed at 500 transfers a second, and is no longer marked. `FloodingTest.whileBlocksAreLateALaneHasOneBlocksWeightForwardedAndNoMore` holds the new bound.
+
+## Attempts to break it
+
+By the fix's author only: one lane at 2,000 a second, and five at 200 each, did not stop reads. Five at 500 each did: see [B452](B452-heavy-lanes-on-a-slow-network.md).

@@ -43,4 +43,4 @@ So a copy of the disk without that record is from before any slow block, and fol
 and a piece is still deleted only when the chain has passed that expiry. So neither deduplication nor retention depends on the horizon.
 
 In the simulator, at 3.99 s, reads and statements of a busy ledger were answered with all nodes up. Three things failed: [proofs of void batches](B305-void-proofs-on-a-slow-network.md) and [snapshots](B306-no-snapshot-on-a-slow-network.md),
-and [reads with a third of storage down](B307-seals-too-old-on-a-slow-network.md). All three are fixed, but [a heavy lane](B382-heavy-lane-on-a-slow-network.md) can still stop reads.
+and [reads with a third of storage down](B307-seals-too-old-on-a-slow-network.md). All three are fixed, and so is [a heavy lane](B382-heavy-lane-on-a-slow-network.md), but [several](B452-heavy-lanes-on-a-slow-network.md) can still stop reads.

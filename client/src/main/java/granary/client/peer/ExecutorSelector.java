@@ -71,6 +71,11 @@ public final class ExecutorSelector {
                 .toList();
     }
 
+    /** Whether the executor is in the quorum at the end of the member's order. A whole quorum comes before that one. */
+    public boolean isAmongLast(NodeId executor) {
+        return order.indexOf(executor) >= Math.max(quorum, order.size() - quorum);
+    }
+
     /** If this is the preferred executor, the next in the order takes its place. Returns whether that happened. */
     public boolean passOver(NodeId executor) {
         boolean preferred = first(1).contains(executor);

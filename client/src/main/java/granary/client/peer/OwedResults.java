@@ -38,6 +38,7 @@ public final class OwedResults {
     private int window;
     private int owed;
     private long askedMillis = LedgerClock.NEVER;
+    private long lateMillis = LedgerClock.NEVER;
 
     public OwedResults(long deadlineMillis) {
         this(deadlineMillis, FIRST_KEYS);
@@ -49,7 +50,7 @@ public final class OwedResults {
         window = firstKeys;
     }
 
-    /** Starts from the least window, for watches that soon go to every executor. */
+    /** Starts from the least window, for watches that soon go to every executor, or to one that is kept for reads. */
     public static OwedResults startingSmall(long deadlineMillis) {
         return new OwedResults(deadlineMillis, LEAST_KEYS);
     }
@@ -70,6 +71,14 @@ public final class OwedResults {
     public long roomWithin(long keys, long nowMillis) {
         boolean behind = !watches.isEmpty() && nowMillis - watches.getFirst().askedMillis > BEHIND_MILLIS;
         return behind ? 0 : keys - owed;
+    }
+
+    /** Whether an answer has recently missed the receipt deadline. On a slow link some are prompt, while the window is small. */
+    public boolean isLate(long nowMillis) {
+        long sinceMillis = watches.isEmpty() || watches.getFirst().askedMillis + deadlineMillis > nowMillis
+                ? lateMillis
+                : Math.max(lateMillis, watches.getFirst().askedMillis + deadlineMillis);
+        return nowMillis - sinceMillis <= FORGET_MILLIS;
     }
 
     public void asked(int keys, long nowMillis) {
@@ -102,6 +111,7 @@ public final class OwedResults {
         Watch oldest = watches.getFirst();
         boolean prompt = nowMillis - oldest.askedMillis < deadlineMillis;
         window = Math.clamp((long) window + (prompt ? keys : -keys), LEAST_KEYS, Block.MAX_WEIGHT);
+        lateMillis = prompt ? lateMillis : nowMillis;
         owed -= keys;
         oldest.keys -= keys;
         if (oldest.keys == 0) {

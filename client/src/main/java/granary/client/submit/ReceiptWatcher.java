@@ -10,7 +10,9 @@ import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Host;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Asks executors for the receipts of submitted parcels, and asks more of them when receipts are late.
@@ -22,6 +24,10 @@ import java.util.List;
  * <p>Each sample brings a quorum's answers. If results are late because of overload, more answers would make that worse
  * without end, so samples are rate limited. The newest parcel is sampled first, since its answer also covers the older
  * ones. For the same reason, the rest of a parcel is asked about through {@link RepeatedWatches}.
+ *
+ * <p>The reply to a read waits behind the results on its connection. So the last quorum in the member's order is kept for
+ * reads: one of it that is late, as on a slow link, does not become the first to be asked, and is otherwise asked only
+ * within its window. Any other quorum serves as well against withheld results.
  */
 public final class ReceiptWatcher {
     /** At this rate the token bucket is full again before the client returns to the shortcut. */
@@ -58,7 +64,7 @@ public final class ReceiptWatcher {
         samples = new TokenBucket(SAMPLES_PER_SECOND, burst, host.clock().steadyMillis());
         int perSecond = genesis.capacity().reservations().get(member);
         repeats = new RepeatedWatches(
-                host, deadlineMillis, BlockBudget.depthOf(perSecond) + perSecond * deadlineMillis / 1000);
+                host, executors, deadlineMillis, BlockBudget.depthOf(perSecond) + perSecond * deadlineMillis / 1000);
     }
 
     /** On the shortcut a parcel is watched at the member's own executor, which spreads the members evenly. */
@@ -109,7 +115,7 @@ public final class ReceiptWatcher {
                 && host.clock().steadyMillis() - delayMillis >= progress.firstSavedMillis) {
             progress.widened = true;
             host.monitor().count("client.watches_widened", 1);
-            List<NodeId> quorum = executors.first(executors.quorum());
+            List<NodeId> quorum = sparingReads(executors.quorum());
             addWatchers(parcel, quorum);
             repeats.wantAtOnce(parcel, quorum);
         }
@@ -122,7 +128,19 @@ public final class ReceiptWatcher {
                 Math.min(progress.firstSavedMillis, host.clock().steadyMillis());
         newestSavedParcel = Math.max(newestSavedParcel, parcel.number);
         if (parcel.late && parcel.openCount() == 1) {
-            executors.prefer(executor);
+            if (isKeptForReads(executor)) {
+                passOverFirstWatcher(progress, executor);
+            } else {
+                executors.prefer(executor);
+            }
+        }
+    }
+
+    /** The executor that was asked first may be hiding results, so it loses its place even if the winner cannot take it. */
+    private void passOverFirstWatcher(Progress progress, NodeId winner) {
+        List<NodeId> next = sparingReads(2);
+        if (next.size() == 2 && !next.getFirst().equals(winner) && progress.watchers.indexOf(next.getFirst()) == 0) {
+            executors.prefer(next.getLast());
         }
     }
 
@@ -156,6 +174,20 @@ public final class ReceiptWatcher {
         if (watchers.remove(executor) && watchers.isEmpty()) {
             watch(parcel, executors.first(1));
         }
+    }
+
+    /** Returns the preferred executor and the next ones. Those that are kept for reads serve only for want of others. */
+    private List<NodeId> sparingReads(int count) {
+        List<NodeId> usable = executors.first(executors.size());
+        return Stream.concat(
+                        usable.stream().limit(1),
+                        usable.stream().skip(1).sorted(Comparator.comparing(this::isKeptForReads)))
+                .limit(count)
+                .toList();
+    }
+
+    private boolean isKeptForReads(NodeId executor) {
+        return executors.isAmongLast(executor) && repeats.isLate(executor);
     }
 
     /** Any quorum has an honest executor. The quorum changes at each deadline, since over a third may have crashed. */

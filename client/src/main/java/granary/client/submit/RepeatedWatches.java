@@ -1,5 +1,6 @@
 package granary.client.submit;
 
+import granary.client.peer.ExecutorSelector;
 import granary.client.peer.OwedResults;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ClientMessage;
@@ -55,14 +56,16 @@ final class RepeatedWatches {
     private record Late(Parcel parcel, List<Part> parts) {}
 
     private final Host host;
+    private final ExecutorSelector selector;
     private final long deadlineMillis;
     private final long reservedKeys;
     private final SortedMap<Long, Late> late = new TreeMap<>();
     private final Map<NodeId, OwedResults> owed = new TreeMap<>();
 
     /** @param reservedKeys the most transactions that the member has under way while it keeps within its reservation */
-    RepeatedWatches(Host host, long deadlineMillis, long reservedKeys) {
+    RepeatedWatches(Host host, ExecutorSelector selector, long deadlineMillis, long reservedKeys) {
         this.host = host;
+        this.selector = selector;
         this.deadlineMillis = deadlineMillis;
         this.reservedKeys = reservedKeys;
     }
@@ -94,9 +97,14 @@ final class RepeatedWatches {
         }
     }
 
+    boolean isLate(NodeId executor) {
+        OwedResults results = owed.get(executor);
+        return results != null && results.isLate(host.clock().steadyMillis());
+    }
+
     /** Whatever was under way on a link is lost with it. */
     void reconnected(NodeId executor) {
-        owed.put(executor, new OwedResults(deadlineMillis));
+        owed.put(executor, firstWindow(executor));
     }
 
     void send() {
@@ -107,8 +115,15 @@ final class RepeatedWatches {
     }
 
     private List<Part> partsOf(Parcel parcel, List<NodeId> executors) {
-        executors.forEach(executor -> owed.computeIfAbsent(executor, _ -> new OwedResults(deadlineMillis)));
+        executors.forEach(executor -> owed.computeIfAbsent(executor, this::firstWindow));
         return late.computeIfAbsent(parcel.number, _ -> split(parcel)).parts;
+    }
+
+    /** The link may turn out to be slow, and then a usual first window would hold up a read for tens of seconds. */
+    private OwedResults firstWindow(NodeId executor) {
+        return selector.isAmongLast(executor)
+                ? OwedResults.startingSmall(deadlineMillis)
+                : new OwedResults(deadlineMillis);
     }
 
     private void sendTo(NodeId executor, OwedResults results) {

@@ -124,6 +124,14 @@ public final class LaneQuotas {
         return quota.unorderedWeight <= Math.min(MAX_FORWARDED_WEIGHT, usualWeight);
     }
 
+    /**
+     * While blocks are slow, a client's whole send window waits to be ordered, and is no sign of a backlog. That window
+     * is at most a block's weight.
+     */
+    boolean mayForwardWhileSlow(Principal lane) {
+        return of(lane).unorderedWeight <= Block.MAX_WEIGHT;
+    }
+
     public void onFollowed(ChainSegment segment) {
         byLane.values().forEach(quota -> quota.orderedWeight = 0);
         for (Block block : segment.blocks()) {

@@ -7,6 +7,7 @@ import granary.protocol.dispersal.TickPhase;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Principal;
 import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.LaneSuspended;
 import granary.protocol.message.StorageMessage.PiecesOffered;
@@ -95,9 +96,15 @@ public final class PieceReceiver {
         }
         BatchHeader header = store.signedHeader().header();
         quotas.charge(key, header);
-        boolean needed =
-                identity.verifier().batches().code().isForwarded(store.piece().index()) || isChainSlow();
-        arrivals.add(new Arrival(sender, key, store, needed && quotas.mayForward(header.disperser())));
+        arrivals.add(new Arrival(sender, key, store, isToBeForwarded(store)));
+    }
+
+    private boolean isToBeForwarded(Store store) {
+        Principal lane = store.signedHeader().header().disperser();
+        if (isChainSlow()) {
+            return quotas.mayForwardWhileSlow(lane);
+        }
+        return identity.verifier().batches().code().isForwarded(store.piece().index()) && quotas.mayForward(lane);
     }
 
     /**

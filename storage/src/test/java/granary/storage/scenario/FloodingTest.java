@@ -173,6 +173,26 @@ class FloodingTest {
     }
 
     @Test
+    void whileBlocksAreLateALaneHasOneBlocksWeightForwardedAndNoMore() {
+        StorageLayer layer = withLongLifetime();
+        BatchCode.Coded full = full(layer);
+        layer.chain.setRunning(false);
+        long stoppedMillis = layer.world.wallMillis();
+        layer.world.runFor(9000);
+
+        for (int step = 0; step < 30; step++) {
+            HandCut.in(layer, FLOODER, full, stoppedMillis - step, stoppedMillis + 20_000)
+                    .sendTo(layer.honest());
+            layer.world.runFor(100);
+        }
+
+        assertThat(layer.chain.executors().getFirst().received(Forwarded.class))
+                .flatExtracting(Forwarded::pieces)
+                .as("three honest holders, and sixteen batches")
+                .hasSize(48);
+    }
+
+    @Test
     void aLaneThatIsNeverOrderedHasNoMoreForwardedThanIsReservedForIt() {
         var keys = new TestGenesis(StorageLayer.SMALL, Timing.STANDARD, 5);
         Capacity usual = keys.genesis().capacity();

@@ -43,8 +43,8 @@ class ReadsBehindBulksTest {
     private int unanswered;
 
     @ParameterizedTest
-    @ValueSource(ints = {4, 2})
-    @KnownBug(value = "B383", failsWith = "reads that timed out", controls = 1)
+    @ValueSource(ints = {4, 2, 1})
+    @KnownBug(value = "B453", failsWith = "reads that timed out", controls = 2)
     void readsAreAnsweredWhileBulksAreRetried(int megabits) {
         ExecutionTuning tuning = ExecutionTuning.STANDARD.with(IndexMode.OFF);
         keys.genesis()
@@ -64,6 +64,7 @@ class ReadsBehindBulksTest {
                     client.machine().account(1, READ_TIMEOUT_MILLIS, read -> unanswered += read.isEmpty() ? 1 : 0));
             world.runFor(1000);
         }
+        world.runFor(READ_TIMEOUT_MILLIS);
 
         assertThat(unanswered).as("reads that timed out").isZero();
     }

@@ -29,6 +29,7 @@ class SlowSealsTest {
     private final Simulation ledger =
             new Simulation(1, keys, ExecutionTuning.STANDARD).start().awaitReady();
     private final SimWorld world = ledger.world();
+    private int payers = 1;
 
     @Test
     void aThirdOfStorageThatSignsButWithholdsItsPiecesDoesNotStopReads() {
@@ -64,12 +65,20 @@ class SlowSealsTest {
                         .isPositive());
     }
 
-    /** So much waits to be ordered that the lane is over the limits on what is forwarded and checked ahead. */
+    /** So much waits to be ordered that the lane is over the usual limits on what is forwarded and checked ahead. */
     @ParameterizedTest
     @ValueSource(ints = {10, 250})
-    @KnownBug(value = "B382", failsWith = "a read of a busy ledger", controls = 1)
     void aHeavyLaneDoesNotStopReads(int transfersEachHalfSecond) {
         assertIsRead(transfersEachHalfSecond);
+    }
+
+    /** What is not checked ahead is more than an executor keeps of each holder's pieces. */
+    @Test
+    @KnownBug(value = "B452", failsWith = "a read of a busy ledger")
+    void severalHeavyLanesDoNotStopReads() {
+        payers = TestGenesis.MEMBERS;
+
+        assertIsRead(250);
     }
 
     private List<SimNode> liars() {
@@ -105,8 +114,8 @@ class SlowSealsTest {
     }
 
     private void keepPaying(int transfers) {
-        for (int i = 0; i < transfers; i++) {
-            var _ = ledger.submit(ledger.transfer(0, 1, 1), 280_000);
+        for (int i = 0; i < payers * transfers; i++) {
+            var _ = ledger.submit(ledger.transfer(i % payers, i % payers + 1, 1), 280_000);
         }
         world.after(500, () -> keepPaying(transfers));
     }
