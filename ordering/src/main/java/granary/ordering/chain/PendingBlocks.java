@@ -32,7 +32,8 @@ public final class PendingBlocks {
     private static final int BLOCKS_IN_MEMORY = 64;
 
     /** What the rules need to know of an ancestor: its header, each lane's weight in it, and its batches. */
-    public record Outline(BlockHeader header, Map<Principal, Integer> weights, List<Hash> batches) {
+    public record Outline(
+            BlockHeader header, Map<Principal, Integer> weights, List<Hash> batches, int certificateBytes) {
         public long height() {
             return header.height();
         }
@@ -101,7 +102,8 @@ public final class PendingBlocks {
                                             BatchHeader::weight,
                                             Integer::sum,
                                             LinkedHashMap::new)),
-                            block.batches().stream().map(BatchHeader::id).toList());
+                            block.batches().stream().map(BatchHeader::id).toList(),
+                            block.certificate().bytes());
         });
     }
 

@@ -2,7 +2,6 @@ package granary.ordering.proposal;
 
 import granary.ordering.chain.Ancestry;
 import granary.protocol.certificate.Acknowledgement;
-import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.CertificateBuilder;
 import granary.protocol.certificate.CertificateBuilder.Part;
 import granary.protocol.certificate.SignedHeader;
@@ -31,6 +30,7 @@ public final class BlockBuilder {
     private final LaneUsage usage = new LaneUsage();
     private final RoomReservations room;
     private final DearBatches dearBatches;
+    private final CertificateLimit limit;
     private long placedView = -1;
     private long placedMillis;
 
@@ -41,6 +41,7 @@ public final class BlockBuilder {
         this.pressure = pressure;
         room = new RoomReservations(verifier.genesis());
         dearBatches = new DearBatches(verifier.genesis(), host);
+        limit = new CertificateLimit(verifier.genesis());
     }
 
     /** The pool must still have the block's batches. */
@@ -68,6 +69,7 @@ public final class BlockBuilder {
                 || nowMillis - placedMillis >= 2 * verifier.genesis().timing().tickMillis()) {
             placedView = view;
             placedMillis = nowMillis;
+            limit.observe(tip, view);
             List<AcknowledgementPool.Entry> waiting = waitingAt(tip, timeAfter(tip));
             CertificatePrices prices = pricesAmong(waiting);
             room.givePlaces(waiting, prices, nowMillis);
@@ -107,10 +109,10 @@ public final class BlockBuilder {
      * Builds a block. Each failed try excludes a holder whose signature was invalid, so there are at most f + 1 tries.
      *
      * @param small whether to limit the certificate to a third of its maximum size, so that the block meets its
-     *     deadline
+     *     deadline. {@link CertificateLimit} may limit it in any case.
      */
     public Block next(Ancestry.Known tip, long view, boolean small) {
-        int maxBytes = AvailabilityCertificate.maxBytes(verifier.genesis().storage()) / (small ? 3 : 1);
+        int maxBytes = limit.maxBytes(tip, view, small);
         long timeMillis = timeAfter(tip);
         while (true) {
             var budget = tip.budgetAt(timeMillis, verifier.genesis().capacity());

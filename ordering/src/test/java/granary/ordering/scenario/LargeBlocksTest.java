@@ -1,0 +1,103 @@
+package granary.ordering.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.certificate.SignedHeader;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.Vote;
+import granary.protocol.genesis.Capacity;
+import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.Timing;
+import granary.protocol.message.OrderingMessage.Cast;
+import granary.protocol.message.OrderingMessage.Proposal;
+import granary.testbed.sim.NetworkSize;
+import granary.testbed.sim.SimNetwork;
+import granary.testbed.sim.SimWorld;
+import granary.testbed.sim.TestGenesis;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Each batch here has a quorum of signatures of its own, so fourteen fill a certificate. */
+class LargeBlocksTest {
+    private static final int LARGE_BYTES = 15_000;
+    private static final int FULL_BYTES = 28_000;
+
+    /** The bound on the wait in a member's own lane, with no faulty leader. */
+    private static final long BOUND_MILLIS = 1000;
+
+    private final Cluster cluster = new Cluster(
+            new SimWorld(1, new TestGenesis(new NetworkSize(7, 60, 4), Timing.STANDARD, Capacity.standard(45, 60))));
+
+    @Test
+    void blocksThatAreNeitherFinalizedNorNullifiedDoNotFollowEachOtherForLong() {
+        makeLargeBlocksLate();
+        startLoad();
+
+        assertThat(cluster.waitsOver(2000).getLast()).isLessThan(BOUND_MILLIS);
+    }
+
+    @Test
+    void afterOneWasLateNoneIsFullForALap() {
+        SimNetwork.Rule lateness = makeLargeBlocksLate();
+        assertThat(largestBlockOfABurst()).isGreaterThan(FULL_BYTES);
+        lateness.lift();
+
+        assertThat(largestBlockOfABurst()).isBetween(LARGE_BYTES, FULL_BYTES);
+
+        cluster.world.runFor(8000);
+        assertThat(largestBlockOfABurst()).isGreaterThan(FULL_BYTES);
+    }
+
+    @Test
+    void noneIsCutWhileTheyAreFinalized() {
+        cluster.world.links().delay(envelope -> envelope.from() == envelope.to() ? 0 : 45);
+        startLoad();
+        cluster.world.runFor(500);
+        int before = cluster.chain().size();
+
+        cluster.world.runFor(1000);
+
+        assertThat(cluster.chain().stream().skip(before))
+                .hasSizeGreaterThan(5)
+                .allMatch(block -> block.bytes() > LARGE_BYTES);
+    }
+
+    /**
+     * A large block is late for one honest voter, and the liars abstain. Its view then has too few votes to finalize it,
+     * and too few to nullify it.
+     */
+    private SimNetwork.Rule makeLargeBlocksLate() {
+        var largeViews = new HashSet<Long>();
+        return cluster.world.links().drop(envelope -> {
+            if (envelope.message() instanceof Proposal proposal
+                    && proposal.block().bytes() > LARGE_BYTES) {
+                largeViews.add(proposal.block().header().view());
+            }
+            return envelope.message() instanceof Cast(var vote)
+                    && vote.statement().choice() == Vote.Choice.FINALIZE
+                    && largeViews.contains(vote.statement().view());
+        });
+    }
+
+    private int largestBlockOfABurst() {
+        int before = cluster.chain().size();
+        offerOneInEachOf(14).forEach(cluster::awaitOrdered);
+        return cluster.chain().stream()
+                .skip(before)
+                .mapToInt(Block::bytes)
+                .max()
+                .orElseThrow();
+    }
+
+    private List<SignedHeader> offerOneInEachOf(int lanes) {
+        return IntStream.range(0, lanes)
+                .mapToObj(lane -> cluster.offer(cluster.batches.next(new MemberId(lane), 16)))
+                .toList();
+    }
+
+    private void startLoad() {
+        cluster.every(100, () -> offerOneInEachOf(8));
+    }
+}
