@@ -117,6 +117,26 @@ until the executors have fetched and run it. Ten slow leaders come straight afte
 
 The older files name their orderers by number, and genesis has changed since, so those no longer lead in a row. They now give 2.1 to 2.4 s on three sites, which is no gain.
 
+## The fourth search
+
+It was made by a developer who had written none of the fixes of B240, B308, B351 and B430, after [B341](bugs/B341-a-burst-stretches-the-deadline.md) was fixed. Every run was simulated, at 15,000 a second with
+`--links 40:500 --sites 3 --loss 0.1 --weight 8`, and with one honest member at nine tenths of its reservation. The figures are the longest wait of any honest transfer, in seconds. The bound allows 4.22.
+
+One kept file exceeded it: `flood-and-stall.csv` gave 4.38 with seed 101. That is [B470](bugs/B470-full-blocks-never-final.md). With its fix, and seed 101, the files gave these. Each had 6 s of load unless it says otherwise.
+
+| In [`scripts/faults`](../scripts/faults) | Longest wait |
+|---|---:|
+| `searched-member-hoards.csv`†, `searched-hoard-and-stall.csv`†, `searched-bare-quorum-and-flood.csv`†, `searched-void-and-hoard.csv`† | 3.2; 2.9; 2.9; 2.8 |
+| `flood-and-stall.csv`, `one-machine-ten-in-a-row.csv`†, `forged-void-and-stall.csv`, `stretched-deadline.csv`, `ten-leaders-in-a-row.csv` | 2.8; 2.7; 2.6; 2.5; 2.3 |
+| `hidden-blocks.csv`, `searched-narrow-links.csv`, `bare-quorum-and-burst.csv`, `searched-one-machine.csv` | 1.9; 1.9; 1.8; 1.7 |
+| `padded-acknowledgements.csv`, `member-flood.csv`, `thin-hoard.csv`, `forged-and-void.csv`, `late-pieces.csv` | 1.5; 1.1; 1.1; 1.1; 0.6 |
+| `withhold-and-dawdle.csv`, `flood-and-censor.csv`, `hoard-and-stall.csv`, `throttled-dispersers.csv`, `leader.csv`, with 14 s of load† | 2.0; 2.0; 1.5; 0.6; 0.5 |
+| `lie.csv`, `pause.csv`, `crash.csv`, with 24 s of load† | 1.5; 1.4; 0.9 |
+| `delay-ramp.csv`, with 80 s of load and only the second rule of B470's fix† | 1.2 |
+| The two wipes of `wiped-executors.csv`, moved to 35 and 55 s, with 75 s of load† | 0.9 |
+
+† Before the fix of [B340](bugs/B340-a-lone-dear-batch.md). `wiped-executors.csv` itself did not fit in 7 GB. The three files that take away a quorum were not run.
+
 ## On real processes
 
 Each attack ran for 16 s on three sites, on a fresh network. Its ten orderers were chosen two seconds before it began, as the leaders of ten consecutive views.
