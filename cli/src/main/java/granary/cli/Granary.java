@@ -82,6 +82,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         })
 public final class Granary extends BaseCommand {
     private static final int HELP_COLUMNS = 100;
+    private static final int UNDECODED = 0xfffd;
 
     private Granary() {}
 
@@ -116,6 +117,12 @@ public final class Granary extends BaseCommand {
             return ExitCode.DONE;
         }
         CommandSpec command = parsed.asCommandLineList().getLast().getCommandSpec();
+        // The JVM puts this character in the place of every byte that it cannot decode.
+        if (parsed.originalArgs().stream().anyMatch(word -> word.indexOf(UNDECODED) >= 0)) {
+            throw new CommandLine.ParameterException(
+                    command.commandLine(),
+                    "an argument is not in this locale's encoding. Use UTF-8, and set LC_ALL=C.UTF-8");
+        }
         CommonOptions.of(command)
                 .ifPresent(common -> common.sending()
                         .earlierTryMayHaveSent(resumables(command)

@@ -295,6 +295,18 @@ class BankFilesIT extends GatewayFixture {
     }
 
     @Test
+    void aPaymentIsTheSameOneThoughItsRepeatIsDatedAhead() throws IOException {
+        var paid = new Payment("dated", payee, "1");
+        assertThat(pay(paying("dated", payer, List.of(paid))).statuses()).isEqualTo("ACSC ACSC");
+
+        String ahead = paying("ahead", payer, List.of(paid, new Payment("undue", payee, "1")))
+                .replaceFirst("(<ReqdExctnDt>(<Dt>)?)\\d{4}", "$12999");
+
+        assertThat(pay(ahead).statuses()).isEqualTo("RJCT RJCT AM05 RJCT CH03");
+        assertThat(gateway.balance(payee)).isEqualTo("1.00");
+    }
+
+    @Test
     void aPaymentIsARepeatThoughItsDebtorsIbanNowNamesAnotherAccountOrNone() throws IOException {
         long successor = open(USD, 3);
         gateway.operate("{'type': 'issue', 'asset': '%s', 'to': %d, 'amount': '10.00'}".formatted(USD, successor))

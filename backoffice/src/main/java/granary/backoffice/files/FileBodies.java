@@ -2,11 +2,8 @@ package granary.backoffice.files;
 
 import granary.backoffice.files.TransferCheck.Payable;
 import granary.backoffice.files.TransferCheck.Result;
-import granary.backoffice.files.TransferCheck.Unpayable;
-import granary.backoffice.files.TransferCheck.Unsignable;
 import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.PaymentInitiation;
-import granary.backoffice.iso20022.Rejection.Reason;
 import granary.client.interbank.PaymentRouter;
 import granary.client.journal.ForgottenRefusals;
 import granary.client.journal.ForgottenTransaction;
@@ -107,16 +104,8 @@ final class FileBodies {
     }
 
     private static Result repeated(ForgottenTransaction paid, Result asked) {
-        boolean same = switch (asked) {
-            case Payable payable -> paid.payment().equals(payable.transfer());
-            case Unsignable unsignable -> paid.payment().equals(unsignable.transfer());
-            case Unpayable _ -> false;
-        };
         String fate = "was paid as transaction %s, by a file that the journal does not have"
                 .formatted(paid.key().id());
-        return new Unpayable(
-                same
-                        ? Reason.DUPLICATION.because("it " + fate)
-                        : Reason.DUPLICATE_END_TO_END_ID.because("another payment with this EndToEndId " + fate));
+        return TransferCheck.repeat(asked, paid.payment(), fate);
     }
 }

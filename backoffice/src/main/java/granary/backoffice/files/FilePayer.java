@@ -2,9 +2,7 @@ package granary.backoffice.files;
 
 import granary.backoffice.files.FileJournal.DecidedFile;
 import granary.backoffice.files.FileJournal.EarlierSigning;
-import granary.backoffice.files.TransferCheck.Payable;
 import granary.backoffice.files.TransferCheck.Unpayable;
-import granary.backoffice.files.TransferCheck.Unsignable;
 import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.IbanTable;
 import granary.backoffice.iso20022.PaymentInitiation;
@@ -243,10 +241,8 @@ public record FilePayer(
                         answer == null ? "was signed, and may have been paid," : "was paid",
                         earlier.messageId(),
                         earlier.transaction().key().id());
-        return new Unpayable(
-                isSameTransfer(earlier.transaction(), result)
-                        ? Reason.DUPLICATION.because("it " + fate)
-                        : Reason.DUPLICATE_END_TO_END_ID.because("another payment with this EndToEndId " + fate));
+        return TransferCheck.repeat(
+                result, Route.paymentIn(earlier.transaction().body()), fate);
     }
 
     private StatusReport report(
@@ -315,11 +311,7 @@ public record FilePayer(
     }
 
     private static boolean isSameTransfer(Transaction earlier, TransferCheck.Result result) {
-        return switch (result) {
-            case Payable payable -> Route.paymentIn(earlier.body()).equals(payable.transfer());
-            case Unsignable unsignable -> Route.paymentIn(earlier.body()).equals(unsignable.transfer());
-            case Unpayable _ -> false;
-        };
+        return TransferCheck.transferIn(result).equals(Optional.of(Route.paymentIn(earlier.body())));
     }
 
     private static PaymentStatus declined(Rejection rejection) {

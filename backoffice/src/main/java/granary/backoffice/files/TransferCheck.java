@@ -43,12 +43,8 @@ final class TransferCheck {
 
     record Unpayable(Rejection rejection) implements Result {}
 
-    /** A sound payment whose debtor's keys are not here, as after a rekey. An earlier file may have paid it. */
-    record Unsignable(Operation.Transfer transfer) implements Result {
-        Unpayable rejected() {
-            return unpayable(Reason.TRANSACTION_FORBIDDEN, "there is no key here for account " + transfer.from());
-        }
-    }
+    /** A transfer that cannot be signed now, as after a rekey or before its date. An earlier file may have paid it. */
+    record Unsignable(Operation.Transfer transfer, Unpayable rejected) implements Result {}
 
     private final ProofBundle proofBundle;
     private final Wallet wallet;
@@ -70,21 +66,52 @@ final class TransferCheck {
                 .toList();
     }
 
+    /** Returns the transfer that was asked for, unless an account or the amount cannot be made out. */
+    static Optional<Operation.Transfer> transferIn(Result result) {
+        return switch (result) {
+            case Payable payable -> Optional.of(payable.transfer());
+            case Unsignable unsignable -> Optional.of(unsignable.transfer());
+            case Unpayable _ -> Optional.empty();
+        };
+    }
+
+    /** Rejects a payment whose end-to-end id has {@code paid}. Its {@code fate} says when and how. */
+    static Unpayable repeat(Result asked, Operation.Transfer paid, String fate) {
+        return transferIn(asked)
+                .map(transfer -> transfer.equals(paid)
+                        ? unpayable(Reason.DUPLICATION, "it " + fate)
+                        : unpayable(Reason.DUPLICATE_END_TO_END_ID, "another payment with this EndToEndId " + fate))
+                .orElseGet(() -> unpayable(
+                        Reason.DUPLICATE_END_TO_END_ID, "this or another payment with its EndToEndId " + fate));
+    }
+
     Result check(CreditTransfer asked) {
+        Result result = checkTransfer(asked);
+        return obstacleTo(asked)
+                .map(obstacle -> transferIn(result)
+                        .<Result>map(transfer -> new Unsignable(transfer, obstacle))
+                        .orElse(obstacle))
+                .orElse(result);
+    }
+
+    private Optional<Unpayable> obstacleTo(CreditTransfer asked) {
         if (asked.unsupported().isPresent()) {
-            return unpayable(
-                    Reason.TRANSACTION_NOT_SUPPORTED, asked.unsupported().get());
+            return asked.unsupported().map(what -> unpayable(Reason.TRANSACTION_NOT_SUPPORTED, what));
         }
         if (!asked.reference().hasUsableId()) {
-            return unpayable(
+            return Optional.of(unpayable(
                     Reason.INVALID_END_TO_END_ID,
-                    "only its EndToEndId tells a payment from a repeat, so give one, on one line and without ' // '");
+                    "only its EndToEndId tells a payment from a repeat, so give one, on one line and without ' // '"));
         }
         if (asked.notBefore().isAfter(now)) {
-            return unpayable(
+            return Optional.of(unpayable(
                     Reason.EXECUTION_DATE_TOO_FAR_IN_FUTURE,
-                    "the ledger pays at once, so send it in a new file when ReqdExctnDt has come");
+                    "the ledger pays at once, so send it in a new file when ReqdExctnDt has come"));
         }
+        return Optional.empty();
+    }
+
+    private Result checkTransfer(CreditTransfer asked) {
         Optional<Account> debtor = ibans.numberOf(asked.debtor())
                 .flatMap(number -> proofBundle.proofOf(number).account());
         if (debtor.isEmpty()) {
@@ -108,7 +135,11 @@ final class TransferCheck {
             long minorUnits = Amounts.parse(asked.amount().stripTrailingZeros().toPlainString(), scale);
             var transfer = new Operation.Transfer(debtor.number(), creditor, minorUnits);
             return keys.size() < debtor.keys().threshold()
-                    ? new Unsignable(transfer)
+                    ? new Unsignable(
+                            transfer,
+                            unpayable(
+                                    Reason.TRANSACTION_FORBIDDEN,
+                                    "there is no key here for account " + transfer.from()))
                     : new Payable(asked, transfer, debtor.asset(), keys, Optional.empty());
         } catch (TradeException mistake) {
             return unpayable(Reason.INVALID_AMOUNT, String.valueOf(mistake.getMessage()));

@@ -117,7 +117,8 @@ public final class PaymentRouter {
             List<TransactionBody> bodies,
             Function<TransactionBody, List<Signer>> payersOf,
             Supplier<Duration> timeLeft) {
-        return SharedSigning.signGroups(proofBundle.genesis(), bodies, group -> {
+        // Two routes may have the same keys, but each has a gateway and a token of its own.
+        return SharedSigning.signGroups(proofBundle.genesis(), bodies, routes::carrying, group -> {
             TransactionBody first = group.getFirst();
             var signers = new ArrayList<>(payersOf.apply(first));
             for (PublicKey key :

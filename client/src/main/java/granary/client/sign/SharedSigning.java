@@ -1,6 +1,5 @@
 package granary.client.sign;
 
-import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.Authorisation;
@@ -20,14 +19,18 @@ public final class SharedSigning {
 
     /**
      * Signs the bodies, and returns the transactions in the order given. {@code signersOf} is shown the bodies that
-     * one signature is to cover.
+     * one signature is to cover, which are all of one {@code kindOf}.
      */
     public static List<Transaction> signGroups(
-            Genesis genesis, List<TransactionBody> bodies, Function<List<TransactionBody>, List<Signer>> signersOf) {
+            Genesis genesis,
+            List<TransactionBody> bodies,
+            Function<TransactionBody, Object> kindOf,
+            Function<List<TransactionBody>, List<Signer>> signersOf) {
         var signed = new Transaction[bodies.size()];
-        Map<List<PublicKey>, List<Integer>> groups = IntStream.range(0, bodies.size())
+        Map<List<Object>, List<Integer>> groups = IntStream.range(0, bodies.size())
                 .boxed()
-                .collect(Collectors.groupingBy(index -> bodies.get(index).signers()));
+                .collect(Collectors.groupingBy(
+                        index -> List.of(bodies.get(index).signers(), kindOf.apply(bodies.get(index)))));
         groups.values().stream()
                 .flatMap(group -> group.stream().gather(Gatherers.windowFixed(Authorisation.MAX_BODIES)))
                 .forEach(places -> {
