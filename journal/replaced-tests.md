@@ -869,10 +869,11 @@ Since [B503](bugs/B503-restore-to-before-the-gateways-first-start.md), `GatewayT
 ## Holders that answer
 
 `CertificateRoomTest.aLoneBatchThatScatteredJunkMakesDearIsOrderedWithinTheBound` was expected to fail until [B340](bugs/B340-a-lone-dear-batch.md) was fixed. Its forty honest holders are puppets, and now answer `SignAlone` as real ones do.
-Its attack, limit and seed are the same, and it still fails if no orderer asks. `ScatteredJunkTest` plays the attack against real holders. Nobody else has checked this yet.
+Its attack, limit and seed are the same, and it still fails if no orderer asks. `ScatteredJunkTest` plays the attack against real holders. A second reader found it as strict, since a puppet answers only when it is asked.
 
 ## Reads on a narrow link, and behind a heavy lane
 
 `ReadsBehindBulksTest` at 2 Mbit/s and `SlowSealsTest.aHeavyLaneDoesNotStopReads` must pass with the fixes of [B383](bugs/B383-reads-behind-results-on-a-narrow-link.md) and [B382](bugs/B382-heavy-lane-on-a-slow-network.md).
 Their loads, seeds and limits are the same. The first now also waits for its last reads to end, and has a marked case at 1 Mbit/s.
 A helper of the second can now pay from several members, which only a new case does.
+A second reader found both as strict.

@@ -23,3 +23,4 @@ Every opening lists `/dev/shm`, and each journal leaves one more file of 8 bytes
 ## Tests
 
 `JournalRecoveryTest.aJournalThatComesBackAfterAnotherStoodInForItRecovers` and `FirstJournalTest.aJournalOfFilesRecoversAfterOneOnAnotherDiskStoodInForIt`.
+Both failed without the fix. The tester's script was run again with no indexer up: the journal that came back recovered, and signed nothing.

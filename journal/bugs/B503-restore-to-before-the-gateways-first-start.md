@@ -24,3 +24,4 @@ A first start more than an hour after `up`, `ceremony init` or `ceremony never-p
 ## Tests
 
 `GatewayTest.aFolderThatGoesBackToBeforeItsFirstStartGetsNoJournalUnasked`.
+It failed without the fix. In the tester's script the gateway now refuses to start.

@@ -21,3 +21,4 @@ None.
 ## Tests
 
 `FirstJournalTest.theOperatorsWordDoesNotVouchForTheLossOfJournalsThatExisted`.
+It failed without the fix. In the tester's script nothing is paid again, because the gateway stops at [its own lost journal](B503-restore-to-before-the-gateways-first-start.md) first.

@@ -42,6 +42,11 @@ final class LocalNetworkCreator {
         if (networkFolder.holdsNetwork()) {
             throw new SetupException(networkFolder.dir() + " already holds a ledger, or a part of one");
         }
+        for (Path made : List.of(example(), GenesisFile.accountsBeside(networkFolder.genesis()))) {
+            if (Files.notExists(networkFolder.unfinished()) && Files.exists(made)) {
+                throw new SetupException("a new ledger would replace " + made + ". Move it, or name another folder");
+            }
+        }
         Files.write(networkFolder.unfinished(), new byte[0]);
         Folders.delete(networkFolder.nodes());
         Files.deleteIfExists(networkFolder.secret());
@@ -75,9 +80,13 @@ final class LocalNetworkCreator {
         return genesis;
     }
 
+    private Path example() {
+        return networkFolder.dir().resolve("example");
+    }
+
     /** The examples use only the client, which reads key files and cannot derive these keys from the secret. */
     private void writeExampleKeys() throws IOException {
-        Path folder = networkFolder.dir().resolve("example");
+        Path folder = example();
         Folders.delete(folder);
         Files.createDirectory(folder);
         KeyFile.create(folder.resolve("member-1.key"), keys.clientSeed(1));

@@ -60,6 +60,19 @@ class LocalNetworkTest {
     }
 
     @Test
+    void aNewNetworkReplacesNothingThatItFindsInItsFolder() throws IOException {
+        for (String name : List.of("example/notes.txt", "accounts.bin")) {
+            Path folder = Files.createTempDirectory(dir, "used");
+            Files.createDirectories(folder.resolve(name).getParent());
+            Files.writeString(folder.resolve(name), "mine");
+
+            assertThatThrownBy(() -> LocalNetwork.create(folder, SHARED).close())
+                    .hasMessageContaining("would replace");
+            assertThat(folder.resolve(name)).hasContent("mine");
+        }
+    }
+
+    @Test
     void networksMadeAtOnceShareNoPort() {
         List<PortRange> ranges = IntStream.range(0, 20)
                 .parallel()
