@@ -877,3 +877,8 @@ Its attack, limit and seed are the same, and it still fails if no orderer asks. 
 Their loads, seeds and limits are the same. The first now also waits for its last reads to end, and has a marked case at 1 Mbit/s.
 A helper of the second can now pay from several members, which only a new case does.
 A second reader found both as strict.
+
+
+## Mixed restores
+
+Two tests of `RestoredJournalsIT` have more steps and checks, for [B500](bugs/B500-a-run-with-no-manifest.md), [B504](bugs/B504-a-settled-transaction-with-no-entry.md) and [B511](bugs/B511-nothing-sent-for-a-lost-run.md). None was removed.

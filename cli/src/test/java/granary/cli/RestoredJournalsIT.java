@@ -42,6 +42,7 @@ import tools.jackson.databind.JsonNode;
 class RestoredJournalsIT extends GatewayFixture {
     private static final Timing TIMING = Timing.STANDARD.withWindows(20_000, 5_000, 10_000);
     private static final String WAIT = "?wait=120";
+    private static final String OPERATIONS = "/v1/operations";
     private static final String RESTORED = "restored or copied";
     private static final String IBAN = "DE89370400440532013000";
 
@@ -91,6 +92,9 @@ class RestoredJournalsIT extends GatewayFixture {
         String transfer = "transfer --from 20 --to 21 --amount 9";
         String id = terminal.run(transfer).done().get("id").asString();
         terminal.run("account import ~/accounts.csv --member 0").done();
+        String define =
+                "{'operations': [{'type': 'define-asset', 'asset': 'EUR@42', 'currency': 'money', 'scale': %d, 'issuer': 42}]}";
+        String defined = gist(sign(OPERATIONS, "define", define.formatted(2)).ok());
 
         restore(all, copy);
 
@@ -112,6 +116,20 @@ class RestoredJournalsIT extends GatewayFixture {
         assertThat(payOnceRecovered("whole.csv").done().get("settled_before").asInt())
                 .isEqualTo(2);
 
+        assertSoftly(softly -> {
+            softly.assertThat(sign(OPERATIONS, "define", define.formatted(3)).text())
+                    .as("another asset under a key that settled with no entry")
+                    .contains("key-forgotten");
+            softly.check(() -> assertThat(
+                            gist(sign(OPERATIONS, "define", define.formatted(2)).ok()))
+                    .isEqualTo(defined));
+            softly.assertThat(terminal.run("pay ~/poor.csv --run poor").exitCode())
+                    .as("a lost run that was sent and refused")
+                    .isEqualTo(ExitCode.UNKNOWN);
+            softly.assertThat(terminal.run("pay ~/gone.csv --run march").exitCode())
+                    .as("a lost run whose file is gone too")
+                    .isEqualTo(ExitCode.UNKNOWN);
+        });
         assertThat(gists(sign(BULK, "poor", bulk(1, _ -> poor)))).containsExactly(refused);
         assertThat(statuses(payFile(poorFile))).isEqualTo("RJCT RJCT AM04");
         String lostRun = terminal.run("pay ~/poor.csv").err().replaceFirst("(?s).*--run (recovered-\\w+).*", "$1");
@@ -142,7 +160,7 @@ class RestoredJournalsIT extends GatewayFixture {
         write("tuesday.csv", "36,38,100");
         Path ibans = Files.writeString(network.dir().resolve("ibans.csv"), IBAN + ",32");
         String kept = gist(sign(TRANSFERS, "kept", transfer(30, 31, "1")).ok());
-        terminal.run("pay ~/monday.csv").done();
+        String monday = terminal.run("pay ~/monday.csv").done().get("run").asString();
         takeCopy(journals, copy);
         String lost = gist(sign(TRANSFERS, "lost", transfer(30, 31, "10")).ok());
         payFile(file);
@@ -160,6 +178,8 @@ class RestoredJournalsIT extends GatewayFixture {
                 .isEqualTo(lost);
         assertThat(statuses(recovered(() -> payFile(file)))).isEqualTo("ACSC ACSC");
         terminal.run("pay ~/tuesday.csv --run afresh").done();
+        Files.delete(network.dir().resolve("payments/" + monday + ".run"));
+        terminal.run("pay ~/monday.csv").done();
         assertThat(gains(31, 35, 37, 38)).containsExactly(11L, 10L, 1L, 200L);
 
         Files.writeString(ibans, IBAN + ",33");

@@ -2,6 +2,7 @@ package granary.cli.pay;
 
 import granary.client.journal.ForgottenIndex;
 import granary.client.journal.ForgottenTransaction;
+import granary.client.journal.JournalMemory;
 import granary.client.journal.TaggedIds;
 import granary.protocol.codec.Bytes;
 import granary.protocol.state.Entry;
@@ -44,6 +45,7 @@ final class ForgottenRuns {
     private final BiPredicate<ForgottenTransaction, Payment> hasMemoOf;
     private final Map<Long, List<ForgottenTransaction>> byRun;
     private final Map<Long, List<Result>> refusedByRun;
+    private final Set<Long> refusedRuns;
     private final List<PaymentRow> rows;
 
     ForgottenRuns(
@@ -56,10 +58,21 @@ final class ForgottenRuns {
         this.hasMemoOf = hasMemoOf;
         byRun = forgotten.stream().collect(Collectors.groupingBy(paid -> ids.fingerprintIn(paid.key())));
         this.rows = rows;
+        refusedRuns = refusals.stream()
+                .map(refusal -> ids.fingerprintIn(refusal.key()))
+                .collect(Collectors.toSet());
         Set<Long> payers = payers();
         refusedByRun = refusals.stream()
                 .filter(refusal -> payers.contains(refusal.key().origin()))
                 .collect(Collectors.groupingBy(refusal -> ids.fingerprintIn(refusal.key())));
+    }
+
+    static ForgottenRuns in(
+            JournalMemory memory,
+            TaggedIds ids,
+            List<PaymentRow> rows,
+            BiPredicate<ForgottenTransaction, Payment> hasMemoOf) {
+        return new ForgottenRuns(ids, memory.allForgotten(), memory.refusals().all(), rows, hasMemoOf);
     }
 
     /** The lowest bit of an id's serial number says whether its payment has a memo. */
@@ -100,8 +113,13 @@ final class ForgottenRuns {
         return whole & ~CHECK_BITS;
     }
 
+    /** Returns the names of the runs that have paid, or in which one of the file's payers was refused. */
     List<String> names() {
-        return Stream.concat(byRun.keySet().stream(), refusedByRun.keySet().stream())
+        return namesOf(refusedByRun.keySet());
+    }
+
+    private List<String> namesOf(Set<Long> refused) {
+        return Stream.concat(byRun.keySet().stream(), refused.stream())
                 .distinct()
                 .filter(ForgottenRuns::isOfARun)
                 .sorted()
@@ -118,12 +136,14 @@ final class ForgottenRuns {
         return paid.size() == 1 && TaggedIds.serialIn(paid.getFirst().key().id()) / 2 != 0;
     }
 
-    /** Returns what the run has paid from the file's own payers, besides its known attempts. */
-    List<PaymentAttempt> ofPayers(String name, Collection<PaymentAttempt> known) {
-        Set<Long> payers = payers();
-        return of(name, known).stream()
-                .filter(attempt -> payers.contains(attempt.payment().from()))
-                .toList();
+    /** Whether the ledger has shown anything of the run: a payment, or a refusal of any payer. */
+    boolean has(String name) {
+        return byRun.containsKey(fingerprintOf(name)) || refusedRuns.contains(fingerprintOf(name));
+    }
+
+    /** Returns the names of all the runs of which the ledger has shown anything. */
+    List<String> allNames() {
+        return namesOf(refusedRuns);
     }
 
     /**
@@ -155,8 +175,11 @@ final class ForgottenRuns {
         return of(name, List.of()).stream().map(PaymentAttempt::payment).toList();
     }
 
-    /** An entry shows no memo, so a payment that had one is looked for among the rows that are not known as paid. */
-    private List<PaymentAttempt> of(String name, Collection<PaymentAttempt> known) {
+    /**
+     * Returns what the run has paid besides its known attempts, whether or not the file still has those payers. An entry
+     * shows no memo, so a payment that had one is looked for among the rows that are not known as paid.
+     */
+    List<PaymentAttempt> of(String name, Collection<PaymentAttempt> known) {
         List<ForgottenTransaction> forgotten = byRun.getOrDefault(fingerprintOf(name), List.of());
         if (forgotten.isEmpty()) {
             return List.of();

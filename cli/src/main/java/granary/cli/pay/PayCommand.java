@@ -108,28 +108,20 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
         try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                 var session = new ClientSession(ledger, ledger.defaultMember());
                 PaymentJournal journal = payments().openJournal(ledger.genesis())) {
-            if (!PaymentRunMatcher.existIn(folder())) {
-                common.sending().earlierTryMayHaveSent(hasSignedForNamedRun(journal));
-            }
+            var journalled = new JournalledRuns(journal);
+            TaggedIds ids = TaggedIds.ofMember(ledger.genesis(), ledger.clientKey(ledger.defaultMember()), "pay");
+            judgeBeforeReading(journal, journalled, ids);
             session.rememberOrWarn(journal.floor(), common::progress);
-            TaggedIds ids = catchUp(ledger, session, journal);
+            catchUp(ledger, session, journal, ids);
+            judgeBeforeReading(journal, journalled, ids);
             session.rememberOrWarn(journal.floor(), common::progress);
             var problems = new FileProblems();
             ProofBundle assets = ProofBundle.from(ledger.genesis(), session.client(), timeout.duration());
             List<PaymentRow> rows = PaymentCsv.read(file, assets::scale, problems);
             var memos = new MemoCheck(assets, () -> wallet(ledger), new RouteFile(common.dir())::read);
-            var forgotten = new ForgottenRuns(
-                    ids,
-                    journal.memory().allForgotten(),
-                    journal.memory().refusals().all(),
-                    rows,
-                    memos::isOf);
-            var runs = new PaymentRunMatcher(folder(), file, rows, Optional.of(forgotten));
-            common.sending()
-                    .earlierTryMayHaveSent(journal.memory().isRecovering()
-                            || (runName == null
-                                    ? runs.resemblesARun()
-                                    : hasSignedForNamedRun(journal) || runs.has(runName)));
+            ForgottenRuns forgotten = ForgottenRuns.in(journal.memory(), ids, rows, memos::isOf);
+            var runs = new PaymentRunMatcher(folder(), file, rows, Optional.of(forgotten), Optional.of(journalled));
+            common.sending().earlierTryMayHaveSent(journal.memory().isRecovering() || isKnownTo(runs));
             requireWritableReport();
             var vetting = new RowValidator(session.client(), timeout.duration(), wallet(ledger));
             if (!problems.isEmpty()) {
@@ -155,8 +147,18 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
         }
     }
 
-    private boolean hasSignedForNamedRun(PaymentJournal journal) {
-        return runName != null && PaymentRun.hasSigned(runName, journal);
+    /** The file may prove unreadable. Until its rows are known, a run that is on file or has lost its path may be its own. */
+    private void judgeBeforeReading(PaymentJournal journal, JournalledRuns journalled, TaggedIds ids) {
+        ForgottenRuns forgotten = ForgottenRuns.in(journal.memory(), ids, List.of(), (_, _) -> false);
+        var runs = new PaymentRunMatcher(folder(), file, List.of(), Optional.of(forgotten), Optional.of(journalled));
+        boolean anyOnFile = PaymentRunMatcher.existIn(folder());
+        common.sending()
+                .earlierTryMayHaveSent(
+                        journal.memory().isRecovering() || (anyOnFile && !Files.notExists(file)) || isKnownTo(runs));
+    }
+
+    private boolean isKnownTo(PaymentRunMatcher runs) {
+        return runName == null ? runs.resemblesARun() : runs.has(runName);
     }
 
     private Wallet wallet(LedgerAccess ledger) {
@@ -257,11 +259,7 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
         }
     }
 
-    private TaggedIds catchUp(LedgerAccess ledger, ClientSession session, PaymentJournal journal) {
-        TaggedIds ids = TaggedIds.ofMember(ledger.genesis(), ledger.clientKey(ledger.defaultMember()), "pay");
-        if (journal.memory().isRecovering()) {
-            common.sending().earlierTryMayHaveSent(true);
-        }
+    private void catchUp(LedgerAccess ledger, ClientSession session, PaymentJournal journal, TaggedIds ids) {
         new JournalRecovery(
                         ledger.genesis(),
                         MemberFeeds.of(session.client()),
@@ -270,7 +268,6 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
                         ForgottenRuns.index(ids),
                         InstantSource.system())
                 .catchUp(timeout.duration());
-        return ids;
     }
 
     private PaymentsFolder payments() {

@@ -21,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -55,19 +54,18 @@ final class PaymentRun {
         this.genesis = genesis;
         ids = forgotten.ids();
         fingerprint = forgotten.fingerprintOf(name);
-        for (var lot = journal.signed(key(0)); lot.isPresent(); lot = journal.signed(key(++lots))) {
-            for (Transaction transaction : lot.get()) {
-                Optional<Answer> answer = journal.answer(transaction.key());
-                note(answer.map(known -> PaymentAttempt.of(transaction, known))
-                        .orElseGet(() -> PaymentAttempt.open(transaction)));
+        var journalled = new JournalledRuns(journal);
+        // A run that has been recovered may have lots under each of its two names.
+        for (String alias : journalled.names()) {
+            if (forgotten.fingerprintOf(alias) == fingerprint) {
+                journalled.lots(alias).forEach(lot -> {
+                    lot.forEach(transaction -> note(journalled.attempt(transaction)));
+                    lots += alias.equals(name) ? 1 : 0;
+                });
             }
         }
-        forgotten.ofPayers(name, attempts.values()).forEach(this::note);
+        forgotten.of(name, attempts.values()).forEach(this::note);
         forgottenRefusals = forgotten.refusalsOf(name, attempts.values());
-    }
-
-    static boolean hasSigned(String name, PaymentJournal journal) {
-        return journal.signed(name + "/0").isPresent();
     }
 
     Reconciliation tally(List<PaymentRow> rows) {
@@ -164,7 +162,7 @@ final class PaymentRun {
      * beyond it.
      */
     private List<Transaction> file(List<RowValidator.ValidatedRows> lot, PaymentRouter router) {
-        return journal.signOnce(key(lots++), new byte[0], () -> sign(lot, router));
+        return journal.signOnce(JournalledRuns.key(name, lots++), new byte[0], () -> sign(lot, router));
     }
 
     private List<Transaction> sign(List<RowValidator.ValidatedRows> lot, PaymentRouter router) {
@@ -205,9 +203,5 @@ final class PaymentRun {
 
     private void note(PaymentAttempt attempt) {
         attempts.put(attempt.key(), attempt);
-    }
-
-    private String key(int lot) {
-        return name + "/" + lot;
     }
 }

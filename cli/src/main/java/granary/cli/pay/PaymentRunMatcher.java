@@ -19,6 +19,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -56,6 +57,8 @@ final class PaymentRunMatcher {
     private final String source;
     private final List<Payment> payments;
     private final Optional<ForgottenRuns> forgotten;
+    private final Optional<JournalledRuns> journalled;
+    private @Nullable List<Likeness> alike;
 
     /** The caller must hold the folder's journal open, which keeps other processes out. */
     PaymentRunMatcher(Path folder, Path file, List<PaymentRow> rows) {
@@ -63,7 +66,17 @@ final class PaymentRunMatcher {
     }
 
     PaymentRunMatcher(Path folder, Path file, List<PaymentRow> rows, Optional<ForgottenRuns> forgotten) {
+        this(folder, file, rows, forgotten, Optional.empty());
+    }
+
+    PaymentRunMatcher(
+            Path folder,
+            Path file,
+            List<PaymentRow> rows,
+            Optional<ForgottenRuns> forgotten,
+            Optional<JournalledRuns> journalled) {
         this.forgotten = forgotten;
+        this.journalled = journalled;
         this.folder = folder;
         source = file.toAbsolutePath().normalize().toString();
         payments = rows.stream().map(PaymentRow::payment).toList();
@@ -91,24 +104,27 @@ final class PaymentRunMatcher {
 
     boolean has(String name) {
         return NAME.matcher(name).matches()
-                && (isOnFile(name) || !forgottenPayments(name).isEmpty());
+                && (isRecorded(filedAs(name))
+                        || forgotten.filter(runs -> runs.has(name)).isPresent());
     }
 
-    /** Returns the name under which the run is on file, since a run that has been recovered may have two. */
+    /** Returns the name under which the run is on file, or else in the journal. A run that has been recovered may have two. */
     String filedAs(String name) {
         return forgotten
                 .filter(_ -> !isOnFile(name))
-                .flatMap(runs -> files(folder).stream()
-                        .map(PaymentRunMatcher::nameOf)
+                .flatMap(runs -> Stream.concat(
+                                files(folder).stream().map(PaymentRunMatcher::nameOf), journalledNames().stream())
                         .filter(other -> runs.fingerprintOf(other) == runs.fingerprintOf(name))
                         .findFirst())
                 .orElse(name);
     }
 
-    /** A file with no readable row resembles the runs that were read from its path. */
+    /** A file with no readable row resembles the runs that were read from its path, and those whose path is lost. */
     boolean resemblesARun() {
         return payments.isEmpty()
                 ? files(folder).stream().anyMatch(file -> read(file).source().equals(source))
+                        || Stream.concat(journalledNames().stream(), forgottenNames().stream())
+                                .anyMatch(name -> !isOnFile(filedAs(name)))
                 : !alike().isEmpty();
     }
 
@@ -124,14 +140,14 @@ final class PaymentRunMatcher {
      * file.
      */
     String recognise() {
-        List<Likeness> alike = alike();
-        alike.sort(Comparator.comparing(Likeness::same)
+        var nearestLast = new ArrayList<>(alike());
+        nearestLast.sort(Comparator.comparing(Likeness::same)
                 .thenComparing(run -> !run.finished())
                 .thenComparingLong(Likeness::writtenMillis));
-        if (alike.isEmpty()) {
+        if (nearestLast.isEmpty()) {
             return STAMP.format(Instant.now());
         }
-        Likeness nearest = alike.getLast();
+        Likeness nearest = nearestLast.getLast();
         if (nearest.same()) {
             return nearest.name();
         }
@@ -169,10 +185,18 @@ final class PaymentRunMatcher {
         }
     }
 
+    /** The comparison reads every run, so it is made only once. */
     private List<Likeness> alike() {
+        if (alike == null) {
+            alike = compare();
+        }
+        return alike;
+    }
+
+    private List<Likeness> compare() {
         Map<Payment, Long> counts = counted(payments);
         Set<Pair> pairs = payments.stream().map(Pair::new).collect(Collectors.toSet());
-        var alike = new ArrayList<Likeness>();
+        var found = new ArrayList<Likeness>();
         manifests().forEach(run -> {
             boolean mayBeEdited = !run.finished() || run.source().equals(source);
             if (wasOnlyRefused(run.name())
@@ -180,20 +204,54 @@ final class PaymentRunMatcher {
                             .anyMatch(payment -> counts.containsKey(payment)
                                     || (mayBeEdited && pairs.contains(new Pair(payment))))) {
                 boolean same = counted(run.payments()).equals(counts) && !mayBeChance(run.name());
-                alike.add(new Likeness(run.name(), run.source(), run.writtenMillis(), run.finished(), same));
+                found.add(new Likeness(run.name(), run.source(), run.writtenMillis(), run.finished(), same));
             }
         });
-        return alike;
+        return found;
     }
 
-    /** Of a run that is not on file, the ledger shows only what settled, so it counts as unfinished. */
+    /** What the journal or the ledger shows of a run may be only a part of its file, so it counts as unfinished. */
     private Stream<Manifest> manifests() {
-        return Stream.concat(
-                files(folder).stream().map(PaymentRunMatcher::read),
-                forgotten.stream()
-                        .flatMap(runs -> runs.names().stream())
-                        .filter(name -> !isOnFile(filedAs(name)))
-                        .map(name -> new Manifest(name, "the ledger", 0, false, forgottenPayments(name))));
+        return Stream.of(
+                        files(folder).stream().map(PaymentRunMatcher::read),
+                        journalled.stream()
+                                .flatMap(runs -> runs.names().stream().flatMap(name -> unlisted(runs, name).stream())),
+                        forgotten.stream()
+                                .flatMap(runs -> runs.names().stream())
+                                .filter(name -> !isRecorded(filedAs(name)))
+                                .map(name -> new Manifest(name, "the ledger", 0, false, forgottenPayments(name))))
+                .flatMap(Function.identity());
+    }
+
+    /** Returns the run as the journal has it, unless its manifest lists all that it has paid or may yet pay. */
+    private Optional<Manifest> unlisted(JournalledRuns runs, String name) {
+        String filed = filedAs(name);
+        if (isOnFile(filed)) {
+            var listed = new HashSet<>(read(folder.resolve(filed + SUFFIX)).payments());
+            if (runs.transactions(name)
+                    .filter(transaction -> !listed.contains(Payment.in(transaction)))
+                    .noneMatch(transaction -> runs.attempt(transaction).binds())) {
+                return Optional.empty();
+            }
+        }
+        List<Payment> signed = runs.transactions(name)
+                .map(runs::attempt)
+                .filter(attempt -> attempt.state() != PaymentAttempt.State.EXPIRED)
+                .map(PaymentAttempt::payment)
+                .toList();
+        return Optional.of(new Manifest(filed, "the journal", 0, false, signed));
+    }
+
+    private List<String> journalledNames() {
+        return journalled.map(JournalledRuns::names).orElse(List.of());
+    }
+
+    private List<String> forgottenNames() {
+        return forgotten.map(ForgottenRuns::allNames).orElse(List.of());
+    }
+
+    private boolean isRecorded(String name) {
+        return isOnFile(name) || journalledNames().contains(name);
     }
 
     /** A refusal shows its payer and no more, so any file of that payer resembles a lost run of which nothing settled. */

@@ -2,8 +2,10 @@ package granary.client.journal;
 
 import granary.protocol.port.Disk;
 import granary.protocol.port.Writes;
+import granary.protocol.state.Outcome;
 import granary.protocol.state.Result;
 import granary.protocol.transaction.TransactionId;
+import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -34,6 +36,24 @@ public final class ForgottenRefusals {
 
     /** Returns those whose ids have a fingerprint from {@code lowest} until just before {@code end}. */
     public List<Result> between(long lowest, long end) {
+        return listedBetween(lowest, end).stream()
+                .filter(result -> result.outcome() != Outcome.SETTLED)
+                .toList();
+    }
+
+    /** Returns the transactions that were listed with the refusals because their ids asked for it, and have settled. */
+    public List<TransactionKey> settled(long fingerprint) {
+        return listedBetween(fingerprint, fingerprint + 1).stream()
+                .filter(result -> result.outcome() == Outcome.SETTLED)
+                .map(Result::key)
+                .toList();
+    }
+
+    public List<Result> all() {
+        return between(0, Long.MAX_VALUE);
+    }
+
+    private List<Result> listedBetween(long lowest, long end) {
         var found = new ArrayList<Result>();
         byte[] from = JournalTable.REFUSED.key().i64(lowest).toArray();
         byte[] until = JournalTable.REFUSED.key().i64(end).toArray();
@@ -43,10 +63,6 @@ public final class ForgottenRefusals {
             rows.forEach(row -> found.add(row.decode(Result::read)));
         }
         return found;
-    }
-
-    public List<Result> all() {
-        return between(0, Long.MAX_VALUE);
     }
 
     /** However many bodies a stranger makes for one id, they take one row. */

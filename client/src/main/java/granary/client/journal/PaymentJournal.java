@@ -189,6 +189,15 @@ public final class PaymentJournal implements AutoCloseable {
         return find(key).map(JournalEntry::transactions);
     }
 
+    /** Returns the first idempotency key that has been used and does not sort before this one, by their UTF-8 bytes. */
+    public Optional<String> firstKeyFrom(String lowest) {
+        // No byte of UTF-8 is this high.
+        byte[] until = JournalTable.SIGNED.key().u8(0xff).toArray();
+        return disk.scan(place(JournalTable.SIGNED, lowest), until, 1).stream()
+                .findFirst()
+                .map(row -> new String(row.key().array(), 1, row.key().length() - 1, StandardCharsets.UTF_8));
+    }
+
     /**
      * Stores notes durably and atomically, for a payer whose keys depend on each other. They replace earlier notes. A
      * note can be read before it is synced, so the caller must serialize its own reads and writes.

@@ -12,7 +12,6 @@ import granary.protocol.message.ClientMessage.Refusals;
 import granary.protocol.message.ClientMessage.RefusalsRequest;
 import granary.protocol.port.Host;
 import granary.protocol.state.BlockRecord;
-import granary.protocol.state.Outcome;
 import granary.protocol.state.RefusalPage;
 import granary.protocol.state.RefusalQuery;
 import granary.protocol.state.Result;
@@ -91,7 +90,7 @@ final class RefusalServer {
                         return new RefusalPage(refusals, block.height(), position);
                     }
                     Result result = stored.get(position++ % RESULTS_PER_PAGE);
-                    if (result.outcome() != Outcome.SETTLED) {
+                    if (RefusalPage.lists(result)) {
                         refusals.add(result);
                     }
                 } while (position < block.results() && position % RESULTS_PER_PAGE != 0);

@@ -2,6 +2,7 @@ package granary.gateway.api;
 
 import granary.client.journal.ForgottenRefusals;
 import granary.client.journal.ForgottenTransaction;
+import granary.client.journal.JournalMemory;
 import granary.client.journal.TaggedIds;
 import granary.gateway.access.NotGrantedException;
 import granary.gateway.http.ApiCall;
@@ -9,6 +10,8 @@ import granary.gateway.http.ErrorMapper;
 import granary.gateway.http.Problem;
 import granary.gateway.http.ProblemException;
 import granary.gateway.http.RetryAdvice;
+import granary.protocol.state.RefusalPage;
+import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
@@ -18,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Makes the ids for an idempotency key that the journal does not have. If the ledger has shown that the journal has
@@ -51,6 +55,13 @@ final class KeyIds {
         return ids.id(origin, timeMillis, fingerprint, place);
     }
 
+    /** Operations that make no entry get an id that asks to be listed, since no feed would show that they have settled. */
+    TransactionId of(List<Operation> operations, long origin) {
+        TransactionId plain = at(0, origin);
+        boolean makesNoEntry = operations.stream().allMatch(Operation.DefineAsset.class::isInstance);
+        return makesNoEntry && !refused().equals(Optional.of(plain)) ? at(RefusalPage.LISTED_BITS, origin) : plain;
+    }
+
     /** Returns what {@code sign} makes, unless that is not what a forgotten key has paid. */
     List<Transaction> signed(Function<KeyIds, List<Transaction>> sign) {
         List<Transaction> signed;
@@ -61,20 +72,28 @@ final class KeyIds {
                     ? first(forgotten()).<RuntimeException>map(KeyIds::paidAs).orElse(e)
                     : e;
         }
-        List<ForgottenTransaction> forgotten = forgotten();
+        List<TransactionKey> forgotten = forgotten();
         if (!forgotten.isEmpty()) {
             Set<TransactionKey> made = signed.stream().map(Transaction::key).collect(Collectors.toSet());
-            for (ForgottenTransaction paid : forgotten) {
-                if (!made.contains(paid.key())) {
-                    throw paidAs(paid.key().id());
+            for (TransactionKey paid : forgotten) {
+                if (!made.contains(paid)) {
+                    throw paidAs(paid.id());
                 }
             }
         }
         return signed;
     }
 
-    private List<ForgottenTransaction> forgotten() {
-        return services.journal().memory().forgotten(fingerprint);
+    /** Returns what has settled under the key: first what made entries, from the earliest. */
+    private List<TransactionKey> forgotten() {
+        JournalMemory memory = services.journal().memory();
+        return Stream.concat(
+                        memory.forgotten(fingerprint).stream()
+                                .sorted(Comparator.comparingLong(
+                                        paid -> paid.entry().height()))
+                                .map(ForgottenTransaction::key),
+                        memory.refusals().settled(fingerprint).stream())
+                .toList();
     }
 
     /** Under this id a retry gets its refusal again, and any other request can only expire or conflict. */
@@ -83,10 +102,8 @@ final class KeyIds {
                 services.journal().memory().refusals().between(fingerprint, fingerprint + 1).stream());
     }
 
-    private static Optional<TransactionId> first(List<ForgottenTransaction> forgotten) {
-        return forgotten.stream()
-                .min(Comparator.comparingLong(paid -> paid.entry().height()))
-                .map(paid -> paid.key().id());
+    private static Optional<TransactionId> first(List<TransactionKey> forgotten) {
+        return forgotten.stream().findFirst().map(TransactionKey::id);
     }
 
     /** A caller that is not granted the accounts is told nothing about the key. */

@@ -94,7 +94,7 @@ public final class PaymentRoutes implements RouteGroup {
                     id -> Draft.of(id, operations, labels.reference(), labels.memo(), proofBundle, wallet, List.of());
             // The id depends on the origin, which only a draft can tell.
             long origin = drafting.apply(ids.at(0, 0)).body().origin();
-            Draft draft = drafting.apply(labels.id().orElse(ids.at(0, origin)));
+            Draft draft = drafting.apply(labels.id().orElse(ids.of(operations, origin)));
             new SpendingTotal(call.grant()).add(draft.body(), draft.proofBundle());
             return List.of(draft.signedBy(wallet).transaction());
         }));

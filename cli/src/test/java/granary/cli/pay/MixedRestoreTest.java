@@ -1,0 +1,192 @@
+package granary.cli.pay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.client.journal.ForgottenTransaction;
+import granary.client.journal.PaymentJournal;
+import granary.client.journal.TaggedIds;
+import granary.localnet.LocalNetwork;
+import granary.localnet.NetworkPlan;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signer;
+import granary.protocol.state.Entry;
+import granary.protocol.state.Outcome;
+import granary.protocol.state.Result;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionBody;
+import granary.protocol.transaction.TransactionKey;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The journal, the manifests and what the ledger has shown are of different ages. */
+class MixedRestoreTest {
+    private static final TaggedIds IDS = new TaggedIds(Hash.ZERO);
+    private static final long NOW_MILLIS = 1_800_000_000_000L;
+    private static final Payment FIRST = payment(1, 2);
+    private static final Payment SECOND = payment(3, 4);
+    private static final Payment THIRD = payment(5, 6);
+
+    private final List<ForgottenTransaction> settled = new ArrayList<>();
+    private final List<Result> refused = new ArrayList<>();
+    private Path dir;
+    private LocalNetwork network;
+    private PaymentJournal journal;
+    private long serial;
+
+    @BeforeEach
+    void open(@TempDir Path folder) {
+        dir = folder;
+        network = LocalNetwork.create(
+                dir, new NetworkPlan(NetworkPlan.Size.SMALL, 10, 1, NetworkPlan.Signing.SHARED), Instant.now());
+        journal = PaymentJournal.open(dir.resolve("journal"), network.genesis());
+    }
+
+    @AfterEach
+    void close() {
+        journal.close();
+        network.close();
+    }
+
+    @Test
+    void aRunWhoseManifestIsMissingIsStillTheRunOfItsFile() {
+        sign("march", 0, FIRST);
+        sign("march", 1, SECOND);
+        sign("march-2", 0, THIRD);
+        sign("march0", 0, payment(7, 8));
+
+        assertThat(matcher(FIRST, SECOND).recognise()).isEqualTo("march");
+        assertThat(matcher(THIRD).recognise()).isEqualTo("march-2");
+        assertThat(matcher(payment(7, 8)).recognise()).isEqualTo("march0");
+        assertThat(matcher(payment(8, 9)).resemblesARun()).isFalse();
+        assertThat(matcher().resemblesARun()).as("a file that cannot be read").isTrue();
+        assertThatThrownBy(matcher(FIRST, SECOND, payment(8, 9))::recognise).hasMessageContaining("--run march:");
+    }
+
+    @Test
+    void aManifestFromBeforeAnEditHidesNothingThatWasSignedSince() {
+        matcher(FIRST).note("march", true);
+        sign("march", 0, SECOND);
+
+        assertThat(matcher(SECOND).recognise()).isEqualTo("march");
+    }
+
+    @Test
+    void aRunThatIsPartlyInTheJournalAndPartlyForgottenIsOneRun() {
+        sign("march", 0, FIRST);
+        forget("march", SECOND);
+
+        assertThatThrownBy(matcher(SECOND)::recognise).hasMessageContaining("--run march:");
+        assertThat(tally(recoveredName(), FIRST, SECOND, THIRD).unsigned()).isEqualTo(rows(THIRD));
+    }
+
+    @Test
+    void aManifestUnderTheRecoveredNameGoesWithABetterJournalThatHasTheFirstName() {
+        forget("march", FIRST);
+        String recovered = recoveredName();
+        matcher(FIRST).note(recovered, true);
+        settled.clear();
+        sign("march", 0, FIRST);
+
+        assertThat(tally(matcher(FIRST).recognise(), FIRST).unsigned()).isEmpty();
+        assertThat(tally("march", FIRST).unsigned()).isEmpty();
+    }
+
+    @Test
+    void aForgottenPaymentWhosePayerHasLeftTheFileIsAStray() {
+        forget("march", FIRST);
+        forget("march", SECOND);
+
+        assertThat(tally("march", payment(7, 2), SECOND).strays())
+                .extracting(PaymentAttempt::payment)
+                .containsExactly(FIRST);
+    }
+
+    @Test
+    void aForgottenRunThatWasOnlyRefusedHasBeenSent() {
+        refused.add(new Result(key("march", FIRST), Outcome.INSUFFICIENT_FUNDS));
+
+        assertThat(matcher(FIRST).has("march")).isTrue();
+        assertThat(matcher().has("march")).isTrue();
+        assertThat(matcher(FIRST).has("april")).isFalse();
+    }
+
+    private void sign(String run, int lot, Payment payment) {
+        Signer signer = network.keys().account(payment.from());
+        var body = new TransactionBody(
+                TransactionBody.networkTag(network.genesis()),
+                key(run, payment).id(),
+                payment.from(),
+                List.of(signer.publicKey()),
+                List.of(payment.transfer()),
+                Bytes.EMPTY);
+        journal.signOnce(
+                run + "/" + lot, new byte[0], () -> List.of(Transaction.signAlone(network.genesis(), body, signer)));
+    }
+
+    private void forget(String run, Payment payment) {
+        settled.add(new ForgottenTransaction(new Entry(
+                Hash.ZERO,
+                payment.from(),
+                0,
+                0,
+                1,
+                NOW_MILLIS,
+                0,
+                key(run, payment),
+                0,
+                Entry.Kind.TRANSFER,
+                payment.to(),
+                -5,
+                0,
+                0,
+                0,
+                "")));
+    }
+
+    private TransactionKey key(String run, Payment payment) {
+        long fingerprint = shown().fingerprintOf(run);
+        return new TransactionKey(
+                payment.from(),
+                IDS.id(payment.from(), NOW_MILLIS, fingerprint, ForgottenRuns.serial(serial++, payment)),
+                Hash.ZERO);
+    }
+
+    private String recoveredName() {
+        return shown().names().getFirst();
+    }
+
+    private Reconciliation tally(String run, Payment... file) {
+        return new PaymentRun(matcher(file).filedAs(run), journal, network.genesis(), shown(file)).tally(rows(file));
+    }
+
+    private PaymentRunMatcher matcher(Payment... file) {
+        return new PaymentRunMatcher(
+                dir, Path.of("a.csv"), rows(file), Optional.of(shown(file)), Optional.of(new JournalledRuns(journal)));
+    }
+
+    private ForgottenRuns shown(Payment... file) {
+        return new ForgottenRuns(IDS, settled, refused, rows(file), (_, _) -> false);
+    }
+
+    private static List<PaymentRow> rows(Payment... payments) {
+        return Stream.of(payments)
+                .map(payment -> new PaymentRow(2, payment, new AssetId(0, "UNIT"), 0))
+                .toList();
+    }
+
+    private static Payment payment(long from, long to) {
+        return new Payment(new Operation.Transfer(from, to, 5), "", Bytes.EMPTY);
+    }
+}

@@ -1,0 +1,29 @@
+# B511: after a restore, `pay` said "nothing sent" of a run that had been sent and refused
+
+Found by a tester of the payers' fixes, on real processes.
+
+## How it showed
+
+A named run was refused, and `payments/` was restored from before it. The same command then stopped with exit code 2, which broke P40.
+A test reproduced that, and showed another case: a lost run that had paid also gave 2 if its file was gone.
+
+## Cause
+
+A lost run counted as sent only if it had settled something. And until the file had been read, a folder with no manifests counted as one that had sent nothing, whatever the journal and the ledger showed.
+
+## Fix
+
+A run has been sent if it has a manifest, a lot, a forgotten payment or a forgotten refusal. `pay` judges that when it has opened the journal, when it has read the ledger, and when it has read the file.
+A file that cannot be read may belong to any run whose path is lost.
+
+## Cost
+
+While a run has no manifest, a file with no readable row and no `--run` gives exit code 3, where it gave 2.
+
+## Tests
+
+`MixedRestoreTest.aForgottenRunThatWasOnlyRefusedHasBeenSent` fails without the fix. So do two new checks in `RestoredJournalsIT.onACopyOfAllTheFoldersNothingIsPaidTwiceAndEveryRetryGetsItsOutcome`.
+
+## Attempts to break it
+
+Nobody has attacked it yet.
