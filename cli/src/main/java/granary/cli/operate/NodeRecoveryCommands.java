@@ -14,6 +14,7 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OperatorMessage.LastFinal;
+import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.UnreadableDataException;
@@ -34,6 +35,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -165,17 +167,16 @@ final class NodeRecoveryCommands {
                                     genesis,
                                     reports,
                                     FinalitySurveyFile.read(genesis, reports, Instant.now(), survey)));
-            JointRecovery.Report own = orderer.report(
-                    reports.stream().anyMatch(report -> report.node().equals(orderer.node()) && report.vouched()));
-            if (!reports.contains(own)) {
-                throw new SetupException(
-                        "cannot recover: " + own.node() + " has run, been recovered or changed since its report");
+            JointRecovery.Report own = reports.stream()
+                    .filter(report -> report.node().equals(orderer.node()))
+                    .findFirst()
+                    .orElseThrow();
+            if (!own.equals(orderer.report(own.vouched())) && !orderer.wasCutShort(own, plan)) {
+                throw new SetupException("cannot recover: " + own.node()
+                        + " has run, been recovered or changed since its report. Begin again with new reports");
             }
             if (plan.changes(own)) {
-                if (survey != null) {
-                    new RecoveryNote(orderer.files(), orderer.node()).write();
-                }
-                orderer.fence(plan);
+                orderer.fence(own, plan);
             }
             common.print(
                     new TreeMap<>(
@@ -210,13 +211,21 @@ final class NodeRecoveryCommands {
         }
 
         JointRecovery.Report report(boolean operatorVouches) {
+            return read(disk -> JointRecovery.Report.of(genesis, node, disk, stampInMark(), operatorVouches));
+        }
+
+        boolean wasCutShort(JointRecovery.Report reported, Plan.FenceThrough plan) {
+            return read(disk -> JointRecovery.wasCutShort(disk, stampInMark(), reported, plan));
+        }
+
+        private <T> T read(Function<Disk, T> reader) {
             Path database = ReadOnlyDisk.databaseIn(files.dataDir());
             if (database == null) {
                 throw new SetupException(files.dataDir() + " holds no data. Start the node once, and stop it again");
             }
             new RecoveryNote(files, node).requireInData();
             try (var disk = ReadOnlyDisk.open(database)) {
-                return JointRecovery.Report.of(genesis, node, disk, stampInMark(), operatorVouches);
+                return reader.apply(disk);
             } catch (DiskFailedException | DiskDamagedException | UnreadableDataException | IllegalStateException e) {
                 throw new SetupException("cannot read the data of " + node + ": " + e.getMessage(), e);
             }
@@ -233,10 +242,16 @@ final class NodeRecoveryCommands {
             return stamp;
         }
 
-        /** The node counts as having lost data until the mark is written, so this can be run again if it is cut short. */
-        void fence(Plan.FenceThrough plan) {
-            Stamp fresh = JointRecovery.freshStamp(new SecureRandom());
+        /**
+         * The node counts as having lost data until the mark is written, so this can be run again if it is cut short. The
+         * note follows the plan's writes, so that no copy of the data has the note without them.
+         */
+        void fence(JointRecovery.Report reported, Plan.FenceThrough plan) {
+            Stamp fresh = JointRecovery.stampAfter(reported.marked(), plan);
             new StoppedNode(genesis, node, files.dataDir()).amend(JointRecovery.writes(genesis, node, plan, fresh));
+            if (plan.parentView().isPresent()) {
+                new RecoveryNote(files, node).write();
+            }
             try {
                 files.voteMark(genesis.network(), node).write(fresh);
             } catch (DiskFailedException e) {

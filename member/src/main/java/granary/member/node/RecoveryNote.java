@@ -8,8 +8,9 @@ import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.nio.file.StandardCopyOption;
 import java.util.UUID;
 
 /**
@@ -19,10 +20,11 @@ import java.util.UUID;
  * <p>The note is a random name, which is written both into the data folder and beside the vote mark, where no backup reaches.
  */
 public record RecoveryNote(NodeFiles files, NodeId orderer) {
+    /** The data gains the new name first and keeps the present one, so it fits the note wherever this is cut short. */
     public void write() {
-        byte[] name = (UUID.randomUUID() + "\n").getBytes(StandardCharsets.UTF_8);
+        String name = UUID.randomUUID() + "\n";
+        writeDurably(inData(), textOf(inData()) + name);
         writeDurably(besideMark(), name);
-        writeDurably(inData(), name);
     }
 
     /** Refuses data that lacks the note. A folder without a database is given the note, since it will be filled anew. */
@@ -30,27 +32,37 @@ public record RecoveryNote(NodeFiles files, NodeId orderer) {
         if (Files.notExists(besideMark())) {
             return;
         }
+        String name = textOf(besideMark());
+        if (textOf(inData()).lines().anyMatch(name.strip()::equals)) {
+            return;
+        }
+        if (DataFolder.holdsData(files.dataDir())) {
+            throw new SetupException(
+                    files.dataDir()
+                            + " is from before the last 'node recover', and may hold blocks that were given up then. Use later data."
+                            + " Only if that recovery was abandoned before any orderer started, keep this data and delete "
+                            + besideMark()
+                            + ". If there is no later data and ordering has gone on, move this data aside and start on an empty folder");
+        }
+        writeDurably(inData(), name);
+    }
+
+    private static String textOf(Path file) {
         try {
-            byte[] name = Files.readAllBytes(besideMark());
-            if (Files.exists(inData()) && Arrays.equals(name, Files.readAllBytes(inData()))) {
-                return;
-            }
-            if (DataFolder.holdsData(files.dataDir())) {
-                throw new SetupException(files.dataDir()
-                        + " is from before the last 'node recover', and may hold blocks that were given up then."
-                        + " Use later data, or an empty folder. Only if that recovery was abandoned before any orderer started, delete "
-                        + besideMark());
-            }
-            Files.createDirectories(files.dataDir());
-            writeDurably(inData(), name);
+            return Files.readString(file, StandardCharsets.ISO_8859_1);
+        } catch (NoSuchFileException _) {
+            return "";
         } catch (IOException e) {
-            throw new SetupException("cannot compare " + inData() + " with " + besideMark() + ": " + e, e);
+            throw new SetupException("cannot read " + file + ": " + e, e);
         }
     }
 
-    private static void writeDurably(Path file, byte[] name) {
+    private static void writeDurably(Path file, String text) {
+        Path partial = file.resolveSibling(file.getFileName() + ".partial");
         try {
-            Folders.sync(Files.write(file, name));
+            Files.createDirectories(file.resolveSibling(""));
+            Folders.sync(Files.writeString(partial, text, StandardCharsets.ISO_8859_1));
+            Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
             Folders.sync(file.resolveSibling("."));
         } catch (IOException e) {
             throw new SetupException("cannot write " + file + ": " + e, e);

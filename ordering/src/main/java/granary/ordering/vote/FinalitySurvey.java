@@ -12,6 +12,7 @@ import granary.protocol.message.OperatorMessage.LastFinal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 
@@ -22,7 +23,7 @@ import java.util.stream.Stream;
  *
  * <ul>
  *   <li>One disk holds an unbroken chain up to the highest notarization and certificate on any disk. So a leader can build
- *       on it, and every later block extends it.
+ *       on it.
  *   <li>Every storage node and executor has answered, and that chain has the block that each one named.
  *   <li>No saved block can have been forgotten. A transfer is saved only under a seal, so it is enough that every quorum
  *       of executors has one whose answer is complete. It is also enough that more than f orderers are whole or vouched
@@ -31,6 +32,10 @@ import java.util.stream.Stream;
  *
  * <p>If the first rule fails, every orderer goes back to the highest notarized block that one disk holds with its ancestors,
  * as if all had lost what came after. The other two rules must hold for that chain, and no disk may know a later final block.
+ *
+ * <p>Either way every later block must extend that chain. A named block may have been final only through a descendant that is
+ * lost, and Simplex lets a leader pass over a block whose view was nullified. So every orderer deletes the nullification of the
+ * chain's last view, and its votes above the fence, which may be for a block that has passed over it.
  */
 public record FinalitySurvey(SortedMap<NodeId, LastFinal> answers) {
     private static final String LET_THEM_EXCHANGE =
@@ -42,8 +47,7 @@ public record FinalitySurvey(SortedMap<NodeId, LastFinal> answers) {
                 .toList();
     }
 
-    /** @param keepingAll the plan that gives up no certificate */
-    Plan judge(Genesis genesis, List<Report> reports, Plan.FenceThrough keepingAll) {
+    Plan judge(Genesis genesis, List<Report> reports) {
         List<NodeId> silent = nodesIn(genesis).stream()
                 .filter(node -> !answers.containsKey(node))
                 .toList();
@@ -64,7 +68,10 @@ public record FinalitySurvey(SortedMap<NodeId, LastFinal> answers) {
         }
         return whyABlockMayBeForgotten(genesis, reports)
                 .<Plan>map(Plan.Refused::new)
-                .orElse(keepingAll);
+                .orElseGet(() -> new Plan.FenceThrough(
+                        JointRecovery.highestCertifiedView(reports),
+                        false,
+                        OptionalLong.of(chains.getFirst().heldView())));
     }
 
     /** The orderers' word cannot stand in for the executors' here, since a block that is given up may have been final. */
@@ -79,7 +86,7 @@ public record FinalitySurvey(SortedMap<NodeId, LastFinal> answers) {
         return losesNothingKnown
                         && unsureAmong(genesis.execution())
                                 < genesis.execution().quorum()
-                ? new Plan.FenceThrough(longest.heldView(), true)
+                ? new Plan.FenceThrough(longest.heldView(), true, OptionalLong.of(longest.heldView()))
                 : new Plan.Refused(
                         "no orderer holds the whole chain up to the last notarized block. " + LET_THEM_EXCHANGE);
     }
@@ -92,8 +99,7 @@ public record FinalitySurvey(SortedMap<NodeId, LastFinal> answers) {
 
     /** They all end on the same block. */
     private static List<HeldChain> chainsToBuildOn(List<Report> reports) {
-        long certifiedView =
-                reports.stream().mapToLong(Report::certifiedView).max().orElseThrow();
+        long certifiedView = JointRecovery.highestCertifiedView(reports);
         long notarizedView = reports.stream()
                 .mapToLong(report -> report.held().notarizedView())
                 .max()

@@ -3,6 +3,9 @@ package granary.ordering.vote;
 import granary.ordering.chain.BlockTree;
 import granary.ordering.chain.HeldChain;
 import granary.ordering.chain.OrderingTable;
+import granary.protocol.chain.Vote;
+import granary.protocol.codec.LayoutWriter;
+import granary.protocol.crypto.HashDomain;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
@@ -11,7 +14,8 @@ import granary.protocol.port.DiskHeader;
 import granary.protocol.port.VoteMark.Stamp;
 import granary.protocol.port.Writes;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.OptionalLong;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -68,10 +72,14 @@ public final class JointRecovery {
 
     /** Whether the reports allow a recovery. */
     public sealed interface Plan {
-        /** If it goes back, every orderer, even a whole one, deletes its votes and certificates above the view. */
-        record FenceThrough(long view, boolean goesBack) implements Plan {
+        /**
+         * @param goesBack whether some disk holds a certificate above the view, which is given up
+         * @param parentView after a survey, the view of the block that every later one must extend. Every orderer, even a
+         *     whole one, then deletes that view's nullification, and its votes and certificates above the fence
+         */
+        record FenceThrough(long view, boolean goesBack, OptionalLong parentView) implements Plan {
             public boolean changes(Report orderer) {
-                return goesBack || !orderer.whole();
+                return parentView.isPresent() || !orderer.whole();
             }
         }
 
@@ -83,18 +91,17 @@ public final class JointRecovery {
         return plan(
                 orderers,
                 reports,
-                (whole, _) -> new Plan.Refused(
+                whole -> new Plan.Refused(
                         "only %d orderers are whole, and the others may have finalized a block that no disk holds. Run 'node survey'"
                                 .formatted(whole)));
     }
 
     /** The survey must have been made after the reports, and before any orderer started again. */
     public static Plan plan(Genesis genesis, List<Report> reports, FinalitySurvey survey) {
-        return plan(genesis.ordering(), reports, (_, keepingAll) -> survey.judge(genesis, reports, keepingAll));
+        return plan(genesis.ordering(), reports, _ -> survey.judge(genesis, reports));
     }
 
-    private static Plan plan(
-            Committee orderers, List<Report> reports, BiFunction<Long, Plan.FenceThrough, Plan> withFewWhole) {
+    private static Plan plan(Committee orderers, List<Report> reports, LongFunction<Plan> withFewWhole) {
         List<NodeId> reported = reports.stream().map(Report::node).sorted().toList();
         if (!reported.equals(orderers.nodes())) {
             return new Plan.Refused("it needs one report from each of the %d orderers, and has those of %s"
@@ -113,9 +120,13 @@ public final class JointRecovery {
                     "%d orderers are whole, which is a quorum. %sStart them all, and the others will recover unaided"
                             .formatted(whole, first));
         }
-        var keepingAll = new Plan.FenceThrough(
-                reports.stream().mapToLong(Report::certifiedView).max().orElseThrow(), false);
-        return whole > orderers.faults() ? keepingAll : withFewWhole.apply(whole, keepingAll);
+        return whole > orderers.faults()
+                ? new Plan.FenceThrough(highestCertifiedView(reports), false, OptionalLong.empty())
+                : withFewWhole.apply(whole);
+    }
+
+    static long highestCertifiedView(List<Report> reports) {
+        return reports.stream().mapToLong(Report::certifiedView).max().orElseThrow();
     }
 
     /** A recovery that the operators gave up before the start may have set the fence too low. */
@@ -128,14 +139,35 @@ public final class JointRecovery {
         return new Stamp(random.nextLong(), 0);
     }
 
+    /** Whether the disk has taken the plan's writes and has not been used since, while the mark is still as reported. */
+    public static boolean wasCutShort(Disk disk, Stamp marked, Report reported, Plan.FenceThrough plan) {
+        return marked.equals(reported.marked())
+                && StampRange.on(disk).latest().equals(stampAfter(marked, plan))
+                && OrderingTable.LOSS.number(disk) == 0;
+    }
+
+    /** Returns a fresh stamp that depends only on the plan and on the mark that it replaces, so a second try finds it. */
+    public static Stamp stampAfter(Stamp marked, Plan.FenceThrough plan) {
+        LayoutWriter origin = new LayoutWriter()
+                .put(marked)
+                .i64(plan.view())
+                .i64(plan.parentView().orElse(-1));
+        return new Stamp(HashDomain.LEAF.hash(origin.toArray()).word0(), 0);
+    }
+
     /**
      * Returns the writes for an orderer that the plan changes. They replace any higher fence, which it could never pass.
      *
-     * @param fresh a {@link #freshStamp}, to be written to the vote mark afterwards
+     * @param fresh a stamp that no disk admits yet, to be written to the vote mark afterwards
      */
     public static Writes writes(Genesis genesis, NodeId node, Plan.FenceThrough plan, Stamp fresh) {
         Writes writes = DiskHeader.of(genesis, node).delete(OrderingTable.LOSS.key());
-        if (plan.goesBack()) {
+        if (plan.parentView().isPresent()) {
+            long parentView = plan.parentView().getAsLong();
+            if (parentView > 0) {
+                // A vote at or below the fence is never sent again, so the nullification cannot be made anew.
+                writes.delete(OrderingTable.CERTIFICATES.key(parentView, Vote.toNullify(parentView)));
+            }
             for (OrderingTable table : List.of(OrderingTable.VOTES, OrderingTable.CERTIFICATES)) {
                 writes.deleteRange(table.key(plan.view() + 1), table.key(Long.MAX_VALUE));
             }

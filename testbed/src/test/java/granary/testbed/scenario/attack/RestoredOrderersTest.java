@@ -7,6 +7,9 @@ import granary.ordering.vote.FinalitySurvey;
 import granary.ordering.vote.JointRecovery;
 import granary.ordering.vote.JointRecovery.Plan;
 import granary.ordering.vote.JointRecovery.Report;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.ChainSegment;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.OperatorMessage.LastFinal;
@@ -23,6 +26,8 @@ import granary.testkit.KnownBug;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Three of four orderers are restored from backups, and their operators survey real storage nodes and executors. */
@@ -113,6 +118,32 @@ class RestoredOrderersTest {
         assertRefused("may have sealed a block and forgotten it");
     }
 
+    /** The executors run blocks that the survivor holds, under the finalization of one that it does not hold. */
+    @Test
+    void itIsRefusedIfALostBlockWasSeenFinalAtTheEndOfABridge() {
+        world.runFor(2000);
+        SimNetwork.Rule unheard = world.links().drop(sent -> sent.carries(ChainMessage.class));
+        CompletableFuture<Answer> answer = ledger.submit(transfer, Simulation.TIMEOUT_MILLIS);
+        world.runFor(2000);
+        world.links().isolate(List.of(survivor));
+        long held = survivor.height();
+        world.runFor(5000);
+        world.links().rewrite(sent -> switch (sent.message()) {
+            case ChainMessage.Blocks(ChainSegment segment) -> bridgedAbove(held, segment);
+            case ChainMessage.Tip _ -> null;
+            default -> sent.message();
+        });
+        unheard.lift();
+        world.runFor(5000);
+        assertThat(ledger.execution()).allMatch(executor -> executor.height() == held);
+        assertThat(answer)
+                .as("only a block with a finalization of its own is sealed")
+                .isNotDone();
+        restoreAndStop();
+
+        assertRefused("no orderer holds it");
+    }
+
     @Test
     void anExecutorThatHasRestartedStillNamesTheLastBlockThatItRan() {
         long height = ledger.save(transfer).receipt().height();
@@ -140,6 +171,15 @@ class RestoredOrderersTest {
         assertRefused("did not answer");
     }
 
+    private static ChainMessage.@Nullable Blocks bridgedAbove(long height, ChainSegment segment) {
+        List<Block> kept = segment.blocks().stream()
+                .filter(block -> block.height() <= height)
+                .toList();
+        List<BlockHeader> bridge =
+                segment.blocks().stream().skip(kept.size()).map(Block::header).toList();
+        return kept.isEmpty() ? null : new ChainMessage.Blocks(new ChainSegment(kept, bridge, segment.finalization()));
+    }
+
     private void saveAndResumeTheExecutors() {
         world.runFor(2000);
         world.links().isolate(List.of(survivor));
@@ -160,8 +200,8 @@ class RestoredOrderersTest {
 
     private void recover() {
         var plan = (Plan.FenceThrough) plan();
-        ledger.checkers().onJointRecovery(lost.stream().map(SimNode::id).toList(), plan.view());
-        for (SimNode node : lost) {
+        ledger.checkers().onJointRecovery(world.genesis().ordering().nodes(), plan.view());
+        for (SimNode node : ledger.ordering()) {
             Stamp fresh = JointRecovery.freshStamp(world.random());
             node.disk().tamper(JointRecovery.writes(world.genesis(), node.id(), plan, fresh));
             node.voteMark().replace(fresh);

@@ -1,0 +1,124 @@
+package granary.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.localnet.LocalNetwork;
+import granary.localnet.NetworkPlan;
+import granary.member.ceremony.FinalitySurveyFile;
+import granary.member.ceremony.RecoveryReportFile;
+import granary.member.node.NodeConfig;
+import granary.member.node.RecoveryNote;
+import granary.ordering.vote.FinalitySurvey;
+import granary.ordering.vote.JointRecovery.Report;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.OperatorMessage.LastFinal;
+import granary.protocol.port.VoteMark.Stamp;
+import granary.runtime.NodeFiles;
+import granary.runtime.SetupException;
+import granary.runtime.disk.Folders;
+import granary.runtime.disk.VoteMarkFile;
+import granary.testbed.bench.fault.DiskImage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Three of four orderers have lost their marks, and {@code node recover} is cut short on the whole one. */
+class InterruptedRecoveryTest {
+    private static final NodeId WHOLE = NodeId.ordering(3);
+
+    private final Terminal granary;
+    private final LocalNetwork network;
+    private final NodeFiles files;
+
+    InterruptedRecoveryTest(@TempDir Path dir) throws IOException {
+        granary = new Terminal(dir);
+        network = LocalNetwork.create(dir, new NetworkPlan(NetworkPlan.Size.SMALL, 1, 1, NetworkPlan.Signing.SHARED));
+        files = NodeConfig.read(network.configFile(WHOLE)).files();
+        for (NodeId orderer : network.genesis().ordering().nodesExcept(WHOLE)) {
+            Files.delete(NodeConfig.read(network.configFile(orderer)).files().voteMarkFile(orderer));
+        }
+    }
+
+    @AfterEach
+    void close() {
+        network.close();
+    }
+
+    /** A folder in the place of a file stops the command just before it would write that file. */
+    @ParameterizedTest(name = "at {0}, after an earlier recovery: {1}")
+    @CsvSource({
+        "data/recovered, false",
+        "data/recovered.partial, true",
+        "mark/ordering-3.recovered.partial, false",
+        "mark/ordering-3.recovered.partial, true"
+    })
+    void itCanBeRunAgainIfANoteWasNotWritten(String obstacle, boolean recoveredBefore) throws IOException {
+        var note = new RecoveryNote(files, WHOLE);
+        if (recoveredBefore) {
+            note.write();
+        }
+        reportAndSurvey();
+        Path old = files.dataDir().resolveSibling("old");
+        DiskImage.copy(files.dataDir(), old);
+        Path inTheWay = Files.createDirectory(files.dataDir().resolveSibling(obstacle));
+        recover().wasBadInput("cannot", "recovered");
+        Files.delete(inTheWay);
+
+        note.requireInData();
+        recover().done();
+
+        note.requireInData();
+        Folders.delete(files.dataDir());
+        Files.move(old, files.dataDir());
+        assertThatThrownBy(note::requireInData).isInstanceOf(SetupException.class);
+    }
+
+    @Test
+    void itCanBeRunAgainIfTheMarkWasNotWrittenButNotOnceItWas() {
+        reportAndSurvey();
+        VoteMarkFile mark = files.voteMark(network.genesis().network(), WHOLE);
+        recover().done();
+        Stamp recovered = mark.read();
+        mark.write(Stamp.FIRST);
+
+        recover().done();
+
+        assertThat(mark.read()).isEqualTo(recovered);
+        recover().wasBadInput("since its report");
+    }
+
+    private void reportAndSurvey() {
+        var reports = new ArrayList<Report>();
+        for (NodeId orderer : network.genesis().ordering().nodes()) {
+            Path file = granary.dir().resolve(orderer.index() + ".json");
+            granary.offline("node report --config %s --out %s", network.configFile(orderer), file)
+                    .done();
+            reports.add(RecoveryReportFile.read(network.genesis(), Instant.now(), file));
+        }
+        var seen = new LastFinal(0, 0, BlockHeader.first(network.genesis()).digest(), true);
+        var answers = new TreeMap<NodeId, LastFinal>();
+        FinalitySurvey.nodesIn(network.genesis()).forEach(node -> answers.put(node, seen));
+        FinalitySurveyFile.write(
+                network.genesis(),
+                reports,
+                new FinalitySurvey(answers),
+                Instant.now(),
+                granary.dir().resolve("survey.json"));
+    }
+
+    private Terminal.Ended recover() {
+        return granary.offline(
+                "node recover --config %s --survey ~/survey.json ~/0.json ~/1.json ~/2.json ~/3.json",
+                network.configFile(WHOLE));
+    }
+}
