@@ -882,3 +882,9 @@ A second reader found both as strict.
 ## Mixed restores
 
 Two tests of `RestoredJournalsIT` have more steps and checks, for [B500](bugs/B500-a-run-with-no-manifest.md), [B504](bugs/B504-a-settled-transaction-with-no-entry.md) and [B511](bugs/B511-nothing-sent-for-a-lost-run.md). None was removed.
+
+Its attack, limit and seed are the same, and it still fails if no orderer asks. `ScatteredJunkTest` plays the attack against real holders. Nobody else has checked this yet.
+
+## Whole orderers after a survey
+
+Since [B510](bugs/B510-named-block-passed-over.md) a recovery with a survey changes every orderer. `RestoredOrderersTest.recover` therefore applies the plan to all four, as the command does, where it left out the survivor. No assertion changed. Nobody else has checked this yet.

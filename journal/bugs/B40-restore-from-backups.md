@@ -28,7 +28,8 @@ A liar can break step 1 with a false report, and step 3 by keeping the forgotten
 for the last block that it saw final. A node answers only while it has no link to an orderer and nothing unchecked. `FinalitySurvey` allows the recovery if all of these hold:
 
 5. One disk holds an unbroken chain up to the highest notarization on any disk, and the nullifications from there to H. That takes the place of step 4.
-6. That chain has the block that each node named. Those blocks are at or below H, so they stand by step 2.
+6. That chain has the block that each node named. Step 2 does not make them stand: one that was final only through a lost descendant may have a nullified view, which a leader can pass over.
+   So every orderer, even a whole one, is fenced through H, and deletes its votes above H and the nullification of the chain's last view. Every later block then [extends that chain](B510-named-block-passed-over.md).
 7. A transfer is saved only under a seal, which five executors sign after they have followed its block. They sign before they write, so a restart can make them forget. But one that has since
    [covered its start](B2-wiped-holder-trusts-its-clock.md) has seen every block that was final before. If nine of the 13 say so, one of them has named a block at or above every saved one.
 
@@ -81,3 +82,6 @@ A third reader attacked the survey. Tests showed three holes: [recovered orderer
 - A member that saw a final block without a seal has no receipt for it, and nodes take blocks only from orderers. Its `audit` may have replayed a block that is later given up.
 - An abandoned recovery deletes the record of a loss, so the command no longer refuses an untrue `--never-restored` for that disk.
 - Both open cases hold for what the nodes keep today. Neither is a proof against keeping more, as their last sentences say.
+
+A tester on real processes then showed that step 6 was wrong as first written: [a named block could be passed over](B510-named-block-passed-over.md). Two more holes came from the same tester:
+[a bridged finalization was not named](B525-bridged-finalization-forgotten.md), and [an interrupted command refused good data](B526-interrupted-recover.md).

@@ -73,6 +73,8 @@ public final class JointRecovery {
     /** Whether the reports allow a recovery. */
     public sealed interface Plan {
         /**
+         * The orderers that it changes sign nothing more through the view.
+         *
          * @param goesBack whether some disk holds a certificate above the view, which is given up
          * @param parentView after a survey, the view of the block that every later one must extend. Every orderer, even a
          *     whole one, then deletes that view's nullification, and its votes and certificates above the fence

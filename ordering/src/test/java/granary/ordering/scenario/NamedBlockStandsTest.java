@@ -98,6 +98,8 @@ class NamedBlockStandsTest {
         restored.forEach(SimNode::start);
         world.runFor(10_000);
         survivor.forEach(SimNode::start);
+        // An idle chain gains a block a second.
+        world.allowWaitsOf(10_000);
         world.pollUntil(
                 () -> "ordering to go on",
                 () -> orderers.stream().allMatch(node -> node.isReady() && node.height() > 3));
