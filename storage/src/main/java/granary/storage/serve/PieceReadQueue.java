@@ -1,6 +1,7 @@
 package granary.storage.serve;
 
 import granary.protocol.batch.Piece;
+import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.limit.FairQueue;
 import granary.protocol.message.StorageMessage.Pieces;
@@ -99,7 +100,7 @@ final class PieceReadQueue {
     }
 
     private boolean refuseIfUnaffordable(Request request) {
-        boolean refused = !isAffordable(request);
+        boolean refused = !isAffordable(request) || mightBeDropped(request);
         if (refused) {
             refuse(request);
         }
@@ -112,7 +113,16 @@ final class PieceReadQueue {
 
     private void answer(Request request, List<Piece> pieces) {
         rates.charge(request.reader(), REQUEST_COST_BYTES + bytesOf(pieces));
-        host.network().send(request.reader(), new Pieces(request.key().batch(), pieces));
+        if (mightBeDropped(request)) {
+            refuse(request);
+        } else {
+            host.network().send(request.reader(), new Pieces(request.key().batch(), pieces));
+        }
+    }
+
+    /** Earlier answers may have filled the link since the request came. A node soon asks again, but a member waits long. */
+    private boolean mightBeDropped(Request request) {
+        return request.reader() instanceof ClientId && !host.network().hasRoom(request.reader());
     }
 
     private void refuse(Request request) {

@@ -7,7 +7,11 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.testbed.sim.ScriptedMachine;
+import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.cost.Costs;
+import granary.testbed.sim.cost.Hardware;
+import granary.testbed.sim.cost.WorkMeter;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -87,6 +91,35 @@ class ServingTotalTest {
 
         assertThat(layer.node(0).monitor().metric("reads_refused")).isPositive();
         assertThat(refused).as("refusals to the honest repairers").hasValue(0);
+    }
+
+    /** An audit waits up to a minute for an answer, so one that is dropped for lack of room would make it fail. */
+    @Test
+    void aMemberThatAsksForMoreThanItsLinkQueuesHasEveryRequestAnsweredOrRefused() {
+        var keys = new TestGenesis(StorageLayer.SMALL);
+        var layer = new StorageLayer(
+                new SimWorld(1, keys, Hardware.links(2, 100), new WorkMeter(Costs.SIGNING_SHARED, 1)), 1);
+        HandCut batch = HandCut.of(layer, 1, HandCut.code(layer).encode(new byte[500_000]));
+        batch.sendTo(List.of(layer.node(0)));
+        layer.world.runFor(1000);
+        // The piece must come from the disk, and not from the cache.
+        layer.node(0).crash();
+        layer.node(0).start();
+        ScriptedMachine auditor = layer.client(0);
+        layer.world.runFor(2000);
+
+        ask(
+                auditor,
+                layer.ranked(0),
+                new PieceRequest(batch.header().id(), batch.header().expiryMillis()),
+                64);
+        layer.world.runFor(10_000);
+
+        assertThat(auditor.received(Pieces.class))
+                .anyMatch(answer -> !answer.pieces().isEmpty());
+        assertThat(auditor.received(Pieces.class).size())
+                .as("answers and refusals")
+                .isEqualTo(64);
     }
 
     private static void ask(ScriptedMachine reader, NodeId holder, PieceRequest request, int times) {

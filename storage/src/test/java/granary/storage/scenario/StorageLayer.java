@@ -73,7 +73,11 @@ final class StorageLayer {
     }
 
     StorageLayer(TestGenesis keys, int... lyingRanks) {
-        world = new SimWorld(1, keys);
+        this(new SimWorld(1, keys), lyingRanks);
+    }
+
+    StorageLayer(SimWorld world, int... lyingRanks) {
+        this.world = world;
         chain = new CertifyingChain(world);
         ranking = Hardware.dispersersFirst(world.genesis());
         world.observe(new Observer() {
