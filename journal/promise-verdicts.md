@@ -54,6 +54,24 @@ No check was loosened, and neither run was repeated. Both bugs are new and open,
 The end of a run [waits longer than it once did](replaced-tests.md#the-check-of-the-promises-waits-from-the-time-that-a-journal-names). These verdicts do not rest on the longer wait for journals, since every story ended within 154 s of the 240.
 Of the requests that the storms left open, 25 ended over 200 s into the ordeals. The 18 latest were read, and each was of a caller that stays away for five minutes on purpose, and was answered within seconds of its return.
 
+## On `564512ca`
+
+A tester who wrote none of the code made two runs, on a machine with a load of about 100. No check was loosened, and no run was repeated.
+
+| Run | Outcomes | Result |
+|---|---:|---|
+| Seven in each layer, seed 70206 | 133,136 | It passed, and all 93 forgeries were caught |
+| Four with `--cuts` and `--roll wipe`, seed 70411 | 147,743 | **It failed three checks** |
+
+The audit failed, which is [B518](bugs/B518-an-audit-waits-for-dropped-answers.md), and *unordered-pieces-go* needs its count. So P4, P5, P76 and P78 were not confirmed in that run.
+And *orderers-see-no-data* (P9) saw one orderer move 1.04 MB more during the padded bulk than during the bare one. No kind of message with transactions was among it, and the other three did not grow.
+That is the size of one segment of the chain, as served to a follower, but **the cause was not established.** The check now records the kinds.
+
+Neither run had a wrong answer, or a payment that was lost or made twice. No check names P8, P11, P12, P13 or P75, and the drills were not run.
+
+Five testers also read the code of that commit, and aimed faults at real processes. **They found what these runs do not:** second payments and forks after restores, among the bugs from
+[B500](bugs/README.md) on. Their own checkers of loads under faults, over more than 800,000 transfers, found nothing.
+
 ## On `3051ce88` and `637b3980`
 
 Somebody else, who wrote none of the production code, made one run on each. The first had the check of its commit, and the second [a stricter one](#what-the-check-has-gained).

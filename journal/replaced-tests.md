@@ -719,7 +719,8 @@ Another reader checked the cap. It is stricter than none, but **the end of a run
 - The cap bounds only the sum. A journal that names its time after 239 s, and answers promptly then, still passes. The old rule gave it 240 s for everything. The extension is needed only after an outage, but every run gets it.
 - The ordeals now lie between the last storm and the end. So what that storm left unfinished has their ten minutes too, and their restarts of nodes could free it. Nodes must still be `ready` within 240 s. `--ordeals none` gives the old bound.
 
-Both have since been mended, by somebody who wrote none of the production code. No second reader has checked that yet.
+Both have since been mended, by somebody who wrote none of the production code. A second reader found that as strict for requests and journals. Whole indexes are now demanded before the ordeals too.
+The streams, the SQL table and the stories that were let go are still demanded only after them, when a restart may have freed them.
 
 - Only the wait that a journal names now stops the clock. Naming it and answering after it share 135 s, counted from when the ledger is healed, and that is the least that the old rule left for them.
   A journal that names its time after 135 s gets the 240 s and no more. So the longest wait is 442 s, where it was 577.
@@ -781,7 +782,8 @@ Another reader checked both.
 - `StatementMemoryIT` is **as strict** in its assertions and in the bytes that it offers. One token cannot send the old case any more. As before, it passes if every statement gets 429,
   and it does not check how many stalled bodies the gateway holds. By the limits on places, at least 19 of the 112 for a route are refused. The new form was not seen to fail without the fix of B49.
 - The ordeal `crowded_memory` of `scripts/nemesis` had the same fault, and has since been mended. Each of its tokens stalled 128 transactions of 1 MiB, which had come to get 413, and so offered 80 MiB of admissible bodies.
-  With transactions of 64 KiB and 60 bodies of 2 MiB for a route, it offers 208 again. The ordeal now fails if any body gets an answer other than 429, and it also crowds the gateway with statements first. No second reader has checked that yet.
+  With transactions of 64 KiB and 60 bodies of 2 MiB for a route, it offers 208 again. The ordeal now fails if any body gets an answer other than 429, and it also crowds the gateway with statements first.
+  A second reader found it as strict, with 392 of 416 MiB held. It now asserts that most are held. The second crowd's bodies are not checked.
 
 ## Blame of a liar's former seat
 

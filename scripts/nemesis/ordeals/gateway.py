@@ -115,6 +115,7 @@ def crowded_memory(story):
         statuses.update(int(status) for status in map(status_so_far, unread) if status.isdigit())
         list(pool.map(lambda bearer: stall_all(sockets, bearer), bearers))
     story.step(payer.check, "answers to stalled bodies, other than that the gateway is busy", sorted(fates.keys() - {"held", "429", "closed"}), [], mib=fates)
+    story.step(payer.check, "whether the gateway held most of the stalled bodies", fates["held"] > fates.total() / 2, True, mib=fates)
     story.step(payer.check, "no fault of the gateway's in a crowd", statuses[500], 0, statuses=statuses)
     if expect_alive(story, office, "after statements beside stalled bodies and streams"):
         # Two tokens together may use up the limits, so only their end must bring service back.

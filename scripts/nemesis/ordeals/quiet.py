@@ -44,7 +44,7 @@ def small_certificates(story, _):
         kinds = bare[node] + padded[node]
         story.step(check, f"whether {node} counts bytes, and its kinds with transactions", [bool(kinds), sorted(kinds.keys() & KINDS_WITH_TRANSACTIONS)], [True, []])
         # The smallest piece of a batch is a quarter of it.
-        story.bound(check, f"more bytes at {node}, for {padding} of padding", growth[node], padding / 8, bare=bare[node].total())
+        story.bound(check, f"more bytes at {node}, for {padding} of padding", growth[node], padding / 8, bare=dict(bare[node]), padded=dict(padded[node]))
 
 
 def processor_ticks():
