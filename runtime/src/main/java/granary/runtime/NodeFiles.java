@@ -8,7 +8,6 @@ import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.NodeIdentity;
-import granary.protocol.port.VoteMark;
 import granary.protocol.verify.Verifier;
 import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.VoteMarkFile;
@@ -39,15 +38,19 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir) {
         return keyFolder.resolve("mark").resolve(orderer.layer() + "-" + orderer.index());
     }
 
-    /** Refuses a mark inside the data folder, where a restore would take it back together with the data. */
     public VoteMarkFile voteMark(Hash network, NodeId orderer) {
+        return new VoteMarkFile(voteMarkOutsideData(orderer), network, orderer, KeyFile.read(keyFile));
+    }
+
+    /** Refuses a mark inside the data folder, where a restore would take it back together with the data. */
+    private Path voteMarkOutsideData(NodeId orderer) {
         Path file = voteMarkFile(orderer);
         if (withoutLinks(file).startsWith(withoutLinks(dataDir))) {
             throw new SetupException(
                     "the vote mark %s is inside the data folder %s. Keep the key, and the folder 'mark' beside it, outside"
                             .formatted(file, dataDir));
         }
-        return new VoteMarkFile(file, network);
+        return file;
     }
 
     /** Creates the data, and an orderer's vote mark, of a node that has never run. See {@link NodeHost#createData}. */
@@ -55,7 +58,7 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir) {
         NodeHost.createData(genesis, node, dataDir);
         if (node.layer() == Layer.ORDERING) {
             try {
-                voteMark(genesis.network(), node).write(VoteMark.Stamp.FIRST);
+                VoteMarkFile.create(voteMarkOutsideData(node), genesis.network(), node);
             } catch (DiskFailedException e) {
                 throw new SetupException("cannot create " + node + ": " + e.getMessage(), e);
             }

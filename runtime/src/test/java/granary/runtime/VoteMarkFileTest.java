@@ -11,15 +11,21 @@ import granary.protocol.port.VoteMark;
 import granary.protocol.port.VoteMark.Stamp;
 import granary.protocol.port.Workers;
 import granary.runtime.disk.DiskFailedException;
+import granary.runtime.disk.Folders;
 import granary.runtime.disk.VoteMarkFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -29,8 +35,27 @@ class VoteMarkFileTest {
     private static final NodeId ORDERER = NodeId.ordering(2);
     private static final Stamp STAMP = new Stamp(-77, 5);
 
+    private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+
+    /** All that runs on this machine shares the notes of one network, so each test has its own. */
+    private final Hash network = new Hash(new SecureRandom().nextLong(), 0, 0, 0);
+
+    private final byte[] seed = new byte[32];
+
     @TempDir
     Path home;
+
+    @BeforeEach
+    void createKey() throws IOException {
+        KeyFile.create(files().keyFile(), seed);
+    }
+
+    @AfterEach
+    void deleteNotes() throws IOException {
+        for (Path note : notes()) {
+            Files.delete(note);
+        }
+    }
 
     @Test
     void nextProcessFindsTheLastStamp() {
@@ -57,14 +82,112 @@ class VoteMarkFileTest {
         assertThat(open(mark()).found()).as("with the right one put back").isEqualTo(STAMP);
     }
 
-    /** After a reboot, a folder stands for another user's file, since the node can write neither. */
+    @Test
+    void copyAtAnotherPathIsOldOnceTheOriginalHasVoted() throws IOException {
+        mark().write(new Stamp(-77, 4));
+        NodeFiles copy = copy();
+        open(mark()).write(STAMP, () -> {});
+
+        assertThat(VoteMarkFile.inspect(copy.voteMarkFile(ORDERER), network, ORDERER))
+                .isNull();
+        assertThat(open(copy.voteMark(network, ORDERER)).found()).isNull();
+        assertThat(open(mark()).found()).as("the original").isEqualTo(STAMP);
+    }
+
+    @Test
+    void originalIsOldOnceItsCopyHasVoted() throws IOException {
+        mark().write(STAMP);
+        VoteMark moved = open(copy().voteMark(network, ORDERER));
+        assertThat(moved.found()).isEqualTo(STAMP);
+
+        moved.write(new Stamp(5, 1), () -> {});
+
+        assertThat(open(mark()).found()).isNull();
+    }
+
+    /** Only root can give a file away. For others, the note that cannot be opened stands for another user's. */
+    @Test
+    void noteOfAnotherUserWhoHasTheKeyCounts() throws IOException {
+        mark().write(new Stamp(-77, 4));
+        byte[] backup = Files.readAllBytes(file());
+        mark().write(STAMP);
+        Files.setAttribute(note(), "unix:mode", 0);
+        if (Files.getAttribute(home, "unix:uid").equals(0)) {
+            Files.setAttribute(note(), "unix:uid", 12_345);
+        }
+
+        Files.write(file(), backup);
+
+        assertThat(mark().read()).isNull();
+    }
+
+    @Test
+    void nobodyWithoutTheKeyCanMakeAMarkSeemOld() throws IOException {
+        mark().write(STAMP);
+        String raised = note().toString()
+                .replaceFirst("-[0-9a-f]{16}-", "-" + HexFormat.of().toHexDigits(Long.MAX_VALUE) + "-");
+        Files.createFile(Path.of(raised));
+        byte[] otherKey = seed.clone();
+        otherKey[0]++;
+        new VoteMarkFile(home.resolve("forged"), network, ORDERER, otherKey).write(new Stamp(5, 1));
+
+        assertThat(open(mark()).found()).isEqualTo(STAMP);
+    }
+
+    @Test
+    void ordererThatIsCreatedAgainAfterItHasVotedIsOld() {
+        VoteMarkFile.create(file(), network, ORDERER);
+        VoteMark first = open(mark());
+        assertThat(first.found()).isEqualTo(Stamp.FIRST);
+        first.write(STAMP, () -> {});
+
+        VoteMarkFile.create(file(), network, ORDERER);
+
+        assertThat(open(mark()).found()).isNull();
+    }
+
+    @Test
+    void noteThatAnEarlierBuildNamedAfterThePathStillCounts() throws IOException {
+        VoteMarkFile.create(file(), network, ORDERER);
+        String place = Files.getAttribute(file(), "unix:uid") + ":" + file().toRealPath();
+        Hash name =
+                HashDomain.LEAF.hash(new LayoutWriter().put(network).text(place).toArray());
+        Path earlier = Files.createTempFile(SHARED_MEMORY, "granary-vote-mark-" + name, "");
+        try {
+            Files.write(earlier, new LayoutWriter().i64(7).toArray());
+            VoteMark restored = open(mark());
+            assertThat(restored.found()).isNull();
+
+            restored.write(STAMP, () -> {});
+
+            assertThat(mark().read()).isEqualTo(STAMP);
+        } finally {
+            Files.delete(earlier);
+        }
+    }
+
+    @Test
+    void replacingAnOldCopysMarkOutlastsARebootAndLeavesTheOriginalCurrent() throws IOException {
+        mark().write(new Stamp(-77, 4));
+        NodeFiles copy = copy();
+        mark().write(STAMP);
+
+        copy.voteMark(network, ORDERER).replaceIfOld(new Stamp(9, 1));
+        mark().replaceIfOld(new Stamp(9, 2));
+
+        assertThat(mark().read()).isEqualTo(STAMP);
+        deleteNotes();
+        assertThat(copy.voteMark(network, ORDERER).read()).isEqualTo(new Stamp(9, 1));
+    }
+
+    /** After a reboot, a folder stands for another user's file, since the node can neither write nor delete either. */
     @Test
     void nobodyWhoSawTheMachinesNoteInAnEarlierBootCanTakeItsPlace() throws IOException {
         mark().write(new Stamp(-77, 4));
         byte[] backup = Files.readAllBytes(file());
         Path taken = note();
         Files.delete(taken);
-        Files.createDirectory(taken);
+        Files.createDirectories(taken.resolve("filled"));
         try {
             open(mark()).write(STAMP, () -> {});
 
@@ -72,7 +195,7 @@ class VoteMarkFileTest {
 
             assertThat(open(mark()).found()).isNull();
         } finally {
-            Files.delete(taken);
+            Folders.delete(taken);
         }
     }
 
@@ -82,7 +205,8 @@ class VoteMarkFileTest {
         mark().write(new Stamp(5, 9));
         Path away = Files.createDirectory(home.resolve("away"));
         Files.move(home.resolve("mark"), away.resolve("mark"));
-        open(new VoteMarkFile(NodeFiles.voteMarkIn(away, ORDERER), Hash.ZERO)).write(STAMP, () -> {});
+        open(new VoteMarkFile(NodeFiles.voteMarkIn(away, ORDERER), network, ORDERER, seed))
+                .write(STAMP, () -> {});
 
         Files.move(away.resolve("mark"), home.resolve("mark"));
 
@@ -168,7 +292,7 @@ class VoteMarkFileTest {
         Thread.ofPlatform().start(written);
         assertThat(written.get()).isTrue();
 
-        assertThat(note()).isNotEmptyFile();
+        assertThat(notes()).hasSize(1);
     }
 
     @Test
@@ -179,16 +303,30 @@ class VoteMarkFileTest {
         assertThatThrownBy(this::mark).isInstanceOf(SetupException.class).hasMessageContaining("inside the data");
     }
 
-    /** A note is named after its network, and its mark's owner and place. */
-    private Path note() throws IOException {
-        String place = Files.getAttribute(file(), "unix:uid") + ":" + file().toRealPath();
-        Hash name = HashDomain.LEAF.hash(
-                new LayoutWriter().put(Hash.ZERO).text(place).toArray());
-        try (Stream<Path> notes = Files.list(Path.of("/dev/shm"))) {
-            return notes.filter(note -> note.toString().contains(name.toString()))
-                    .findAny()
-                    .orElseThrow();
+    private List<Path> notes() throws IOException {
+        try (Stream<Path> notes = Files.list(SHARED_MEMORY)) {
+            return notes.filter(note -> note.toString().contains(network.toString()))
+                    .toList();
         }
+    }
+
+    private Path note() throws IOException {
+        List<Path> notes = notes();
+        assertThat(notes).hasSize(1);
+        return notes.getFirst();
+    }
+
+    /** Copies the key and the mark, as they are now, to another folder. */
+    private NodeFiles copy() throws IOException {
+        NodeFiles copy =
+                filesIn(Files.createDirectories(home.resolve("copy/mark")).resolveSibling(""));
+        KeyFile.create(copy.keyFile(), seed);
+        Files.copy(file(), copy.voteMarkFile(ORDERER));
+        return copy;
+    }
+
+    private static NodeFiles filesIn(Path folder) {
+        return new NodeFiles(folder.resolve("genesis.json"), folder.resolve("node.key"), folder.resolve("data"));
     }
 
     private void assertDamaged(byte[] content) throws IOException {
@@ -197,7 +335,7 @@ class VoteMarkFileTest {
     }
 
     private NodeFiles files() {
-        return new NodeFiles(home.resolve("genesis.json"), home.resolve("node.key"), home.resolve("data"));
+        return filesIn(home);
     }
 
     private Path file() {
@@ -205,7 +343,7 @@ class VoteMarkFileTest {
     }
 
     private VoteMarkFile mark() {
-        return files().voteMark(Hash.ZERO, ORDERER);
+        return files().voteMark(network, ORDERER);
     }
 
     private static VoteMark open(VoteMarkFile mark) {

@@ -141,7 +141,7 @@ final class DatabaseInspection {
         if (!Files.isDirectory(file.resolveSibling(""))) {
             return null;
         }
-        VoteMark.Stamp stamp = new VoteMarkFile(file, owner.network()).read();
+        VoteMark.Stamp stamp = VoteMarkFile.inspect(file, owner.network(), owner.node());
         if (stamp == null) {
             return "missing, damaged or old";
         }

@@ -74,7 +74,7 @@ final class NodeRecoveryCommands {
             JointRecovery.Report report = orderer.report(vouches);
             if (vouches && !report.vouched() && !report.whole()) {
                 throw new SetupException("cannot vouch for " + report.node()
-                        + ": its data records a loss, or its vote mark is there and does not match the data");
+                        + ": its data records a loss, or its vote mark is there and is old or does not match the data");
             }
             RecoveryReportFile.write(orderer.genesis(), report, Instant.now(), out);
             common.print(
@@ -231,9 +231,13 @@ final class NodeRecoveryCommands {
             }
         }
 
-        /** A missing mark is given a stamp of its own, or one report would fit every loss of the machine. */
+        /**
+         * A missing mark is given a stamp of its own, or one report would fit every loss of the machine. An old mark
+         * shows a restore, so it is given the stamp of a vote that the data lacks, for which nobody can vouch.
+         */
         private Stamp stampInMark() {
             VoteMarkFile mark = files.voteMark(genesis.network(), node);
+            mark.replaceIfOld(new Stamp(new SecureRandom().nextLong(), 1));
             Stamp stamp = mark.read();
             if (stamp == null) {
                 stamp = JointRecovery.freshStamp(new SecureRandom());

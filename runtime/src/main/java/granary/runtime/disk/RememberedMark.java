@@ -1,121 +1,162 @@
 package granary.runtime.disk;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
+import granary.protocol.genesis.NodeId;
 import granary.runtime.monitor.ThrottledLog;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * The serial number that a vote mark last had on the running machine. It is kept in a folder in memory, so it outlasts
- * the process, and no restored copy of the node's folder takes it back. A machine that has restarted, or cannot write
- * there, remembers nothing. That folder is open to all, so the note's name ends in a random number, and only a file of
- * the mark's owner counts.
+ * The serial number that an orderer's vote mark last had on the running machine, at any path and under any user. It is
+ * kept in a folder in memory, so it outlasts the process, and no restored copy of the node's folder takes it back. A
+ * machine that has restarted, or cannot write there, remembers nothing.
+ *
+ * <p>That folder is open to all. A note is an empty file, whose name holds the number, a tag that takes the orderer's key
+ * to make, and a random ending. So every user can read a note without opening a stranger's file, and none can forge one or
+ * take its name first. The highest number counts, so a replayed note changes nothing.
  */
 final class RememberedMark {
     private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+    private static final String PREFIX = "granary-vote-mark-";
+    private static final Pattern SERIAL_AND_TAG = Pattern.compile("([0-9a-f]{16})-([0-9a-f]{64})-.*");
 
     private static final ThrottledLog LOG = new ThrottledLog(LoggerFactory.getLogger(RememberedMark.class));
 
-    private final Hash network;
-    private final Path mark;
-    private String searchedPrefix = "";
-    private @Nullable Path place;
+    private record Note(Path file, long serial) {}
 
-    RememberedMark(Hash network, Path mark) {
+    private final Hash network;
+    private final String prefix;
+    private final @Nullable Hash secret;
+    private final Path mark;
+    private final List<Note> known = new ArrayList<>();
+    private boolean searched;
+    private long highest;
+
+    /** Without the seed of the orderer's key, it believes every note and makes none. */
+    RememberedMark(Hash network, NodeId orderer, byte @Nullable [] keySeed, Path mark) {
         this.network = network;
         this.mark = mark;
+        prefix = PREFIX + network + "-" + orderer.index() + "-";
+        secret = keySeed == null
+                ? null
+                : hash(new LayoutWriter().text(prefix).text(HexFormat.of().formatHex(keySeed)));
     }
 
-    /** Returns 0 if nothing is remembered. */
+    /** Searches the folder. Returns 0 if nothing is remembered. */
     synchronized long recall() {
-        try {
-            Path own = ownPlace();
-            return own == null ? 0 : serialIn(own);
-        } catch (IOException _) {
-            return 0;
+        searched = true;
+        known.clear();
+        String pathPrefix = prefixByPath();
+        try (Stream<Path> files = Files.list(SHARED_MEMORY)) {
+            files.forEach(file -> {
+                String name = file.getFileName().toString();
+                if (name.startsWith(prefix)) {
+                    admit(file, SERIAL_AND_TAG.matcher(name.substring(prefix.length())));
+                } else if (pathPrefix != null && name.startsWith(pathPrefix)) {
+                    highest = Math.max(highest, serialInside(file));
+                }
+            });
+        } catch (IOException | UncheckedIOException e) {
+            warn(e);
         }
+        return highest;
+    }
+
+    /** Anybody can fill the folder, so it is not searched again for each vote. */
+    synchronized long lastRecalled() {
+        return searched ? highest : recall();
     }
 
     /** Call this only once the mark durably has that number. An earlier note, or none, never makes a true mark seem old. */
     synchronized void note(long serial) {
+        if (secret == null) {
+            return;
+        }
+        highest = Math.max(highest, serial);
         try {
-            Path own = ownPlace();
-            try (OutputStream out = Files.newOutputStream(own == null ? create() : own, WRITE, NOFOLLOW_LINKS)) {
-                out.write(new LayoutWriter(Long.BYTES).i64(serial).toArray());
-            }
+            String name = prefix + HexFormat.of().toHexDigits(serial) + "-" + tag(secret, serial) + "-";
+            var made = new Note(Files.createTempFile(SHARED_MEMORY, name, ""), serial);
+            known.stream().filter(note -> note.serial <= serial).forEach(RememberedMark::discard);
+            known.clear();
+            known.add(made);
         } catch (IOException e) {
-            LOG.warn(
-                    "note",
-                    () ->
-                            "cannot note the vote mark in %s, so a restore of this node's whole folder would go unnoticed: %s"
-                                    .formatted(SHARED_MEMORY, e));
+            warn(e);
         }
     }
 
-    private Path create() throws IOException {
-        Path made = Files.createTempFile(SHARED_MEMORY, searchedPrefix, "");
+    private void admit(Path file, Matcher name) {
+        if (name.matches()) {
+            long serial = HexFormat.fromHexDigitsToLong(name.group(1));
+            if (secret == null || name.group(2).equals(tag(secret, serial))) {
+                known.add(new Note(file, serial));
+                highest = Math.max(highest, serial);
+            }
+        }
+    }
+
+    private static void discard(Note outdated) {
         try {
-            // The node's systemd unit forbids every chown, even one that changes nothing.
-            Object owner = Files.getAttribute(mark, "unix:uid");
-            if (!isOf(owner, made)) {
-                Files.setAttribute(made, "unix:uid", owner, NOFOLLOW_LINKS);
-            }
-        } catch (IOException e) {
-            Files.delete(made);
-            throw e;
+            Files.deleteIfExists(outdated.file);
+        } catch (IOException _) {
+            // Another user's note cannot be deleted, and does no harm beside a higher one.
         }
-        place = made;
-        return made;
     }
 
-    /** Anybody can fill the folder, so it is not searched again for each vote. */
-    private @Nullable Path ownPlace() throws IOException {
-        Path real = mark.toRealPath();
-        Object owner = Files.getAttribute(real, "unix:uid");
-        byte[] name = new LayoutWriter().put(network).text(owner + ":" + real).toArray();
-        String prefix = "granary-vote-mark-" + HashDomain.LEAF.hash(name);
-        if (!prefix.equals(searchedPrefix)) {
-            try (Stream<Path> notes = Files.list(SHARED_MEMORY)) {
-                place = notes.filter(note -> note.getFileName().toString().startsWith(prefix) && isOf(owner, note))
-                        .max(Comparator.comparingLong(RememberedMark::serialIn))
-                        .orElse(null);
-            } catch (UncheckedIOException e) {
-                throw new IOException(e);
-            }
-            searchedPrefix = prefix;
+    /** Earlier builds named a note after the mark's owner and path. One may still be there after an upgrade. */
+    private @Nullable String prefixByPath() {
+        try {
+            Path real = mark.toRealPath();
+            return PREFIX
+                    + hash(new LayoutWriter().put(network).text(Files.getAttribute(real, "unix:uid") + ":" + real));
+        } catch (IOException _) {
+            return null;
         }
-        return place != null && isOf(owner, place) ? place : null;
     }
 
-    private static long serialIn(Path note) {
-        try (InputStream in = Files.newInputStream(note, NOFOLLOW_LINKS)) {
-            byte[] noted = in.readNBytes(Long.BYTES);
-            return noted.length == Long.BYTES ? new LayoutReader(noted).i64() : 0;
+    /** Such a note has no tag, so only a file of the mark's owner counts. */
+    private long serialInside(Path note) {
+        try {
+            if (!Files.getOwner(note, NOFOLLOW_LINKS).equals(Files.getOwner(mark))
+                    || !Files.isRegularFile(note, NOFOLLOW_LINKS)) {
+                return 0;
+            }
+            try (InputStream in = Files.newInputStream(note, NOFOLLOW_LINKS)) {
+                byte[] noted = in.readNBytes(Long.BYTES);
+                return noted.length == Long.BYTES ? new LayoutReader(noted).i64() : 0;
+            }
         } catch (IOException _) {
             return 0;
         }
     }
 
-    private static boolean isOf(Object owner, Path note) {
-        try {
-            return Files.isRegularFile(note, NOFOLLOW_LINKS)
-                    && Files.getAttribute(note, "unix:uid", NOFOLLOW_LINKS).equals(owner);
-        } catch (IOException _) {
-            return false;
-        }
+    private static String tag(Hash secret, long serial) {
+        return hash(new LayoutWriter().put(secret).i64(serial)).toString();
+    }
+
+    private static Hash hash(LayoutWriter input) {
+        return HashDomain.LEAF.hash(input.toArray());
+    }
+
+    private static void warn(Exception cause) {
+        LOG.warn(
+                "note",
+                () -> "cannot note the vote mark in %s, so a restore of this node's whole folder would go unnoticed: %s"
+                        .formatted(SHARED_MEMORY, cause));
     }
 }

@@ -3,6 +3,7 @@ package granary.runtime.disk;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Disk;
 import granary.protocol.port.VoteMark;
 import granary.protocol.port.VoteMark.Stamp;
@@ -51,9 +52,27 @@ public final class VoteMarkFile {
     private final RememberedMark memory;
     private @Nullable VoteMark current;
 
-    public VoteMarkFile(Path path, Hash network) {
+    public VoteMarkFile(Path path, Hash network, NodeId orderer, byte[] keySeed) {
+        this(path, new RememberedMark(network, orderer, keySeed, path));
+    }
+
+    private VoteMarkFile(Path path, RememberedMark memory) {
         this.path = path.toAbsolutePath();
-        memory = new RememberedMark(network, this.path);
+        this.memory = memory;
+    }
+
+    /** Writes the mark of an orderer that has never run. It is old at once if the machine remembers a vote of that orderer. */
+    public static void create(Path path, Hash network, NodeId orderer) {
+        withoutKey(path, network, orderer).writeFile(new Content(Stamp.FIRST, 0));
+    }
+
+    /** As {@link #read}, for display only: without the key, a forged note can make the mark seem old. */
+    public static @Nullable Stamp inspect(Path path, Hash network, NodeId orderer) {
+        return withoutKey(path, network, orderer).read();
+    }
+
+    private static VoteMarkFile withoutKey(Path path, Hash network, NodeId orderer) {
+        return new VoteMarkFile(path, new RememberedMark(network, orderer, null, path));
     }
 
     /** Returns the disk of a new incarnation, with this mark beside it. */
@@ -87,6 +106,18 @@ public final class VoteMarkFile {
         return content == null ? null : content.stamp;
     }
 
+    /**
+     * Puts a stamp that matches no data in place of a mark that the machine knows to be old, so that the file itself
+     * shows the restore from then on. The machine's number does not rise, so a current mark elsewhere stays current.
+     */
+    public synchronized void replaceIfOld(Stamp matchingNoData) {
+        long remembered = memory.recall();
+        Content content = readFile();
+        if (content != null && content.serial < remembered) {
+            writeFile(new Content(matchingNoData, remembered));
+        }
+    }
+
     /** The memory is read first, since a running node may write both meanwhile. */
     private @Nullable Content readUnlessOld() {
         long remembered = memory.recall();
@@ -112,7 +143,7 @@ public final class VoteMarkFile {
      */
     public synchronized void write(Stamp stamp) {
         Content before = readFile();
-        long last = Math.max(before == null ? 0 : before.serial, memory.recall());
+        long last = Math.max(before == null ? 0 : before.serial, memory.lastRecalled());
         writeFile(new Content(stamp, Math.max(last + 1, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))));
     }
 
