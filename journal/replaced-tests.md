@@ -890,3 +890,8 @@ Its attack, limit and seed are the same, and it still fails if no orderer asks. 
 ## Whole orderers after a survey
 
 Since [B510](bugs/B510-named-block-passed-over.md) a recovery with a survey changes every orderer. `RestoredOrderersTest.recover` therefore applies the plan to all four, as the command does, where it left out the survivor. No assertion changed. Nobody else has checked this yet.
+
+## The note of a vote mark
+
+Since [B513](bugs/B513-a-copy-at-another-path.md) a note is an empty file, named after its network and orderer. Each test of `VoteMarkFileTest` now has a key and a network of its own, and finds the note by that network.
+The test without `chown` asks for one note where it asked for one with content. The folder that stands for another user's file is now filled, so that the node cannot delete it. Nobody else has checked this yet.

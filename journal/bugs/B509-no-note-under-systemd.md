@@ -22,3 +22,8 @@ None.
 ## Tests
 
 `VoteMarkFileTest.theMachineRemembersTheMarkOfANodeThatMayNotChown` writes a mark on a thread whose `chown` the kernel refuses.
+
+## Attempts to break it
+
+A developer who did not write the fix ran the tester's script again, under the unit's filter. No warning was logged. After the restore all four orderers said that their disk was old and waited, and the balance was `unknown`.
+That build already had [B513](B513-a-copy-at-another-path.md)'s notes, which have no need of `chown` at all. The script applies none of the unit's other settings.

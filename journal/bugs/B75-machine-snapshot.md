@@ -43,7 +43,7 @@ Otherwise such a node is one of the f faults, unless the operator runs `node fen
 
 ## Cost
 
-- A small write to memory for each vote, and one page of `/dev/shm` for each orderer's folder until the next reboot. The systemd unit no longer has `RemoveIPC`.
+- A small write to memory for each vote, and one file in `/dev/shm` for each orderer ([B513](B513-a-copy-at-another-path.md)) until the next reboot. The systemd unit no longer has `RemoveIPC`.
 - If the folders of 21 or more orderers are put back from a copy, a whole local network for one, ordering now halts, and does not go on from the old state.
 
 ## Tests
