@@ -137,6 +137,18 @@ One kept file exceeded it: `flood-and-stall.csv` gave 4.38 with seed 101. That i
 
 † Before the fix of [B340](bugs/B340-a-lone-dear-batch.md). `wiped-executors.csv` itself did not fit in 7 GB. The three files that take away a quorum were not run.
 
+The search itself was small: 76 attacks of 6 s, on a busy machine. It ranked them by the longest wait. None exceeded the bound, left a transfer unsaved or broke an invariant.
+
+| Seeds | Code | First parents | Attacks | Longest wait |
+|---|---|---|---:|---:|
+| 7001, 7002 | Before B470's fix | Drawn at random | 38 | 3.2 |
+| 8001 | With it | Six of the worst kept attacks | 13 | 3.3 |
+| 9001 | With B340's too | The same | 25 | 4.02 |
+
+**The margin is thin, and a larger search may well cross it.** The 4.02 was a mutant of `flood-and-stall.csv`, which gave 2.5 to 3.3 with four other seeds.
+The steadiest attack is kept as `searched-hoard-and-hide.csv`: 3.99 with seed 9001, and 3.5 to 3.7 with seeds 1 to 4. Released hoards close the spare, so clients pay their deadline and move to their own lanes.
+The first two full blocks of that backlog are late, ten slow leaders follow, and with four executors dead the first of those blocks runs 0.6 s after it is final. Seven variants written by hand gave 3.6 to 3.9.
+
 ## On real processes
 
 Each attack ran for 16 s on three sites, on a fresh network. Its ten orderers were chosen two seconds before it began, as the leaders of ten consecutive views.
