@@ -86,6 +86,18 @@ class LateMountTest {
     }
 
     @Test
+    void aNodeThatWritesNothingAlsoMovesToTheDiskThatIsMountedOverItsFolder() throws IOException {
+        Files.move(mountPoint, unmounted);
+        Loopback.Node early = net.start(NODE);
+        early.nextIncarnation().sync(new Writes().put(VALUE, VALUE));
+
+        Files.move(mountPoint, covered);
+        Files.move(unmounted, mountPoint);
+
+        assertThat(early.nextIncarnation().disk.get(KEY)).isEqualTo(VALUE);
+    }
+
+    @Test
     void aRunningNodeMovesToTheDiskThatIsMountedOverItsFolder() throws IOException {
         Files.move(mountPoint, unmounted);
         Loopback.Node early = net.start(NODE);

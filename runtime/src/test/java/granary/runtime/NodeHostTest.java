@@ -263,6 +263,11 @@ class NodeHostTest {
         BlockingStore real = folder.open();
         return new BlockingStore() {
             @Override
+            public void checkFiles() {
+                real.checkFiles();
+            }
+
+            @Override
             public void compact() {
                 real.compact();
             }

@@ -21,6 +21,12 @@ public interface BlockingStore extends AutoCloseable {
     /** Applies the whole group or none of it. Only one thread may call this method. */
     void apply(List<Writes> group, boolean sync);
 
+    /**
+     * Throws if the next start would not find this store, because its folder or its files have gone. It is meant to be
+     * called again and again, by the thread that writes, and may look at only some of the files each time.
+     */
+    void checkFiles();
+
     /** Runs a full compaction, and waits for it to finish. */
     void compact();
 

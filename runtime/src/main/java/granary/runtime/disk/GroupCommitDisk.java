@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Implements the asynchronous {@link Disk} port on a {@link BlockingStore}, with group commit. It serves one
- * incarnation of a node. One thread writes, and all writes that were queued during one sync share the next.
+ * incarnation of a node. One thread writes, and all writes that were queued during one sync share the next. That
+ * thread also has the store check its files, so that a lost disk is noticed even if nothing is written to it.
  */
 public final class GroupCommitDisk implements Disk, AutoCloseable {
     private static final long MAX_GROUP_BYTES = 4 << 20;
+    private static final long CHECK_FILES_MILLIS = 1_000;
 
     private final BlockingStore store;
     private final Executor callbacks;
@@ -91,10 +93,16 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
 
     private void writeUntilClosed() {
         try {
+            long checkedNanos = System.nanoTime();
             while (!closed) {
+                long dueInNanos = checkedNanos + CHECK_FILES_MILLIS * 1_000_000 - System.nanoTime();
+                if (dueInNanos <= 0) {
+                    waitFor(store::checkFiles);
+                    checkedNanos = System.nanoTime();
+                }
                 List<Request> group = takeGroup();
                 if (group.isEmpty()) {
-                    LockSupport.park(this);
+                    LockSupport.parkNanos(this, dueInNanos);
                 } else {
                     commit(group);
                 }
@@ -122,13 +130,17 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
         return group;
     }
 
+    private void waitFor(Runnable call) {
+        writeBeganNanos = System.nanoTime();
+        writing = true;
+        call.run();
+        writing = false;
+    }
+
     private void commit(List<Request> group) {
         boolean sync = group.stream().anyMatch(Request::sync);
         long startNanos = System.nanoTime();
-        writeBeganNanos = startNanos;
-        writing = true;
-        store.apply(group.stream().map(Request::writes).toList(), sync);
-        writing = false;
+        waitFor(() -> store.apply(group.stream().map(Request::writes).toList(), sync));
         group.forEach(request -> callbacks.execute(request.callback()));
         if (sync) {
             monitor.count("disk.syncs", 1);

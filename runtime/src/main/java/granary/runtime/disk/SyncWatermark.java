@@ -8,8 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 
 /**
@@ -29,6 +32,8 @@ final class SyncWatermark implements AutoCloseable {
     private static final int BYTES = 3 * Integer.BYTES + 1 + Long.BYTES;
 
     private final FileChannel file;
+    private final Path path;
+    private final @Nullable Object fileKey;
     private final boolean inherited;
 
     /**
@@ -37,8 +42,15 @@ final class SyncWatermark implements AutoCloseable {
      */
     record Reading(long commit, boolean ofThisRocksDb, boolean inherited) {}
 
-    private SyncWatermark(FileChannel file, boolean inherited) {
-        this.file = file;
+    private SyncWatermark(Path path, boolean inherited) throws IOException {
+        this.path = path;
+        file = FileChannel.open(path, StandardOpenOption.WRITE);
+        try {
+            fileKey = fileKeyOf(path);
+        } catch (IOException e) {
+            file.close();
+            throw e;
+        }
         this.inherited = inherited;
     }
 
@@ -76,7 +88,7 @@ final class SyncWatermark implements AutoCloseable {
             Files.move(draft, folder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
             Folders.sync(folder);
         }
-        return new SyncWatermark(FileChannel.open(folder.resolve(FILE), StandardOpenOption.WRITE), inherited);
+        return new SyncWatermark(folder.resolve(FILE), inherited);
     }
 
     /** The commit must be durable already. The mark is durable when this returns. */
@@ -88,9 +100,22 @@ final class SyncWatermark implements AutoCloseable {
         file.force(false);
     }
 
+    /** Whether the file that is written is still the one in the folder, and has not been deleted or replaced. */
+    boolean isInPlace() {
+        try {
+            return Objects.equals(fileKey, fileKeyOf(path));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     @Override
     public void close() throws IOException {
         file.close();
+    }
+
+    private static @Nullable Object fileKeyOf(Path path) throws IOException {
+        return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
     }
 
     private static ByteBuffer encode(long commit, boolean inherited) {

@@ -11,7 +11,8 @@
  *
  * <ol>
  *   <li>Only the folder that was locked is changed ({@code PinnedFolder}), and a write is confirmed only while that
- *       folder is still at its path.
+ *       folder is still at its path, and the log and the mark are still in it. Every second the store also looks for its
+ *       folder and its files, whether or not it is written to.
  *   <li>A write is confirmed only when the log and then the {@code SyncWatermark} are synced. Whatever lies beyond the
  *       mark was promised to nobody, and may be torn in any way.
  *   <li>A store is opened to write only if it has every commit up to the mark, without a gap ({@code OpeningCheck}).
