@@ -1,5 +1,7 @@
 # B1: a storage node on an old copy of its disk said `ready` at once
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 Storage nodes were restored from copies one at a time, each after the last said `ready`, while their acknowledgements of a batch were

@@ -1,5 +1,7 @@
 # B10: a gateway on an older copy of its folder paid a retried key twice
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 On real processes, `gateway/` was copied, a key was paid, and the copy was put back. The gateway started without a word, and the retry of

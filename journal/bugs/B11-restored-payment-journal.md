@@ -1,5 +1,7 @@
 # B11: `pay` paid a finished file again from a journal that was restored as it advised
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 `payments/journal` was lost, and `pay` said "Restore it". With yesterday's copy in place, it recognised today's finished run, signed every row anew, and ended with 0.

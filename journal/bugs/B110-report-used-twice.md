@@ -1,5 +1,7 @@
 # B110. The reports of a joint recovery could be used again, to fence an orderer too low
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 After [a joint recovery](B40-restore-from-backups.md) ordering went on, and one orderer was restored from the same backup again. Its old report described it exactly. So for a day `node recover` would accept the old reports,

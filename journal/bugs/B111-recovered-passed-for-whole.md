@@ -1,5 +1,7 @@
 # B111. An orderer passed for whole after a joint recovery that was abandoned
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 Three of seven orderers were restored from backups. One operator ran `node recover` with stale reports of the whole orderers, and so fenced only through the view of its own backup. The operators began again, as

@@ -1,5 +1,7 @@
 # B12: a hold could be left with no way out
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A lender's member closed the lender's empty account, which was a lien's payee, poster and releaser. Posting and releasing were then

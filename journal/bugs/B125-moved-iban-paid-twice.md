@@ -1,5 +1,7 @@
 # B125: a payment was made twice after its debtor's IBAN had moved
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 A `pain.001` was paid. The bank then gave the debtor's IBAN to a new account, and the sender exported the same payment under a new `MsgId`.

@@ -1,5 +1,7 @@
 # B126: payment files could still fill the gateway's heap
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 After [B50](B50-long-attribute.md), two kinds of 16 MiB file each needed more than 400 MB to be read: one with a million prefixes, and one with

@@ -1,5 +1,7 @@
 # B127: a retry that had no evidence said that nothing was sent
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 After [B13](B13-nothing-was-sent.md), a retry of what had been paid still ended with 2 if its line was mistyped, its folder was not mounted, its `pain.001` or

@@ -1,5 +1,7 @@
 # B128: a flood of probes used up the gateway's file descriptors
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 Three processes opened some 3,000 connections a second to a gateway whose ledger was silent, and asked each for `/ready`. The gateway reached its limit of 20,000 open files.

@@ -1,5 +1,7 @@
 # B129: `pay --help` ended with a stack trace
 
+Found by a developer or a reviewer during the fixes. Which of them was not recorded.
+
 ## How it showed
 
 `./granary pay --help` printed a `NullPointerException` and no help.

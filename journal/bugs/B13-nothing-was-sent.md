@@ -1,5 +1,7 @@
 # B13: a command said that nothing was sent after it had paid
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 `pay` and `account import` paid, failed to write `DIR/floor`, and ended with 2. So did any second try that could not start: a locked folder, a report or

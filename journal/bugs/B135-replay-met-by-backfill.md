@@ -1,5 +1,7 @@
 # B135. A backfill that met the background replay left the executor refilling for ever
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 An executor that keeps no index replayed history for results that no peer served. When it had replayed 153 blocks, a peer served the blocks from 93 up, and

@@ -1,5 +1,7 @@
 # B136. A snapshot disowned the blocks that ran while it was downloaded
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 An executor ran over a hundred blocks during a slow download, and then adopted the snapshot. It asked its peers for the results of those blocks, and when they refused,

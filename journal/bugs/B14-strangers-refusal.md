@@ -1,5 +1,7 @@
 # B14: a stranger's receipt could show a settled payment as refused
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A payee sent the payer's origin, id, operations and reference again, signed with its own key. The ledger gave that body `wrong-key`, and `verify` called its receipt

@@ -1,5 +1,7 @@
 # B145: a file that failed to open once made a node set a sound disk aside
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 It was found by making each system call of an opening fail in turn, while trying to break [B4](B4-hole-in-the-store.md). One `EMFILE` or `EIO` on `CURRENT` or the `MANIFEST` gave

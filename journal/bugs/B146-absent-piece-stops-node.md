@@ -1,5 +1,7 @@
 # B146: a storage node that lacked one piece stopped, and waited for its operator
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 Since [B4](B4-hole-in-the-store.md), the scrubber notices a piece that has vanished. The node then exited with code 65, where it should recover unaided.

@@ -1,5 +1,7 @@
 # B147: a stranger's bytes piled up behind its handshake
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 It was found while trying to break [B43](B43-half-closed-links.md). With a step of its handshake waiting for the one thread that runs them, a stranger sent 2 MiB behind its hello, and the node read and kept it all.

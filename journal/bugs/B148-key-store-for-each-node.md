@@ -1,5 +1,7 @@
 # B148: a client spent a second of its main thread on TLS contexts
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 The fix of [B42](B42-relayed-handshake.md) gave each dialled node a TLS context. Making 104 took 970 ms of processor time, on the thread that also runs the machine, at each start of a command.

@@ -1,5 +1,7 @@
 # B15: a payee's receipt could show a credit and hide the debit
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 One transaction paid 900,000 into an account and out again. A receipt with only the credit was genuine. The gateway and `PaymentFile.fetch` always gave one entry,

@@ -1,5 +1,7 @@
 # B155: one customer could take half of its member's places for holds
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 After [the fix of B12](B12-stuck-hold.md), one account could still place 10,000 holds that named only its own customer, for 10,000 minor units.

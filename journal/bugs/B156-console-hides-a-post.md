@@ -1,5 +1,7 @@
 # B156: the console showed a credit, and showed the debit as 0
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 One transaction paid 900 into an account, and posted a hold of 900 on the same account. The account gained nothing. For its genuine payee's receipt

@@ -1,5 +1,7 @@
 # B16: a conflict advised a new key, and showed its rival's place as its own
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A caller that chose its own id, and whose retry differed from its first try, got `refused:conflict` with `retry: new-key`, although the first had paid.

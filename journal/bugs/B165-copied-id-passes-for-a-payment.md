@@ -1,5 +1,7 @@
 # B165: a stranger's copy of an id made a restored gateway say that a key had paid
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 On real processes, a key's transfer was refused, and another account then paid under the same id. After a restore, the retry was answered `key-forgotten`:

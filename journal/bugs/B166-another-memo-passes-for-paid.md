@@ -1,5 +1,7 @@
 # B166: after a restore, `pay` reported next month's file as paid
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 On real processes, a row with the memo "May" was paid, and `payments/` was restored. The same row with the memo "June" then ended with 0 and `settled_before` 1. Nothing was sent.

@@ -1,5 +1,7 @@
 # B167: a restored gateway could show an older state than it had shown before
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 By reading: the floor is in the journal, so it goes back with it. A lagging or lying executor could then have a read answered from a seal up to 30 s old. The manual said so.

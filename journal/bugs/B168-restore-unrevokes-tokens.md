@@ -1,5 +1,7 @@
 # B168: a restore of `gateway/` made revoked tokens valid again
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 The manual said so. In a test, a token's file was put back as it was before `token revoke`, and the token was let in.

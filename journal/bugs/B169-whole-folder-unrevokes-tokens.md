@@ -1,5 +1,7 @@
 # B169: a restore of a member's whole folder makes revoked tokens valid again
 
+Found by a reviewer who was trying to break an earlier fix.
+
 **Fixed for a copy of the files, and for a snapshot of the disk within one boot. Open for a snapshot together with the loss of the machine's memory.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # B17: in TypeScript, a read after `receipt()` could lack that payment
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 The client verified a payee's receipt, and then accepted from a lying gateway a balance from before that payment.

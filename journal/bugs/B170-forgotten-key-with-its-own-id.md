@@ -1,5 +1,7 @@
 # B170: a forgotten key whose caller chose the id could pay again under another id
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 By argument, and then in a test of the journal. A request with an `id` of its own is paid, and the journal goes back to a copy from before it. The same key then comes

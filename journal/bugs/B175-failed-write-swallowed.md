@@ -1,5 +1,7 @@
 # B175. The XML writer went on after a failed write
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 A `camt.053` was written to a writer that failed once. For a statement of 14 entries, 18 of 60 such failures were not thrown. The document lacked its last few

@@ -1,5 +1,7 @@
 # B18: a reference could make a true receipt fail
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 `verify` called a true receipt not genuine if its reference was `granary-payment-1`. By reading, the console did the same for the names of other formats, and for `protocol_version`.

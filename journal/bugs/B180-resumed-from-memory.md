@@ -1,5 +1,7 @@
 # B180: a storage node that was resumed from a snapshot of its memory stayed `ready`
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 In the simulator a node was paused, a twin on a copy of its disk signed for a batch whose certificate was held back, the twin ended, and the node went on.

@@ -1,5 +1,7 @@
 # B181: a storage node that is resumed from memory says `ready` until its links break (open for an instant answer)
 
+Found by a developer or a reviewer during the fixes. Which of them was not recorded.
+
 ## How it showed
 
 [The fix of B180](B180-resumed-from-memory.md) acts when the node finds its links broken. Asked before that, the node still gives the `ready` of its snapshot.

@@ -1,5 +1,7 @@
 # B185: a member whose honest processes read at once was said to misbehave
 
+Found by a developer or a reviewer during the fixes. Which of them was not recorded.
+
 ## How it showed
 
 After an outage, executors logged that an honest member "misbehaved: the sender is over its quota". It ran about ten programs that were

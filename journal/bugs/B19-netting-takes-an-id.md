@@ -1,5 +1,7 @@
 # B19: a netting could take the id of somebody's trade
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 The exchange gave a fair netting the origin and id of a customer's pending trade. The bank's key governed that customer too, `netting sign` signed, and the trade got `refused:conflict`.

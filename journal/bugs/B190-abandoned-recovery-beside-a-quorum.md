@@ -1,5 +1,7 @@
 # B190. After an abandoned recovery, the command advised starting an orderer that was fenced too low
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 It was found while trying to break B111. Within a day of a joint recovery, one of seven orderers was restored from a backup. Its operator ran `node recover` with a new report of its own and the

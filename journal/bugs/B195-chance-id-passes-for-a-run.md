@@ -1,5 +1,7 @@
 # B195: `pay` took an ordinary transfer for a run that it had forgotten
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 On real processes, with no restore. `transfer` paid 300 from account 1 to account 2, under a random id that had been picked from some thousands. A new file with one such row

@@ -1,5 +1,7 @@
 # B196: any member could fill another's journal of `pay`
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 By reading, and then in a test of the journal. A stranger's 1,000 transactions had ids of the kind that member 0's `pay` makes. One ordinary opening stored them all,

@@ -1,5 +1,7 @@
 # B197: the commands' floor went back with a restore
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 By reading, and then in a test of the file alone. The floor was raised to 9, a copy from when it was 5 was put back, and 5 was believed. A lagging or lying executor could then have

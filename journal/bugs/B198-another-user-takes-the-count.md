@@ -1,5 +1,7 @@
 # B198: another user could keep a journal from noticing a snapshot
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 A journal's count was given to another user. The journal then noted nothing, said nothing, and a snapshot of it passed for the journal.

@@ -1,5 +1,7 @@
 # B2: a wiped storage node's `ready` depended on its clock
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 The replacement machines' clocks were a minute slow, and the orderers that answered them had not heard of the latest finalizations. Each

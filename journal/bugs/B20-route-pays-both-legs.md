@@ -1,5 +1,7 @@
 # B20: a route's owner could be made to pay both legs
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A caller with a route's token named one of the owner's other accounts as the payer, and only the route's key as a signer. The owner signed, and within five minutes

@@ -1,5 +1,7 @@
 # B200: `/ready` misses its five seconds
 
+Found by a developer or a reviewer during the fixes. Which of them was not recorded.
+
 ## How it showed
 
 On real processes, a gateway with no ledger answered `/ready` with 503 after 5.6 s. P65 promises an answer within 5 s. The check of the promises

@@ -1,5 +1,7 @@
 # B21: an empty list of accounts made a token for all accounts
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 `gateway token create --accounts ,`, which a script makes of two empty variables, gave a token without limits.

@@ -1,5 +1,7 @@
 # B22: `/ready` could be made to fail, and `HEAD /ready` was always 200
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 Some 300 connections that asked for `/openapi.json` and never read made a load balancer get 429. A probe with `HEAD` got 200 from a gateway whose ledger was silent.

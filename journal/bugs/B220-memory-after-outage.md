@@ -1,5 +1,7 @@
 # B220. The clients' process grew to tens of gigabytes after an outage
 
+Found by a developer or a reviewer during the fixes. Which of them was not recorded.
+
 ## How it showed
 
 In `campaign --size full --only storms`, the process that holds the 45 clients grew to 73 GB, and the kernel killed it. After another outage it reached 21 GB of the 24 allowed.

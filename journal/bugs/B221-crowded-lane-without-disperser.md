@@ -1,5 +1,7 @@
 # B221. A member with many processes got almost nothing saved while its disperser was down
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 This was found while fixing [B36](B36-crowded-lane.md). A member sent 80 transfers a second from 16 processes, and its disperser stayed down. After 40 s, 37 of 800 were saved. So one storage node could stop that member.

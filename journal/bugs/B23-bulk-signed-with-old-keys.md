@@ -1,5 +1,7 @@
 # B23: a bulk was signed with keys that the gateway only remembered
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 After a payer's keys were changed, a bulk with more than 256 payers was signed with its old ones. Its transfers were refused as `wrong-key`, for good under that idempotency key.

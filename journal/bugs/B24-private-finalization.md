@@ -1,5 +1,7 @@
 # B24: a finalization shown to one orderer halted ordering
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A third of the orderers kept their votes to finalize to themselves, and so made a finalization that no honest orderer had. They sent it to one

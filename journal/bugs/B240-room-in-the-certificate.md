@@ -1,5 +1,7 @@
 # B240: room in the certificate was not reserved, and attacks broke the bound on the wait
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 After [B58](B58-hoarding-members.md) was fixed, `searched-one-machine.csv` on three sites gave waits of 4.8 to 7.0 s in the simulator, where the bound allows 4.22 s.

@@ -1,5 +1,7 @@
 # B25. A void batch cost 270 times its weight
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 One member stored 64 full batches on a network of 12 processes. Each declared 1,024 units of work and held 5,088 signatures, all of which needed the cofactor, and the last was false.

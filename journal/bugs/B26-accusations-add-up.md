@@ -1,5 +1,7 @@
 # B26. Accusations of void batches added up
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 Five of 13 executors lied one after another, and never two at once. Every lane was then suspended for ten minutes, and a transfer expired while no node was faulty.

@@ -1,5 +1,7 @@
 # B260: one caller's flood of reads made `/ready` say 503
 
+Found by a developer or a reviewer during the fixes. Which of them was not recorded.
+
 ## How it showed
 
 On a very busy machine, `scripts/gateway-crowd` sent reads on 1,000 connections. The gateway went on proving them, and paying, but all five probes got 503. A load balancer would have taken it out.

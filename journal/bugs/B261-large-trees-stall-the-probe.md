@@ -1,5 +1,7 @@
 # B261: a flood of large JSON trees stalled `/ready` for 7 s
 
+Found by a developer or a reviewer during the fixes. Which of them was not recorded.
+
 ## How it showed
 
 Three tokens sent bodies of 200,000 tokens of JSON on 192 connections, on a very busy machine. In one of three runs of `scripts/gateway-crowd`, `/ready` took up to 7.2 s. The heap was collected in full ten times in nine seconds.

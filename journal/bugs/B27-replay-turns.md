@@ -1,5 +1,7 @@
 # B27. Four liars made eight honest executors delete their checkpoints at once
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 Eight honest executors took a snapshot, and could not reach the ninth for the older results. The liars refused those, and withheld their attestations until every executor's turn had come. All eight then began again at genesis together, and nothing was saved for as long as history takes to replay.

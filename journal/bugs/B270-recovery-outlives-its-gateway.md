@@ -1,5 +1,7 @@
 # B270: a closed gateway's recovery could open the journal of files again
 
+Found by a run of the test suite.
+
 ## How it showed
 
 Two cases of `GatewayTest` could not delete their folder, once a first journal of files had to recover. Files were made in it after the gateway had been closed.

@@ -1,5 +1,7 @@
 # B28. After three partitions every honest executor was refilling for ever
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 Three partitions in a row made each honest executor take a second snapshot before it had filled the gap of the first. An hour later none was `ready`, and none gave the receipt of an old transfer, although no disk was lost.

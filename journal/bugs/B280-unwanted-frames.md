@@ -1,5 +1,7 @@
 # B280: replies that nobody had asked for took a client's thread
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 On the small network, one executor sent a client `Found` frames of 4 MiB without pause, under a request number that was never used. The client's reads

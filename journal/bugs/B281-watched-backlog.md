@@ -1,5 +1,7 @@
 # B281: the outcomes of others' transactions filled a slow link with copies
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 In the simulator, a client whose link carried 200 results a second asked for 4,000 outcomes, as `import` does when it resumes. Every node was honest. It watched 260,000 keys,

@@ -1,5 +1,7 @@
 # B282: an executor that was never quite late starved a busy reader
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 In the simulator, the first four executors in a member's order answered every read after 190 ms. The client made 1,000 reads a second for 8 s. A second later

@@ -1,5 +1,7 @@
 # B285. A vote mark that came back from elsewhere seemed old
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 An orderer's folder was moved away, used there and moved back. Its true mark was taken for a restored one. The same would follow a spell on another machine or in a container,

@@ -1,5 +1,7 @@
 # B286. Trouble with a member's signer cost more links than it had to
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 In three ways, since [B48's fix](B48-link-credential-for-ever.md):

@@ -1,5 +1,7 @@
 # B287. An executor with a slow clock was `ready` only now and then
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 An executor whose clock was an hour slow kept up with its peers, but said `catching-up` for a moment at every block.

@@ -1,5 +1,7 @@
 # B29. Liars drip-fed a snapshot, and nothing was saved meanwhile
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 Eight honest executors came back from an outage, and only four liars could serve the latest seal. They served one true page just before each timeout. In the simulator the next receipt took 82 s with 25 pages, which is two hours with 2 million accounts.

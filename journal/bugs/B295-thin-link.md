@@ -1,5 +1,7 @@
 # B295. A snapshot never arrived over a thin link
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 In the simulator, a wiped executor's twelve peers shared a link of 1 MB/s. In 400 s they sent it 450 MB for a register of 49 pages. It gave up 16 downloads and adopted none.

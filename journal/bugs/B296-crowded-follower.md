@@ -1,5 +1,7 @@
 # B296. Timed junk kept a follower from catching up
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 Ten orderers kept a follower's requests open. Just before each round of honest answers, two of them sent large detached segments with false finalizations. In the simulator the follower stayed at height 0 for 43 s, until the attack missed a beat.

@@ -1,5 +1,7 @@
 # B297. The repairers' total was below the chain's pace
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 Twenty honest storage nodes asked one holder for a piece of each of 72 full batches a second, beside twenty greedy ones. Within 8 s it refused the honest ones.

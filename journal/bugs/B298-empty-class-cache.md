@@ -1,5 +1,7 @@
 # B298. The class cache was never made
 
+Found by a developer or a reviewer during the fixes. Which of them was not recorded.
+
 ## How it showed
 
 A full local network warned that the training run had failed, and its nodes started without the cache. It failed in the same way on 161867cf, so no later change is the cause.

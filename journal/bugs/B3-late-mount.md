@@ -1,5 +1,7 @@
 # B3: a node wiped the disk that was mounted while it ran
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A node started on a bare mount point, or made its folder again while its failed disk was unmounted for repair. Once the disk was mounted, an ordinary

@@ -1,5 +1,7 @@
 # B30. One old offer made a wiped executor replay all history
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A liar offered a true seal from near genesis while the honest offers were late. The learner took that snapshot, and never took another: 60 s to be `ready` with 16 minutes of history, against 3.6 s.

@@ -1,5 +1,7 @@
 # B300: a folder that went back to before its first journal could pay again
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 By argument in [B85](B85-snapshot-of-a-payers-disk.md), and then in a test of the folder. Within an hour of the ledger's founding or of `never-paid`, the journals of `pay` and of files were made, and

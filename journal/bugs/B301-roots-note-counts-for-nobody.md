@@ -1,5 +1,7 @@
 # B301: one command by another user made a folder's reads wait until the next boot
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 By reading, and then in a test of the machine's memory. Root made the first note for another user's folder, as `sudo granary balance` does. The note could not be recalled, and the owner could not replace it.

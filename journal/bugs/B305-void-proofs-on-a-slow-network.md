@@ -1,5 +1,7 @@
 # B305: proofs of void batches were lost on a slow network
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 With messages of 3.99 s, an executor reported void batches in two lanes, and answered each request for a proof. The holder did not suspend both.

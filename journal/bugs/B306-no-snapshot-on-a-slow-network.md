@@ -1,5 +1,7 @@
 # B306: an executor never took a snapshot once messages took over a second
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 With messages of 1.5 s or 3.99 s, a wiped executor replayed all 1,200 blocks of the chain and took no snapshot. On an old ledger it would count among the faults for hours.

@@ -1,5 +1,7 @@
 # B307: a busy ledger cannot be read when messages take nearly four seconds and storage nodes are down
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 With 4 of 12 storage nodes down, a transfer every half second and messages of 3.99 s, one read got no answer in 120 s, the next took 56 s, and a statement got none in 200 s. Transfers were saved.

@@ -1,5 +1,7 @@
 # B308: liars still stretched the view's deadline, by spoiling two honest turns each
 
+Found by a reviewer who was trying to break an earlier fix.
+
 This is what remained of [B60](B60-liars-stretch-the-deadline.md).
 
 ## How it showed

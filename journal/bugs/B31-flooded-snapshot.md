@@ -1,5 +1,7 @@
 # B31. One member's flood kept a snapshot from ever arriving
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 One member froze and thawed its accounts with eight keys, within the ledger's capacity. A wiped executor, whose link needed 13 s for the register, gave up three downloads in 90 s and adopted none.

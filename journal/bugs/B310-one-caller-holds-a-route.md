@@ -1,5 +1,7 @@
 # B310: one caller could keep every other from a route
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 By reading the fix of [B51](B51-slow-route.md), and then in a test of its table. Two files, four bulks or 256 transfers could depend on one route's owner, and one caller was allowed more than that.

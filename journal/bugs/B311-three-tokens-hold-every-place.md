@@ -1,5 +1,7 @@
 # B311: three tokens that kept asking held every place for files
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 In `scripts/gateway-crowd`, three tokens each kept sending two files to a route whose owner never answers. Another caller's file, which took no route, got 429. The flood was then made smaller, which mended nothing.

@@ -1,5 +1,7 @@
 # B312: refusals took the processors, and `/ready` missed its five seconds
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 With [B261](B261-large-trees-stall-the-probe.md) fixed, `scripts/gateway-crowd --only 'large trees'` still had `/ready` take 5.8 s, on a machine that left the gateway about one core. There was no full collection.

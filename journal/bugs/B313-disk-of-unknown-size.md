@@ -1,5 +1,7 @@
 # B313: a disk that tells no size was taken for full
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 By reading the fix of [B53](B53-route-token-fills-disk.md). On a file system that reports no blocks, as ramfs and some FUSE file systems do, every request to sign would get `over-quota` for ever.

@@ -1,5 +1,7 @@
 # B315: voters that restarted while execution was out refused honest leaders
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 By reading the fix of [B59](B59-voters-ignore-back-pressure.md), and then in a test. Execution fell silent, and two of four orderers restarted. From then on the views

@@ -1,5 +1,7 @@
 # B316: restarted orderers overlooked a queue that lay under many empty blocks
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 By reading the fix of [B59](B59-voters-ignore-back-pressure.md), and then in a test. Execution stalled for 40 s with the windows full, and all orderers restarted.

@@ -1,5 +1,7 @@
 # B32. A lying indexer put off an honest one's repair
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 The only peer with the missing entries completed one stretch just before each timeout. The hole of a 20-minute outage took 970 s to fill, where a replay takes 149 s.

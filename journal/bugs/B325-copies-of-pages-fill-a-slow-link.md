@@ -1,5 +1,7 @@
 # B325: copies of feeds' pages fill a slow link
 
+Found by the check of the promises on real processes.
+
 ## How it showed
 
 In the ordeal `narrow_link` of `scripts/nemesis`, on `4a2c7f4e` with four nodes in each layer, a gateway that had just started got a link of 2 Mbit/s. For 64 s it proved only one read, and 23 of 45 reads got 503 after 30 s.

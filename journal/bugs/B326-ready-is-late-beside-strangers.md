@@ -1,5 +1,7 @@
 # B326: `/ready` misses its five seconds beside strangers on a starved machine
 
+Found by the check of the promises on real processes.
+
 ## How it showed
 
 In `scripts/nemesis`, on `4a2c7f4e`, 300 connections with no token each asked a gateway for `/openapi.json` 60 times, and read nothing. The gateway had no ledger.

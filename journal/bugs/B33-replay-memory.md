@@ -1,5 +1,7 @@
 # B33. A replay from genesis kept every batch in memory
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 An executor that replayed for results that nobody held remembered 2,646 batches at height 2,500. At the peak that is 0.9 GB for each day of history.

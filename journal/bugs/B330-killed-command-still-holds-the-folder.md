@@ -1,5 +1,7 @@
 # B330: a killed `pay` makes the gateway report a failed journal
 
+Found by the check of the promises on real processes.
+
 ## How it showed
 
 In `scripts/nemesis`, on `637b3980`, `pay` was killed while it paid a bank file, and the gateway had a bank file of its own to decide. In the same 30 ms the gateway answered 503 with `journal-failed`.

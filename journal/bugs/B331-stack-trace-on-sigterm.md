@@ -1,5 +1,7 @@
 # B331: a node that is probed while it stops logs a stack trace
 
+Found by the check of the promises on real processes.
+
 ## How it showed
 
 In `scripts/nemesis`, on `637b3980`, two executors logged "Failed to register an accepted channel", with a `RejectedExecutionException` and its stack trace, just after SIGTERM.

@@ -1,5 +1,7 @@
 # B34: one member, or peers' claims, kept storage nodes from ever being `ready`
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 One member sent 20 valid full batches a second to only 40 holders. The other 20 lacked more and more pieces, and were never `ready`. Nineteen

@@ -1,5 +1,7 @@
 # B35: three executors starved a member's reads
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 In the simulator, the first three executors in a member's order sat on each read until the client turned to an honest one, and then one of

@@ -1,5 +1,7 @@
 # B350: a leader waited for a block that it did not have to extend
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 While [B308](B308-liars-spoil-two-turns.md) was being fixed. Four liars among 13 kept their late blocks from the next four honest leaders, and 25 views in a row passed without a finalization.

@@ -1,5 +1,7 @@
 # B351: honest turns failed while a liar's block was fetched
 
+Found by a developer, while fixing another bug.
+
 This is the cause behind [B308](B308-liars-spoil-two-turns.md), whose fix only keeps the deadline from stretching.
 
 ## How it showed

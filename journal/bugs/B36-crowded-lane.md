@@ -1,5 +1,7 @@
 # B36. One restart of a disperser stopped a member with many processes
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A member sent 80 transfers a second from 16 processes, and its disperser was down for one second. Three minutes later, with every node ready, 262 of 2,400 transfers were saved.

@@ -1,5 +1,7 @@
 # B360: another user could keep an orderer from noticing a restore, and nothing said so
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 By reading, in [B75](B75-machine-snapshot.md), and then in a test. Something else had the name of an orderer's note in `/dev/shm`. The orderer noted nothing, said nothing, and took a restored mark for its own.

@@ -1,5 +1,7 @@
 # B37. A partly suspended lane stranded its member
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A member's lane was suspended. A third of the holders restarted and forgot that, and a third were down. One late receipt took the client off the shortcut, and its next transfer expired after five minutes beside a healthy disperser.

@@ -1,5 +1,7 @@
 # B38: a backlog's results were fetched many times over, and reads timed out behind them
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 In the simulator every node was honest, and one member had a link of 2 Mbit/s and 8,000 transfers waiting. In two minutes it watched 360,301 keys

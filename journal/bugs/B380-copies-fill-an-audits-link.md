@@ -1,5 +1,7 @@
 # B380: copies of blocks and pieces filled an audit's slow link
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 It was found by looking for the pattern of [B325](B325-copies-of-pages-fill-a-slow-link.md). In the simulator, an audit whose link needed 20 s for its pieces asked for 382 s of them.

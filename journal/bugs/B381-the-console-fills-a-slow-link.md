@@ -1,5 +1,7 @@
 # B381: the console's requests for blocks filled a slow link
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 It was found by reading, while looking for the pattern of [B325](B325-copies-of-pages-fill-a-slow-link.md), and was not run with a real gateway.

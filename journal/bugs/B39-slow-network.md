@@ -1,5 +1,7 @@
 # B39: nothing was saved once messages took two seconds
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 `SECURITY.md` asks only that messages take less than four seconds. At 2.1 s the chain stayed at its height for good, and every orderer said `ready`.

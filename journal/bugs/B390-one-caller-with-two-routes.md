@@ -1,5 +1,7 @@
 # B390: one caller with several routes could keep every other from one
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 By reading the fix of [B310](B310-one-caller-holds-a-route.md), and then in a test of its table. A caller had two files depend on one owner and a third on another. Every other caller's file by the first route then got 429.

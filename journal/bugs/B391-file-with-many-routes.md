@@ -1,5 +1,7 @@
 # B391: a file that needed five routes' owners was refused for ever
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 By reading the fix of [B51](B51-slow-route.md), and then in a test. A file whose payments went by the routes of five different owners got `busy` on an idle gateway, and so did every retry. A bulk needed seven.

@@ -1,5 +1,7 @@
 # B392: strangers' probes beside a flood of reads made `/ready` say 503
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 By reading the fix of [B260](B260-reads-make-the-gateway-unready.md), and then in a test. While the probes' own read waited behind a flood, strangers sent 512 probes. Every further one got 503 at once, though reads were being proven.

@@ -1,5 +1,7 @@
 # B393: members' reads could keep an executor's thread for a second at a time
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 In `scripts/fill-bounds`, honest payments and reads waited up to 28 s. A profile of the executors' main threads had at least two fifths of the samples in `ReadServer`, whose rate is meant to take a fifth.

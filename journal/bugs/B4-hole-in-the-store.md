@@ -1,5 +1,7 @@
 # B4: one flipped bit in a MANIFEST dropped synced writes unnoticed
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A bit in the length of a late record of the `MANIFEST`, or a cut in it, left a store that opened without one of its tables, which RocksDB then deleted.

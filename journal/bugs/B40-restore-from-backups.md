@@ -1,5 +1,7 @@
 # B40. Restoring more than a third of the orderers halted ordering for ever (open if a block may be on no disk)
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 Three of seven orderers were restored from backups two seconds old, and nobody lied. Each said that it needed answers from one more orderer that had

@@ -1,5 +1,7 @@
 # B400: every killed gateway or command left 17 MB in the temporary folder
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 A machine on which the tests had run many times had 1,678 copies of `librocksdbjni*.so` in `/tmp`. A gateway in a crash loop would fill a disk in the same way, unless systemd's `PrivateTmp` cleared it.

@@ -1,5 +1,7 @@
 # B401: one quick liar kept an executor from its snapshot on a slow network
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 In the simulator, messages took 1.5 s or 3.99 s, except those of one liar, which offered a true but old seal at once. A wiped executor took no snapshot in 120 s.

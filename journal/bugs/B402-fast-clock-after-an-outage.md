@@ -1,5 +1,7 @@
 # B402: after a short outage, a client with a fast clock dated its batches up to 24 s ahead
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 In the simulator, ordering stood still for 4 s while a client used its own lane. With a clock that was 10 s fast, transfers then waited 9.2 s. With one that was an hour fast, they waited 23.2 s.

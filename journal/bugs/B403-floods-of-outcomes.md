@@ -1,5 +1,7 @@
 # B403: floods of `Outcomes` or `PiecesWanted` were read as fast as they came
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 Over a real link, one node flooded a client's links. They decoded 400 MB a second of `Outcomes`, or 134,000 full `PiecesWanted`, or two million empty ones.

@@ -1,5 +1,7 @@
 # B404: lying leaders could have a run of nullified views read from disk again and again
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 Over a run of 5,000 nullified views, twenty pairs of proposals named a near parent and a deep one in turn. A voter read its disk 89,000 times, on its main thread.

@@ -1,5 +1,7 @@
 # B405: a fast clock let liars hide an outcome for most of a minute
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 In the simulator, a client watched 4,000 transactions that were never sent, and four executors hid the result of one more. It was found after 2.2 s with a right clock, after 12 s with one that was 5 s fast, and after 51 s with one that was a minute fast.

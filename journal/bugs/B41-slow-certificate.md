@@ -1,5 +1,7 @@
 # B41. A stranger froze a node with a certificate that is slow to parse
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 Ten connections a second, each with a certificate of 90 KB, stopped an orderer's main thread for 22 s. With one other orderer down, transfers ended as `unknown`.

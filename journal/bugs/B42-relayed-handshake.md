@@ -1,5 +1,7 @@
 # B42. One faulty node relayed handshakes, locked a member out and cut honest links
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A faulty node passed the bytes of those who dialled it on to an honest node, and withheld their close. In two minutes a member had no place left at any honest executor. Links between honest orderers broke 336 times in 70 s.

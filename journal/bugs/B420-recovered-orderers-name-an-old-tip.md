@@ -1,5 +1,7 @@
 # B420: after a joint recovery, a quorum of orderers named the tip of their backups
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 In the simulator three of four orderers were restored and [recovered](B40-restore-from-backups.md), and started before the fourth. An executor on an empty disk then said `ready` below a saved transfer.

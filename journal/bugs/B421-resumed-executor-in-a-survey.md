@@ -1,5 +1,7 @@
 # B421: an executor that was resumed from memory passes for caught up in a survey (open)
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 In the simulator every executor was paused, and its twin sealed a transfer in a block that only three of four orderers held, and that no storage node saw. Those three were restored from backups, and the executors resumed.

@@ -1,5 +1,7 @@
 # B422: an orderer's disk from before a recovery served a rival final block
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 In a simulated run, which was not kept, three of four orderers finalized blocks that nobody else saw, lost their disks, and were [recovered after a survey](B40-restore-from-backups.md). One of the old disks was put back 20 s later, as

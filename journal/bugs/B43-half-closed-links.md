@@ -1,5 +1,7 @@
 # B43. Members that hung up full connections froze a node
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 Fourteen members filled 63 connections each and closed them together. The node ran out of direct memory, and its main loop did not answer for 185 s.

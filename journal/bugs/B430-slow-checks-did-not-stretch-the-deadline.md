@@ -1,5 +1,7 @@
 # B430: slow checks of signatures no longer stretched the deadline
 
+Found by a reviewer who was trying to break an earlier fix.
+
 The fix of [B308](B308-liars-spoil-two-turns.md) caused this.
 
 ## How it showed

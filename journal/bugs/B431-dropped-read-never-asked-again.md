@@ -1,5 +1,7 @@
 # B431: a read that every executor had dropped was not asked again in time
 
+Found by a run of the test suite.
+
 ## How it showed
 
 `BusyReadersTest.requestsThatAMembersQuotaHasNoRoomForAreAllAnsweredInTheEnd` failed once the fix of [B351](B351-voters-fetch-a-liars-block.md) had changed the course of its seed: one of its 2,560 reads of an account timed out.

@@ -1,5 +1,7 @@
 # B44: blocks that were not final filled every orderer's heap
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 While nothing became final, a lying leader proposed 39 kB of junk in each of its views, which decodes to about 230 kB. After twenty minutes an orderer

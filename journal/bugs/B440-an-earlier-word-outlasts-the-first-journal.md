@@ -1,5 +1,7 @@
 # B440: an earlier word that a folder is new outlasted its first journal
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 In a test, written to break [B300](B300-restore-to-before-the-first-journal.md). A new folder was copied with its founder's word. Then the operator ran `ceremony never-paid`, or deleted the file `never-paid`, and the first journals were made.

@@ -1,5 +1,7 @@
 # B441: copies of pages of refusals filled a slow link
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 In the simulator, in a test written to break [B86](B86-forgotten-outcomes-that-moved-nothing.md). A client read full pages of refusals from thirteen honest executors, one after another.

@@ -1,5 +1,7 @@
 # B442: after each timeout a recovery read all the refusals again, and more
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 In a test with a fake ledger, written to break [B86](B86-forgotten-outcomes-that-moved-nothing.md). The executors served a few pages between one outage and the next, and another member kept being refused. The recovery never got further than its first pages.

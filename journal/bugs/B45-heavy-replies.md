@@ -1,5 +1,7 @@
 # B45: one executor's replies ran a client out of memory, and any member's frame stalled a node
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 An executor answered one read with forty frames of 4 MiB, each of which decodes to 80 MB, and a gateway ended with `OutOfMemoryError`. In a

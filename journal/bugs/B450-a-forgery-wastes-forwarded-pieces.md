@@ -1,5 +1,7 @@
 # B450: one forged piece wasted the true ones that were forwarded with it
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 It was found by trying to break [B307](B307-seals-too-old-on-a-slow-network.md). Messages took 3.99 s. Four of twelve storage nodes took turns to forward forgeries, which came first, and the true pieces came together.

@@ -1,5 +1,7 @@
 # B451: an old total of a feed made long pages count as short
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 It was found by trying to break [B325](B325-copies-of-pages-fill-a-slow-link.md). In the simulator a client on 2 Mbit/s read an empty feed, and eleven seconds later asked for sixteen pages, which were full by then.

@@ -1,5 +1,7 @@
 # B46. Unchecked segments filled a repairing storage node's heap
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 Ten orderers left a storage node's requests open, and answered with 4 MiB of junk each while it held its follower for a long repair. That decodes to 270 MB. Beside twenty lying holders, a node with 384 MiB died in two runs of five.

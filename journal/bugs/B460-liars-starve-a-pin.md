@@ -1,5 +1,7 @@
 # B460: on a slow disk, liars' pins kept a snapshot from ever arriving
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 In the simulator, blocks left 20 MiB of undo records a second, and an executor's disk saved 40. Four liars kept changing their pins. An honest peer lost its pin again and again, and no download of a minute ended.

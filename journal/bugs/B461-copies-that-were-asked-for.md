@@ -1,5 +1,7 @@
 # B461: a client slowed an honest executor's link for copies that it had asked for
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 It was found by reading, and a test then showed that such copies were reported as unwanted. The harm below was not run, since the simulator's links do not rest.

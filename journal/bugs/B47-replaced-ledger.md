@@ -1,5 +1,7 @@
 # B47. A peer that did not read kept each replaced ledger in memory
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A peer asked for a chunk and left its link full. After three snapshots, all three replaced ledgers were still reachable.

@@ -1,5 +1,7 @@
 # B48. One signature from an HSM connected for ever, and to any network
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 By reading, and then in `LinkCredentialTest`. Whoever had a member's key sign one TLS certificate could connect as that member, and read the whole ledger, for ever.

@@ -1,5 +1,7 @@
 # B49. A token that only reads killed the gateway with four statements
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A token that cannot spend asked for four `camt.053` statements of 25,000 entries, while it stalled its streams or its request bodies. The gateway ran out of heap and exited.

@@ -1,5 +1,7 @@
 # B490: a probe got 503 at once if the read that it joined timed out
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 By reading the fixes of [B260](B260-reads-make-the-gateway-unready.md) and [B392](B392-probes-beside-reads.md), and then in a test. One caller's flood of reads can keep the probes' shared read waiting for its whole 5 s.

@@ -1,5 +1,7 @@
 # B491: a stranger could lock out pages that had a good token, and probes of `/ready/`
 
+Found by a reviewer who was trying to break an earlier fix.
+
 ## How it showed
 
 By reading the fix of [B326](B326-ready-is-late-beside-strangers.md), and then in a test. With 800 connections of a stranger at the same address, as all are behind a proxy, a browser's preflight got 429.

@@ -1,5 +1,7 @@
 # B5: a truncated MANIFEST or CURRENT stopped a node, which blamed the release
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A node whose `MANIFEST` or `CURRENT` had been cut short exited with code 65, and waited for its operator, where it should have recovered from its peers.

@@ -1,5 +1,7 @@
 # B50: two payment files with a long attribute killed the gateway
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 Two `pain.001` files, each with an `xsi:schemaLocation` of 16 MiB, ended the gateway with an `OutOfMemoryError`.

@@ -1,5 +1,7 @@
 # B51: another bank's slow gateway held up every bank file, and had payments expire
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A route's owner gave true signatures after 12 s each. Another sender's file that took no route, with `wait=5`, was answered after a minute. With 3,073 routed payments, all expired before they were sent.

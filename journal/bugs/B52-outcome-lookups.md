@@ -1,5 +1,7 @@
 # B52: one reader stopped every caller's look-ups of outcomes
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A token asked for 8,192 transactions that did not exist, and stopped. For five minutes every caller was told `unknown` of settled transactions that the gateway's journal did not have.

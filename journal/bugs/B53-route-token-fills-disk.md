@@ -1,5 +1,7 @@
 # B53: a route's token could fill the disk that the journal is on
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A token for a route had 128 bodies signed in each request, and sent none of them. The log of signatures, which is never cut, grew by 140 GB a day.

@@ -1,5 +1,7 @@
 # B54: another site's page could have a route's leg signed
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A page from `origins`, with a token, was admitted to `/v1/routes/sign`.

@@ -1,5 +1,7 @@
 # B55: `follow` ended on the documented repair, and would have locked an HSM
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 Emptying both tables ended a running follower with 2 and "another network". With a wrong PIN it exited with 3, after which systemd would offer the PIN again and again.

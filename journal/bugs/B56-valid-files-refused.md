@@ -1,5 +1,7 @@
 # B56: three kinds of valid `pain.001` were refused
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A file was refused for an `ElctrncSgntr` of more than 2,048 characters, a time with ten decimal places or `24:00:00`, or an `xsi:type` that used the root's namespaces.

@@ -1,5 +1,7 @@
 # B57. Serving pieces had no total, and false acknowledgements went unblamed
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 Both were found by reading. All the faulty together could draw 336 MB/s from one storage node. Twenty holders could keep 69,000 invented batches at an orderer, which took up to 150 MiB, and 22 to 33 ms after each final block.

@@ -1,5 +1,7 @@
 # B58: hoarding members held an honest member for twice the bound
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 `searched-member-hoards.csv` gave an honest member 7.3 s in the simulator, where the bound allows 4.22 s with execution.

@@ -1,5 +1,7 @@
 # B59: voters did not enforce back-pressure
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 With execution stalled for 30 s, one lying leader had 300,000 units ordered ahead of it. With slow executors it kept the queue over the window, so honest

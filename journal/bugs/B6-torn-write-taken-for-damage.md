@@ -1,5 +1,7 @@
 # B6: an ordinary power cut on ext4 was taken for damage
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 If the power fails during a sync, ext4 can leave the log's last record at its full length, with zeros for its end. The node took that for damage, and set its whole disk aside.

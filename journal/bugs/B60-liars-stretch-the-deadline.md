@@ -1,5 +1,7 @@
 # B60: liars alone stretched the view's deadline
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 Two lying leaders proposed a batch and then an empty block, and showed the first block's finalization to the next leader alone. It had nothing to order and waited, while its voters

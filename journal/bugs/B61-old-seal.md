@@ -1,5 +1,7 @@
 # B61. A new client that was shown an old seal paid its deadline twice
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A new client's disperser censored it, and its own executor showed it one true seal that was 10 s old. Its first transfer took 1,551 ms in the simulator, where one deadline and the own lane take at most 1,125.

@@ -1,5 +1,7 @@
 # B62: a lying leader billed its padding to an honest lane
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 By reading, and then in a test: a certificate with 60 signatures and 26 needless ids cost the lane of its one batch nearly twice what the batch needed.

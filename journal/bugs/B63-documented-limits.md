@@ -1,5 +1,7 @@
 # B63. The page of formats gave other limits for a certificate than the code
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 It allowed 64 batches in an acknowledgement and 89,927 bytes in a certificate. The code allows 27 and 39,607, so a verifier written from the page would have disagreed with the executors.

@@ -1,5 +1,7 @@
 # B64. Orderers that shared a fast clock ended holds early
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 All the orderers took a time two hours ahead from one source, for ten seconds. A hold with nearly an hour to run was given back, for good,

@@ -1,5 +1,7 @@
 # B7. An orderer on an old disk voted again, and forked the chain beside a third of liars
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 The network was split, with f liars on both sides. One honest orderer's data was restored without `node fence`, and it came up on the

@@ -1,5 +1,7 @@
 # B70: a running gateway made a new journal of bank files while its disk was away
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 It was found by reading, while [B3](B3-late-mount.md) was fixed. With the journal of files and its lock file both out of reach, as on a disk that has been unmounted,

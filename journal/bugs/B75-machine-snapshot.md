@@ -1,5 +1,7 @@
 # B75. An orderer whose whole machine goes back to a snapshot may vote twice (open)
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 It is what remains of [B7](B7-old-disk-fork.md). If the vote mark is restored together with the data, the two match. The orderer then

@@ -1,5 +1,7 @@
 # B76. A fenced orderer sent a stored vote that contradicted one that it had sent
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 A new test of [the vote mark](B7-old-disk-fork.md) found it. An orderer synced a vote, and crashed before it left. Its disk was copied, and an older copy was restored,

@@ -1,5 +1,7 @@
 # B8: a liar's true history left a refilled orderer unable to serve the chain
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 A liar answered a wiped orderer with 36,000 true blocks under one finalization. The orderer stored them and said `ready`, but could not serve the

@@ -1,5 +1,7 @@
 # B80: an orderer's memory grew with the views since the last finalization
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 After the fix of [B44](B44-pending-blocks-memory.md), an orderer that started on an hour of notarized blocks without a finalization still took 36 MiB. At that rate

@@ -1,5 +1,7 @@
 # B85: a payer on a snapshot can sign again what the feeds have not shown it
 
+Found by a developer, while fixing another bug.
+
 **Fixed for a snapshot of the disk. Open for a snapshot of the machine's memory.**
 
 ## How it showed

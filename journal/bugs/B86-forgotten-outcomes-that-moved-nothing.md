@@ -1,5 +1,7 @@
 # B86: a restored journal cannot recover a key or a file that moved nothing
 
+Found by a developer, while fixing another bug.
+
 **Fixed for refusals. Open for what never reached the ledger, where no fix is possible.**
 
 ## How it showed

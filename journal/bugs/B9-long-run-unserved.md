@@ -1,5 +1,7 @@
 # B9: a long run of blocks without a finalization could never be served
 
+Found by the reviewers who listed the bugs of `c6cf5506`.
+
 ## How it showed
 
 While fewer than a quorum vote to finalize, blocks are still notarized, ten a second. After about 30,000 of them one finalization committed the run,

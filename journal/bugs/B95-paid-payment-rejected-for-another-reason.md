@@ -1,5 +1,7 @@
 # B95: a payment that had been made was rejected as if it had not
 
+Found by a developer or a reviewer during the fixes. Which of them was not recorded.
+
 ## How it showed
 
 A `pain.001` was paid, the debtor was rekeyed, and the sender exported the same payments under a new `MsgId`. The report said `AG01`, no key,

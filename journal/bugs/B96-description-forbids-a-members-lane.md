@@ -1,5 +1,7 @@
 # B96: the gateway's description forbade a batch from a member's own lane
 
+Found by a run of the test suite.
+
 ## How it showed
 
 On a busy machine `GatewayIT.theConsolesRoutesRetraceATransfer…` failed once, because a block's `disperser` did not match its pattern in `openapi.json`.

@@ -44,7 +44,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B37](B37-partly-suspended-lane.md) | A partly suspended lane stranded its member | fixed |
 | [B38](B38-reads-behind-a-backlog.md) | A backlog's results were fetched many times over, and reads timed out behind them | fixed |
 | [B39](B39-slow-network.md) | Nothing was saved once messages took two seconds | fixed |
-| [B40](B40-restore-from-backups.md) | Restoring more than a third of the orderers halted ordering for ever | open, wholly or in part |
+| [B40](B40-restore-from-backups.md) | Restoring more than a third of the orderers halted ordering for ever (open if a block may be on no disk) | open, wholly or in part |
 | [B41](B41-slow-certificate.md) | A stranger froze a node with a certificate that is slow to parse | fixed |
 | [B42](B42-relayed-handshake.md) | One faulty node relayed handshakes, locked a member out and cut honest links | fixed |
 | [B43](B43-half-closed-links.md) | Members that hung up full connections froze a node | fixed |
@@ -70,7 +70,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B63](B63-documented-limits.md) | The page of formats gave other limits for a certificate than the code | fixed |
 | [B64](B64-fast-clocks-end-holds.md) | Orderers that shared a fast clock ended holds early | fixed |
 | [B70](B70-new-journal-of-files-on-a-bare-mount-point.md) | A running gateway made a new journal of bank files while its disk was away | fixed |
-| [B75](B75-machine-snapshot.md) | An orderer whose whole machine goes back to a snapshot may vote twice | open, wholly or in part |
+| [B75](B75-machine-snapshot.md) | An orderer whose whole machine goes back to a snapshot may vote twice (open) | open, wholly or in part |
 | [B76](B76-unsent-vote-resent.md) | A fenced orderer sent a stored vote that contradicted one that it had sent | fixed |
 | [B80](B80-memory-for-each-view.md) | An orderer's memory grew with the views since the last finalization | fixed |
 | [B85](B85-snapshot-of-a-payers-disk.md) | A payer on a snapshot can sign again what the feeds have not shown it | open, wholly or in part |
@@ -100,7 +100,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B170](B170-forgotten-key-with-its-own-id.md) | A forgotten key whose caller chose the id could pay again under another id | fixed |
 | [B175](B175-failed-write-swallowed.md) | The XML writer went on after a failed write | fixed |
 | [B180](B180-resumed-from-memory.md) | A storage node that was resumed from a snapshot of its memory stayed `ready` | fixed |
-| [B181](B181-ready-before-links-break.md) | A storage node that is resumed from memory says `ready` until its links break | open, wholly or in part |
+| [B181](B181-ready-before-links-break.md) | A storage node that is resumed from memory says `ready` until its links break (open for an instant answer) | open, wholly or in part |
 | [B185](B185-busy-readers-blamed.md) | A member whose honest processes read at once was said to misbehave | fixed |
 | [B190](B190-abandoned-recovery-beside-a-quorum.md) | After an abandoned recovery, the command advised starting an orderer that was fenced too low | fixed |
 | [B195](B195-chance-id-passes-for-a-run.md) | `pay` took an ordinary transfer for a run that it had forgotten | fixed |
@@ -110,7 +110,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B200](B200-ready-misses-its-five-seconds.md) | `/ready` misses its five seconds | fixed |
 | [B220](B220-memory-after-outage.md) | The clients' process grew to tens of gigabytes after an outage | fixed |
 | [B221](B221-crowded-lane-without-disperser.md) | A member with many processes got almost nothing saved while its disperser was down | fixed |
-| [B240](B240-room-in-the-certificate.md) | Some attacks still break the bound on the wait | open, wholly or in part |
+| [B240](B240-room-in-the-certificate.md) | Room in the certificate was not reserved, and attacks broke the bound on the wait | fixed |
 | [B260](B260-reads-make-the-gateway-unready.md) | One caller's flood of reads made `/ready` say 503 | fixed |
 | [B261](B261-large-trees-stall-the-probe.md) | A flood of large JSON trees stalled `/ready` for 7 s | fixed |
 | [B270](B270-recovery-outlives-its-gateway.md) | A closed gateway's recovery could open the journal of files again | fixed |
@@ -124,20 +124,78 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B296](B296-crowded-follower.md) | Timed junk kept a follower from catching up | fixed |
 | [B297](B297-repairers-total.md) | The repairers' total was below the chain's pace | fixed |
 | [B298](B298-empty-class-cache.md) | The class cache was never made | fixed |
-| [B300](B300-restore-to-before-the-first-journal.md) | A folder that went back to before its first journal could pay again | open, wholly or in part |
+| [B300](B300-restore-to-before-the-first-journal.md) | A folder that went back to before its first journal could pay again | fixed |
 | [B301](B301-roots-note-counts-for-nobody.md) | One command by another user made a folder's reads wait until the next boot | fixed |
 | [B305](B305-void-proofs-on-a-slow-network.md) | Proofs of void batches were lost on a slow network | fixed |
 | [B306](B306-no-snapshot-on-a-slow-network.md) | An executor never took a snapshot once messages took over a second | fixed |
-| [B307](B307-seals-too-old-on-a-slow-network.md) | A busy ledger cannot be read when messages take nearly four seconds and storage nodes are down | open, wholly or in part |
-| [B308](B308-liars-spoil-two-turns.md) | Liars still stretch the view's deadline, by spoiling two honest turns each | open, wholly or in part |
+| [B307](B307-seals-too-old-on-a-slow-network.md) | A busy ledger cannot be read when messages take nearly four seconds and storage nodes are down | fixed |
+| [B308](B308-liars-spoil-two-turns.md) | Liars still stretched the view's deadline, by spoiling two honest turns each | fixed |
 | [B310](B310-one-caller-holds-a-route.md) | One caller could keep every other from a route | fixed |
 | [B311](B311-three-tokens-hold-every-place.md) | Three tokens that kept asking held every place for files | fixed |
 | [B312](B312-refusals-take-the-processors.md) | Refusals took the processors, and `/ready` missed its five seconds | fixed |
 | [B313](B313-disk-of-unknown-size.md) | A disk that tells no size was taken for full | fixed |
 | [B315](B315-restarted-voters-refuse-honest-leaders.md) | Voters that restarted while execution was out refused honest leaders | fixed |
 | [B316](B316-queue-under-empty-blocks.md) | Restarted orderers overlooked a queue that lay under many empty blocks | fixed |
-| [B325](B325-copies-of-pages-fill-a-slow-link.md) | Copies of feeds' pages fill a slow link | open, wholly or in part |
-| [B326](B326-ready-is-late-beside-strangers.md) | `/ready` misses its five seconds beside strangers on a starved machine | open, wholly or in part |
+| [B325](B325-copies-of-pages-fill-a-slow-link.md) | Copies of feeds' pages fill a slow link | fixed |
+| [B326](B326-ready-is-late-beside-strangers.md) | `/ready` misses its five seconds beside strangers on a starved machine | fixed |
+| [B330](B330-killed-command-still-holds-the-folder.md) | A killed `pay` makes the gateway report a failed journal | fixed |
+| [B331](B331-stack-trace-on-sigterm.md) | A node that is probed while it stops logs a stack trace | fixed |
+| [B340](B340-a-lone-dear-batch.md) | Junk kept out a lone batch that scattered junk had made dear | fixed |
+| [B341](B341-a-burst-stretches-the-deadline.md) | A burst makes honest leaders late, and ten stalling leaders then get a stretched deadline | fixed |
+| [B350](B350-leader-waits-for-a-nullified-block.md) | A leader waited for a block that it did not have to extend | fixed |
+| [B351](B351-voters-fetch-a-liars-block.md) | Honest turns failed while a liar's block was fetched | fixed |
+| [B360](B360-another-user-takes-a-note.md) | Another user could keep an orderer from noticing a restore, and nothing said so | fixed |
+| [B380](B380-copies-fill-an-audits-link.md) | Copies of blocks and pieces filled an audit's slow link | fixed |
+| [B381](B381-the-console-fills-a-slow-link.md) | The console's requests for blocks filled a slow link | fixed |
+| [B382](B382-heavy-lane-on-a-slow-network.md) | One heavy lane stops reads when messages take nearly four seconds | fixed |
+| [B383](B383-reads-behind-results-on-a-narrow-link.md) | On a narrow link, some reads behind a backlog still time out | fixed |
+| [B390](B390-one-caller-with-two-routes.md) | One caller with several routes could keep every other from one | fixed |
+| [B391](B391-file-with-many-routes.md) | A file that needed five routes' owners was refused for ever | fixed |
+| [B392](B392-probes-beside-reads.md) | Strangers' probes beside a flood of reads made `/ready` say 503 | fixed |
+| [B393](B393-reads-keep-the-thread.md) | Members' reads could keep an executor's thread for a second at a time | fixed |
+| [B400](B400-copies-of-native-code.md) | Every killed gateway or command left 17 MB in the temporary folder | fixed |
+| [B401](B401-quick-old-offer.md) | One quick liar kept an executor from its snapshot on a slow network | fixed |
+| [B402](B402-fast-clock-after-an-outage.md) | After a short outage, a client with a fast clock dated its batches up to 24 s ahead | fixed |
+| [B403](B403-floods-of-outcomes.md) | Floods of `Outcomes` or `PiecesWanted` were read as fast as they came | fixed |
+| [B404](B404-runs-read-again.md) | Lying leaders could have a run of nullified views read from disk again and again | fixed |
+| [B405](B405-fast-clock-hides-outcomes.md) | A fast clock let liars hide an outcome for most of a minute | fixed |
+| [B420](B420-recovered-orderers-name-an-old-tip.md) | After a joint recovery, a quorum of orderers named the tip of their backups | fixed |
+| [B421](B421-resumed-executor-in-a-survey.md) | An executor that was resumed from memory passes for caught up in a survey (open) | **open** |
+| [B422](B422-disk-from-before-a-recovery.md) | An orderer's disk from before a recovery served a rival final block | fixed |
+| [B430](B430-slow-checks-did-not-stretch-the-deadline.md) | Slow checks of signatures no longer stretched the deadline | fixed |
+| [B431](B431-dropped-read-never-asked-again.md) | A read that every executor had dropped was not asked again in time | fixed |
+| [B440](B440-an-earlier-word-outlasts-the-first-journal.md) | An earlier word that a folder is new outlasted its first journal | fixed |
+| [B441](B441-copies-of-refusals-fill-a-slow-link.md) | Copies of pages of refusals filled a slow link | fixed |
+| [B442](B442-a-recovery-reads-all-refusals-again.md) | After each timeout a recovery read all the refusals again, and more | fixed |
+| [B450](B450-a-forgery-wastes-forwarded-pieces.md) | One forged piece wasted the true ones that were forwarded with it | fixed |
+| [B451](B451-an-old-total-makes-pages-short.md) | An old total of a feed made long pages count as short | fixed |
+| [B452](B452-heavy-lanes-on-a-slow-network.md) | Several heavy lanes stop reads when messages take nearly four seconds | **open** |
+| [B453](B453-reads-in-a-full-queue.md) | On 1 Mbit/s, reads behind a backlog time out in the link's own queue | **open** |
+| [B460](B460-liars-starve-a-pin.md) | On a slow disk, liars' pins kept a snapshot from ever arriving | fixed |
+| [B461](B461-copies-that-were-asked-for.md) | A client slowed an honest executor's link for copies that it had asked for | fixed |
+| [B470](B470-full-blocks-never-final.md) | Full blocks were neither finalized nor nullified, turn after turn | fixed |
+| [B490](B490-probe-joins-a-dying-read.md) | A probe got 503 at once if the read that it joined timed out | fixed |
+| [B491](B491-strangers-refuse-preflights.md) | A stranger could lock out pages that had a good token, and probes of `/ready/` | fixed |
+| [B500](B500-a-run-with-no-manifest.md) | `pay` paid a file again if the journal had its run and the run's manifest was missing | fixed |
+| [B501](B501-an-edited-payer-after-a-restore.md) | After a restore, `pay` paid a row again if its payer was edited | fixed |
+| [B502](B502-a-journal-that-was-stood-in-for.md) | A journal that came back after another had stood in for it paid again | fixed |
+| [B503](B503-restore-to-before-the-gateways-first-start.md) | A folder that went back to before its gateway's first start paid a key twice | fixed |
+| [B504](B504-a-settled-transaction-with-no-entry.md) | After a restore, a key that had defined an asset was answered `refused:already-exists` | fixed |
+| [B505](B505-two-routes-with-one-key.md) | A file that took two routes of one owner could never be paid | fixed |
+| [B506](B506-reference-without-a-locale.md) | With no locale, a reference was garbled and signed | fixed |
+| [B507](B507-a-repeat-dated-ahead.md) | A repeat of a paid payment was called another payment | fixed |
+| [B508](B508-the-word-for-a-journal-that-exists.md) | The word that a folder is new vouched for the loss of a journal that existed | fixed |
+| [B509](B509-no-note-under-systemd.md) | Under the shipped systemd unit an orderer kept no note of its vote mark, and restored folders forked the chain | fixed |
+| [B510](B510-named-block-passed-over.md) | A joint recovery replaced a final block that the survey had named | fixed |
+| [B511](B511-nothing-sent-for-a-lost-run.md) | After a restore, `pay` said "nothing sent" of a run that had been sent and refused | fixed |
+| [B513](B513-a-copy-at-another-path.md) | A copy of an orderer's folder that was started from another path passed for current | fixed |
+| [B514](B514-vouching-for-an-old-mark.md) | An operator could vouch for a folder whose vote mark the machine knew to be old | fixed |
+| [B515](B515-up-deletes-a-folder.md) | `up` deleted a folder named `example` that it had not made | fixed |
+| [B516](B516-emptied-disk-stays-ready.md) | A node whose files were deleted under it stayed `ready` | fixed |
+| [B517](B517-mounted-disk-not-noticed.md) | Orderers never noticed that their disk had been mounted | fixed |
+| [B518](B518-an-audit-waits-for-dropped-answers.md) | `audit` failed on a healthy ledger of full batches | fixed |
+| [B525](B525-bridged-finalization-forgotten.md) | A node left out of a survey a block that it had seen final | fixed |
+| [B526](B526-interrupted-recover.md) | An interrupted `node recover` refused good data | fixed |
 
 ## What the fixes cost together
 
