@@ -22,7 +22,7 @@ number and the `EndToEndId` that its entry shows. Either makes a repeat of it.
 ## Cost
 
 A second record for each payment from an IBAN. Payments that an older release made have only the first. A forgotten payment is stored twice.
-The tag has 32 bits, so of the pairs of debtors that use one `EndToEndId`, one in 2^32 has a payment rejected with `DU04` after a restore.
+The tag has 28 bits since [B519](B519-a-forgotten-msgid.md), so of the pairs of debtors that use one `EndToEndId`, one in 2^28 has a payment rejected with `DU04` after a restore.
 
 ## Tests
 

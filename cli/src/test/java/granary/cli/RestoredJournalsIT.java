@@ -193,6 +193,84 @@ class RestoredJournalsIT extends GatewayFixture {
     }
 
     @Test
+    void aForgottenFileKeepsItsMessageIdAndItsRefusals(@TempDir Path older, @TempDir Path copy) throws IOException {
+        var one = new Payment("one", 81, "1");
+        var two = new Payment("two", 81, "2");
+        var other = new Payment("other", 81, "4");
+        var dear = new Payment("dear", 83, "" + (OPENING + 1));
+        var dearToo = new Payment("dear-too", 85, "" + (OPENING + 1));
+        List<String> all = List.of("gateway", "payments");
+        write("before.csv", "86,87,1");
+        terminal.run("pay ~/before.csv").done();
+        takeCopy(all, older);
+        assertThat(statusesOf("twice", 88, new Payment("NOTPROVIDED", 89, "1"))).isEqualTo("RJCT RJCT FF08");
+        takeCopy(all, copy);
+        restore(all, older);
+        var second = new Payment("second", 89, "1");
+        assertThat(statusesOf("twice", 88, second)).isEqualTo("ACSC ACSC");
+        assertThat(statusesOf("refused", 88, dear)).isEqualTo("RJCT RJCT AM04");
+        assertThat(statusesOf("taken", 80, one, two)).isEqualTo("ACSC ACSC ACSC");
+        String usedId = statusesOf("taken", 80, other);
+        assertThat(usedId).contains("DU01");
+        assertThat(statusesOf("short", 82, dear)).isEqualTo("RJCT RJCT AM04");
+        assertThat(statusesOf("short-too", 84, dearToo)).isEqualTo("RJCT RJCT AM04");
+        LongStream.of(82, 84)
+                .forEach(payer -> sign(TRANSFERS, "fund-" + payer, transfer(86, payer, "1"))
+                        .ok());
+        assertThat(statusesOf("funded", 82, dear)).isEqualTo("ACSC ACSC");
+
+        restore(all, copy);
+
+        assertSoftly(softly -> {
+            softly.assertThat(statusesOf("twice", 88, second))
+                    .as("an id that the copy has for another file")
+                    .isEqualTo("ACSC ACSC");
+            softly.assertThat(statusesOf("taken", 80, other))
+                    .as("other payments")
+                    .isEqualTo(usedId);
+            softly.assertThat(statusesOf("taken", 80, one)).as("fewer payments").isEqualTo(usedId);
+            softly.assertThat(statusesOf("taken", 80, one, two, other))
+                    .as("more payments")
+                    .contains("RJCT");
+            softly.assertThat(statusesOf("taken", 80, one, two))
+                    .as("the file that paid")
+                    .isEqualTo("ACSC ACSC ACSC");
+            softly.assertThat(statusesOf("taken", 80, other))
+                    .as("other payments, later")
+                    .isEqualTo(usedId);
+            softly.assertThat(statusesOf("refused", 80, other))
+                    .as("a refused file's id")
+                    .isEqualTo(usedId);
+            softly.assertThat(statusesOf("short", 82, dear))
+                    .as("paid by a forgotten file")
+                    .isEqualTo("RJCT RJCT AM04");
+            softly.assertThat(statusesOf("funded", 82, dear)).isEqualTo("ACSC ACSC");
+            softly.assertThat(statusesOf("funded-too", 84, dearToo)).isEqualTo("ACSC ACSC");
+            softly.assertThat(statusesOf("short-too", 84, dearToo))
+                    .as("paid since")
+                    .isEqualTo("RJCT RJCT AM04");
+            softly.assertThat(statusesOf("once-more", 84, dearToo)).isEqualTo("RJCT RJCT AM05");
+            softly.assertThat(gains(81, 83, 85)).containsExactly(3L, OPENING + 1, OPENING + 1);
+        });
+    }
+
+    @Test
+    void aRejectedRepeatRaisesTheFloorToThePaymentThatItTellsOf() throws IOException {
+        var payment = new Payment("told", 91, "1");
+        Path floor = network.dir().resolve("floor");
+        long before = terminal.run("balance 91").done().get("height").asLong();
+        assertThat(statusesOf("telling", 90, payment)).isEqualTo("ACSC ACSC");
+        Files.writeString(
+                network.dir().resolve("repeat.xml"),
+                paying("retelling", 90, List.of(payment)).replace("USD", "XXX"));
+        assertThat(statusesOf("retelling", 90, payment)).isEqualTo("RJCT RJCT AM05");
+
+        terminal.run("pay ~/repeat.xml").json(ExitCode.REFUSED);
+
+        assertThat(Long.parseLong(Files.readString(floor).strip())).isGreaterThan(before);
+    }
+
+    @Test
     void aRetryByARouteIsPaidOnceAndNeitherACopiedIdNorAnotherMemoPassesForAPayment(@TempDir Path copy)
             throws IOException {
         List<String> all = List.of("gateway", "payments");
@@ -331,6 +409,11 @@ class RestoredJournalsIT extends GatewayFixture {
 
     private Reply payFile(String file) {
         return gateway.payFile(WAIT, file).join();
+    }
+
+    private String statusesOf(String messageId, long debtor, Payment... payments) {
+        String file = paying(messageId, debtor, List.of(payments)).replace("USD", "XXX");
+        return statuses(recovered(() -> payFile(file)));
     }
 
     private static String statuses(Reply reply) {

@@ -5,22 +5,19 @@ import granary.backoffice.files.TransferCheck.Result;
 import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.PaymentInitiation;
 import granary.client.interbank.PaymentRouter;
-import granary.client.journal.ForgottenRefusals;
 import granary.client.journal.ForgottenTransaction;
 import granary.client.journal.JournalMemory;
 import granary.client.journal.TaggedIds;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Signer;
 import granary.protocol.transaction.TransactionBody;
-import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * Makes the bodies of one file's transactions, and knows by their ids the payments that the journal has forgotten. An id
- * has a fingerprint of its payment's debtor and end-to-end id, and a short one of its file as its serial number. A file
+ * has a fingerprint of its payment's debtor and end-to-end id, and the {@link FileMark} of its file. A file
  * that was itself forgotten gets the ids that it had, so it makes the same transactions and has the same outcomes.
  */
 final class FileBodies {
@@ -28,9 +25,9 @@ final class FileBodies {
     private final PaymentRouter router;
     private final TaggedIds ids;
     private final PaymentFingerprints fingerprints;
-    private final int serial;
+    private final FileMark mark;
     private final List<Optional<ForgottenTransaction>> forgotten;
-    private final Optional<TransactionId> refused;
+    private final FileTraces traces;
     private final long timeMillis;
 
     FileBodies(FilePayer payer, JournalMemory memory, PaymentInitiation file, PaymentRouter router) {
@@ -38,30 +35,26 @@ final class FileBodies {
         this.router = router;
         ids = payer.journal().recovery().ids();
         fingerprints = new PaymentFingerprints(ids);
-        serial = Math.floorMod(ids.fingerprint("file/" + file.messageId()), TaggedIds.SERIALS);
+        mark = FileMark.of(ids, file.messageId());
         forgotten = file.transfers().stream().map(asked -> find(memory, asked)).toList();
-        refused = ForgottenRefusals.idAmong(file.transfers().stream()
-                .flatMap(asked -> fingerprints.refusalsOf(asked, memory.refusals()).stream())
-                .filter(refusal -> TaggedIds.serialIn(refusal.key().id()) == serial));
-        timeMillis = forgotten.stream()
-                .flatMap(Optional::stream)
-                .map(paid -> paid.key().id())
-                .filter(id -> TaggedIds.serialIn(id) == serial)
-                .findFirst()
-                .or(() -> refused)
-                .map(TransactionId::timeMillis)
-                .orElseGet(payer.clock()::millis);
+        traces = FileTraces.of(file, fingerprints, memory);
+        timeMillis =
+                traces.timeMillis().orElseGet(() -> mark.timeUpTo(payer.clock().millis()));
+    }
+
+    FileTraces traces() {
+        return traces;
     }
 
     boolean remembersTheSameAs(FileBodies other) {
-        return forgottenKeys().equals(other.forgottenKeys()) && refused.equals(other.refused);
+        return forgottenKeys().equals(other.forgottenKeys()) && traces.equals(other.traces);
     }
 
     TransactionBody of(Payable payable) {
         long debtor = payable.transfer().from();
         var direct = new TransactionBody(
                 TransactionBody.networkTag(payer.genesis()),
-                ids.id(debtor, timeMillis, fingerprints.inId(debtor, payable.asked()), serial),
+                ids.id(debtor, timeMillis, fingerprints.inId(mark, debtor, payable.asked()), mark.serial()),
                 debtor,
                 payable.signers().stream().map(Signer::publicKey).toList(),
                 List.of(payable.transfer()),
@@ -70,21 +63,16 @@ final class FileBodies {
         return payable.route().map(route -> router.through(route, direct)).orElse(direct);
     }
 
-    /**
-     * Rejects each payment that the ledger has shown as paid, unless it makes that very transaction again.
-     *
-     * @param checked the file's payments as they were first checked, in its order
-     * @param routed the same, as they would now be signed or rejected
-     */
-    List<Result> unlessForgotten(List<Result> checked, List<Result> routed) {
-        return IntStream.range(0, routed.size())
-                .mapToObj(place -> forgotten
-                        .get(place)
-                        .filter(paid -> !(routed.get(place) instanceof Payable payable
-                                && of(payable).hash().equals(paid.key().bodyHash())))
-                        .map(paid -> repeated(paid, checked.get(place)))
-                        .orElse(routed.get(place)))
-                .toList();
+    /** Whether this makes a transaction again that the file had when it was forgotten. Its outcome is final. */
+    boolean ranBefore(Result routed) {
+        return traces.usedId()
+                && routed instanceof Payable payable
+                && traces.bodies().contains(of(payable).hash());
+    }
+
+    /** Returns the rejection of the payment at this place, if the ledger has shown it as paid. */
+    Optional<Result> asRepeat(int place, Result checked) {
+        return forgotten.get(place).map(paid -> repeated(paid, checked));
     }
 
     private List<Optional<TransactionKey>> forgottenKeys() {

@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -34,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Durably records each ISO 20022 file received, and what was signed or rejected for each of its payments, so that none
@@ -51,6 +53,9 @@ final class FileJournal {
     private final PaymentJournal journal;
 
     record DecidedFile(Hash digest, List<PaymentDecision> decisions) implements Encodable {
+        /** Stands for a file of which only the ledger knows. No file has its digest. */
+        static final DecidedFile FORGOTTEN = new DecidedFile(Hash.ZERO, List.of());
+
         static DecidedFile read(LayoutReader in) {
             return new DecidedFile(Hash.read(in), in.each(in.i32(), PaymentDecision::read));
         }
@@ -135,8 +140,17 @@ final class FileJournal {
         return journal;
     }
 
-    Optional<DecidedFile> file(String messageId) {
-        return journal.note(fileKey(messageId), DecidedFile::read);
+    /**
+     * Returns the decision on this file, or on another that has its message id. The latter counts only if the ledger
+     * has been read, and does not show that this file paid as well.
+     */
+    Optional<DecidedFile> file(PaymentInitiation file, PaymentFingerprints fingerprints) {
+        return journal.note(recoveredKey(file), DecidedFile::read)
+                .or(() -> journal.note(fileKey(file.messageId()), DecidedFile::read)
+                        .filter(decided -> decided.digest().equals(file.digest())
+                                || !(journal.memory().isRecovering()
+                                        || FileTraces.of(file, fingerprints, journal.memory())
+                                                .showPaymentsBeside(decided.transactions()))));
     }
 
     Optional<EarlierSigning> payment(long debtor, String endToEndId) {
@@ -152,21 +166,37 @@ final class FileJournal {
         return journal.answer(transaction.key());
     }
 
-    /** The file and all its signed payments are synced together, or none of them is. */
-    DecidedFile decide(PaymentInitiation file, List<PaymentDecision> decisions) {
+    /**
+     * The file and all its signed payments are synced together, or none of them is. The ledger cannot prove that a file is
+     * the forgotten one, so none of those takes the message id, or the place of a signing that has paid or still may.
+     */
+    DecidedFile decide(PaymentInitiation file, List<PaymentDecision> decisions, FileTraces traces) {
         var decided = new DecidedFile(file.digest(), decisions);
         var notes = new HashMap<String, Encodable>();
-        notes.put(fileKey(file.messageId()), decided);
+        notes.put(traces.usedId() ? recoveredKey(file) : fileKey(file.messageId()), decided);
         for (int place = 0; place < decisions.size(); place++) {
             if (decisions.get(place) instanceof PaymentDecision.Signed(Transaction transaction)) {
                 CreditTransfer asked = file.transfers().get(place);
                 var signing = new EarlierSigning(file.messageId(), transaction);
-                notes.put(paymentKey(transaction.key().origin(), asked.endToEndId()), signing);
-                ibanKey(asked).ifPresent(key -> notes.put(key, signing));
+                Stream.concat(
+                                Stream.of(paymentKey(transaction.key().origin(), asked.endToEndId())),
+                                ibanKey(asked).stream())
+                        .filter(key -> !traces.usedId()
+                                || journal.note(key, EarlierSigning::read)
+                                        .filter(this::mayPay)
+                                        .isEmpty())
+                        .forEach(key -> notes.put(key, signing));
             }
         }
         journal.writeNotes(notes);
         return decided;
+    }
+
+    /** Whether the signing has paid, or still may. */
+    boolean mayPay(EarlierSigning signing) {
+        return answer(signing.transaction())
+                .filter(answer -> answer instanceof Answer.Refused || answer instanceof Answer.Expired)
+                .isEmpty();
     }
 
     /** Stores the answers that are final, and returns all of them. */
@@ -185,6 +215,10 @@ final class FileJournal {
 
     private static String fileKey(String messageId) {
         return "file/" + messageId;
+    }
+
+    private static String recoveredKey(PaymentInitiation file) {
+        return "recovered/" + HexFormat.of().formatHex(file.digest().encode()) + "/" + file.messageId();
     }
 
     private static Optional<String> ibanKey(CreditTransfer asked) {

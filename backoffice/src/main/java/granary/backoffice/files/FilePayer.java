@@ -74,7 +74,7 @@ public record FilePayer(
         return decisionOn(file)
                 .map(decided -> report(file, decided, this::onRecord))
                 .or(() -> defectOf(file).map(defect -> StatusReport.rejecting(file, defect)))
-                .orElseGet(() -> StatusReport.of(file, foresee(file, checked(file))));
+                .orElseGet(() -> foresee(file, checked(file)));
     }
 
     /** A file that contradicts itself is not stored, so it can be corrected under the same message id. */
@@ -93,7 +93,11 @@ public record FilePayer(
 
     private Optional<DecidedFile> decisionOn(PaymentInitiation file) {
         file.transfers().forEach(asked -> ibans.numberOf(asked.debtor()).ifPresent(mandate::requireDebtor));
-        return exclusively(record -> record.file(file.messageId()));
+        return exclusively(record -> decisionIn(record, file));
+    }
+
+    private Optional<DecidedFile> decisionIn(FileJournal record, PaymentInitiation file) {
+        return record.file(file, new PaymentFingerprints(journal.recovery().ids()));
     }
 
     /**
@@ -110,7 +114,7 @@ public record FilePayer(
             var unresolved = new HashMap<Transaction, TransferCheck.Result>();
             var known = new ArrayList<Precedents>(1);
             Optional<DecidedFile> decided =
-                    exclusively(record -> record.file(file.messageId()).or(() -> {
+                    exclusively(record -> decisionIn(record, file).or(() -> {
                         unresolved.putAll(unresolved(record, file, results));
                         if (unresolved.isEmpty()) {
                             known.add(precedents(record, file, results, routing));
@@ -145,6 +149,9 @@ public record FilePayer(
     /** Returns empty if the precedents have changed while the file was signed. */
     private Optional<DecidedFile> decideNow(
             PaymentInitiation file, Precedents before, FileRouting routing, Set<CreditTransfer> counted) {
+        if (before.bodies().traces().areOfAnotherFile()) {
+            return decisionOn(file).or(() -> Optional.of(DecidedFile.FORGOTTEN));
+        }
         FileSigning signing;
         try {
             signing = FileSigning.of(before, routing, mandate, counted, timeLeft);
@@ -152,12 +159,13 @@ public record FilePayer(
             // Another copy of this file may have paid it meanwhile, and this error would say that it is unpaid.
             return Optional.of(decisionOn(file).orElseThrow(() -> obstacle));
         }
-        return exclusively(record -> record.file(file.messageId()).or(() -> {
+        return exclusively(record -> decisionIn(record, file).or(() -> {
             if (!precedents(record, file, before.checked(), routing).agreeWith(before)) {
                 return Optional.empty();
             }
             mandate.signed(signing.keys());
-            return Optional.of(record.decide(file, signing.decisions()));
+            return Optional.of(
+                    record.decide(file, signing.decisions(), before.bodies().traces()));
         }));
     }
 
@@ -220,13 +228,27 @@ public record FilePayer(
         }
     }
 
-    private List<PaymentStatus> foresee(PaymentInitiation file, List<TransferCheck.Result> results) {
+    private StatusReport foresee(PaymentInitiation file, List<TransferCheck.Result> results) {
         FileRouting routing = routing(results);
-        return exclusively(record -> precedents(record, file, results, routing)).toPay(routing).stream()
+        Optional<DecidedFile> decided = decisionOn(file);
+        if (decided.isPresent()) {
+            return report(file, decided.get(), this::onRecord);
+        }
+        Precedents known = exclusively(record -> precedents(record, file, results, routing));
+        if (known.bodies().traces().areOfAnotherFile()) {
+            return report(file, DecidedFile.FORGOTTEN, this::onRecord);
+        }
+        List<PaymentStatus> statuses = known.toPay(routing).stream()
                 .map(result -> result instanceof Unpayable(Rejection rejection)
                         ? declined(rejection)
                         : new PaymentStatus.Acceptable())
                 .toList();
+        return StatusReport.of(file, statuses).restingOn(floor());
+    }
+
+    /** The journal's floor is at or above every payment for which it has rejected another as a repeat. */
+    private long floor() {
+        return exclusively(record -> record.journal().floor());
     }
 
     private TransferCheck.Result unlessRepeated(FileJournal record, CreditTransfer asked, TransferCheck.Result result) {
@@ -256,14 +278,16 @@ public record FilePayer(
         // The table of IBANs may have changed since these were signed.
         decided.transactions()
                 .forEach(signed -> mandate.requireDebtor(signed.key().origin()));
+        long floor = decided.decisions().stream().anyMatch(PaymentDecision.Declined.class::isInstance) ? floor() : 0;
         Iterator<Answer> answers = answersTo.apply(decided.transactions()).iterator();
         return StatusReport.of(
-                file,
-                decided.decisions().stream()
-                        .map(decision -> decision instanceof PaymentDecision.Declined(Rejection rejection)
-                                ? declined(rejection)
-                                : LedgerStatuses.of(answers.next()))
-                        .toList());
+                        file,
+                        decided.decisions().stream()
+                                .map(decision -> decision instanceof PaymentDecision.Declined(Rejection rejection)
+                                        ? declined(rejection)
+                                        : LedgerStatuses.of(answers.next()))
+                                .toList())
+                .restingOn(floor);
     }
 
     private List<Answer> onRecord(List<Transaction> transactions) {
@@ -301,9 +325,7 @@ public record FilePayer(
                         ibans.numberOf(asked.debtor()).flatMap(debtor -> record.payment(debtor, asked.endToEndId())),
                         record.paymentByIban(asked))
                 .flatMap(Optional::stream)
-                .filter(signing -> record.answer(signing.transaction())
-                        .filter(answer -> answer instanceof Answer.Refused || answer instanceof Answer.Expired)
-                        .isEmpty())
+                .filter(record::mayPay)
                 .findFirst();
         found.ifPresent(
                 signing -> mandate.requireDebtor(signing.transaction().key().origin()));

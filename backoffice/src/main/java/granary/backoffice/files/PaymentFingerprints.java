@@ -8,20 +8,27 @@ import granary.client.journal.ForgottenRefusals;
 import granary.client.journal.TaggedIds;
 import granary.protocol.state.Entry;
 import granary.protocol.state.Result;
+import granary.protocol.transaction.TransactionKey;
 import java.util.List;
 import java.util.Locale;
 
 /**
  * Lets a forgotten payment be found both by its debtor's number and by the name that its file gave the debtor, since an
  * IBAN may name another account later. An entry shows the number and the end-to-end id. The ledger knows no IBANs, so
- * the transaction's id holds a tag of the name. Its other 16 bits of fingerprint tell it from a random id.
+ * the transaction's id holds a tag of the name. Another 12 bits of its fingerprint tell it from a random id, and the rest
+ * belong to its {@link FileMark}, under which it is stored too.
  */
 record PaymentFingerprints(TaggedIds ids) implements ForgottenIndex {
-    private static final int CHECK_BITS = 16;
+    private static final int CHECK_BITS = 12;
+    private static final long PAYMENT_MASK = (1L << FileMark.PAYMENT_BITS) - 1;
 
     /** Returns the fingerprint for the payment's id. */
-    long inId(long debtor, CreditTransfer asked) {
-        return withCheck(tagOf(asked), debtor, asked.endToEndId());
+    long inId(FileMark file, long debtor, CreditTransfer asked) {
+        return file.lowestFingerprint() | withCheck(tagOf(asked), debtor, asked.endToEndId());
+    }
+
+    long byFile(FileMark file) {
+        return ids.fingerprint("mark/" + file.prefix() + "/" + file.serial() + "/" + file.phase());
     }
 
     long byNumber(long debtor, String endToEndId) {
@@ -32,31 +39,34 @@ record PaymentFingerprints(TaggedIds ids) implements ForgottenIndex {
         return byTag(tagOf(asked), asked.endToEndId());
     }
 
-    /** A refusal shows no end-to-end id, so it is found by the tag alone. */
-    List<Result> refusalsOf(CreditTransfer asked, ForgottenRefusals refusals) {
-        long tag = tagOf(asked);
-        return refusals.between(tag << CHECK_BITS, (tag + 1) << CHECK_BITS);
+    List<Result> refusalsOf(FileMark file, ForgottenRefusals refusals) {
+        return refusals.between(file.lowestFingerprint(), file.endOfFingerprints()).stream()
+                .filter(refusal -> FileMark.in(ids, refusal.key()).equals(file))
+                .toList();
     }
 
     @Override
     public List<Long> fingerprintsOf(Entry entry) {
-        long debtor = entry.transaction().origin();
+        TransactionKey key = entry.transaction();
         String endToEndId = PaymentReference.inLedger(entry.reference()).endToEndId();
-        long shown = ids.fingerprintIn(entry.transaction());
-        long tag = shown >>> CHECK_BITS;
-        return shown == withCheck(tag, debtor, endToEndId)
-                ? List.of(byNumber(debtor, endToEndId), byTag(tag, endToEndId))
+        long tag = tagIn(key);
+        return (ids.fingerprintIn(key) & PAYMENT_MASK) == withCheck(tag, key.origin(), endToEndId)
+                ? List.of(byNumber(key.origin(), endToEndId), byTag(tag, endToEndId), byFile(FileMark.in(ids, key)))
                 : List.of();
+    }
+
+    long tagIn(TransactionKey key) {
+        return (ids.fingerprintIn(key) & PAYMENT_MASK) >>> CHECK_BITS;
     }
 
     private long byTag(long tag, String endToEndId) {
         return ids.fingerprint("tag/" + tag + "/" + endToEndId);
     }
 
-    private long tagOf(CreditTransfer asked) {
+    long tagOf(CreditTransfer asked) {
         AccountName debtor = asked.debtor();
         String name = debtor.scheme() + "/" + debtor.id().toUpperCase(Locale.ROOT);
-        return ids.fingerprint("name/" + name + "/" + asked.endToEndId()) >>> CHECK_BITS;
+        return (ids.fingerprint("name/" + name + "/" + asked.endToEndId()) & PAYMENT_MASK) >>> CHECK_BITS;
     }
 
     private long withCheck(long tag, long debtor, String endToEndId) {

@@ -3,6 +3,8 @@ package granary.backoffice.files;
 import granary.backoffice.files.TransferCheck.Result;
 import granary.backoffice.files.TransferCheck.Unsignable;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * All that the journal said at one moment about a file's payments. Nothing here reads the journal again.
@@ -17,11 +19,20 @@ record Precedents(List<Result> checked, List<Result> unrepeated, FileBodies bodi
 
     /** Returns the payments as they would be signed or rejected. It may wait for the ledger. */
     List<Result> toPay(FileRouting routing) {
-        return bodies.unlessForgotten(
-                checked,
-                unrepeated.stream()
-                        .map(result -> result instanceof Unsignable unsignable ? unsignable.rejected() : result)
-                        .map(routing::route)
-                        .toList());
+        return IntStream.range(0, checked.size())
+                .mapToObj(place -> toPay(place, routing))
+                .toList();
+    }
+
+    /** A forgotten file's payment keeps its own outcome, whatever later files have done with it. */
+    private Result toPay(int place, FileRouting routing) {
+        Result asked = checked.get(place);
+        Optional<Result> repeat = bodies.asRepeat(place, asked)
+                .or(() -> Optional.of(unrepeated.get(place)).filter(result -> !result.equals(asked)));
+        if (repeat.isPresent() && !bodies.traces().usedId()) {
+            return repeat.get();
+        }
+        Result routed = routing.route(asked instanceof Unsignable unsignable ? unsignable.rejected() : asked);
+        return bodies.ranBefore(routed) ? routed : repeat.orElse(routed);
     }
 }

@@ -9,14 +9,20 @@ import java.util.Optional;
  *
  * @param rejection the rejection of the file as a whole, which then has no statuses
  * @param statuses one for each of the file's payments, in its order
+ * @param floor is at or above the height of every other file's payment that a rejection tells of
  */
-public record StatusReport(PaymentInitiation file, Optional<Rejection> rejection, List<PaymentStatus> statuses) {
+public record StatusReport(
+        PaymentInitiation file, Optional<Rejection> rejection, List<PaymentStatus> statuses, long floor) {
     public static StatusReport rejecting(PaymentInitiation file, Rejection rejection) {
-        return new StatusReport(file, Optional.of(rejection), List.of());
+        return new StatusReport(file, Optional.of(rejection), List.of(), 0);
     }
 
     public static StatusReport of(PaymentInitiation file, List<PaymentStatus> statuses) {
-        return new StatusReport(file, Optional.empty(), statuses);
+        return new StatusReport(file, Optional.empty(), statuses, 0);
+    }
+
+    public StatusReport restingOn(long height) {
+        return new StatusReport(file, rejection, statuses, height);
     }
 
     /** Returns the standard's status code for the whole file. */
@@ -38,8 +44,7 @@ public record StatusReport(PaymentInitiation file, Optional<Rejection> rejection
     public long height() {
         return answers().stream()
                 .mapToLong(answer -> answer instanceof Answer.Saved saved ? saved.height() : 0)
-                .max()
-                .orElse(0);
+                .reduce(floor, Math::max);
     }
 
     public boolean isFinal() {

@@ -63,6 +63,13 @@ public final class JournalMemory {
         return forgottenBetween(fingerprint, fingerprint + 1);
     }
 
+    /** Returns the same transactions' keys, and also those of any whose answers the journal has learnt since. */
+    public List<TransactionKey> everForgotten(long fingerprint) {
+        return recalledBetween(fingerprint, fingerprint + 1).stream()
+                .map(ForgottenTransaction::key)
+                .toList();
+    }
+
     public List<ForgottenTransaction> allForgotten() {
         return forgottenBetween(0, Long.MAX_VALUE);
     }
@@ -118,8 +125,15 @@ public final class JournalMemory {
                 .toArray();
     }
 
-    /** A transaction's entries are stored in the order of its operations, so the last one is kept. */
     private List<ForgottenTransaction> forgottenBetween(long lowest, long end) {
+        var answers = new StoredAnswers(disk);
+        return recalledBetween(lowest, end).stream()
+                .filter(transaction -> !answers.has(transaction.key()))
+                .toList();
+    }
+
+    /** A transaction's entries are stored in the order of its operations, so the last one is kept. */
+    private List<ForgottenTransaction> recalledBetween(long lowest, long end) {
         var found = new LinkedHashMap<TransactionKey, ForgottenTransaction>();
         byte[] from = JournalTable.FORGOTTEN.key().i64(lowest).toArray();
         byte[] until = JournalTable.FORGOTTEN.key().i64(end).toArray();
@@ -128,7 +142,6 @@ public final class JournalMemory {
                 rows = disk.scan(rows.getLast().nextKey(), until, SCANNED_AT_ONCE)) {
             rows.stream()
                     .map(row -> new ForgottenTransaction(row.decode(Entry::read)))
-                    .filter(transaction -> !new StoredAnswers(disk).has(transaction.key()))
                     .forEach(transaction -> found.put(transaction.key(), transaction));
         }
         return List.copyOf(found.values());
