@@ -13,7 +13,8 @@ waits up to a minute before it asks again, if most holders seem slow.
 
 ## Fix
 
-A holder refuses a member's request if the link has no room when its turn comes, or when its piece has been read. The audit then asks again soon. Nodes ask again within 2 s anyway, and are served as before.
+If the link has no room when a member's request has its turn, or when its piece has been read, the request waits for room. After 2 s it is refused, and the audit asks again.
+A first fix refused at once, which `HoldingTest` showed to starve a reader whose link was full only for a moment. Nodes ask again within 2 s anyway, and are served as before.
 
 ## Cost
 

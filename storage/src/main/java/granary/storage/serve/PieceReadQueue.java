@@ -28,7 +28,12 @@ final class PieceReadQueue {
     /** A request costs this much beyond its bytes, so that asking for tiny or unknown pieces is not free. */
     private static final int REQUEST_COST_BYTES = 1024;
 
-    private record Request(Peer reader, BatchKey key) {}
+    /** A request that waits for room on its link is looked at again so often, and refused once it is so old. */
+    private static final long ROOM_POLL_MILLIS = 50;
+
+    private static final long ROOM_PATIENCE_MILLIS = 2000;
+
+    private record Request(int owner, Peer reader, BatchKey key, long cameMillis) {}
 
     private final Host host;
     private final Disk disk;
@@ -37,6 +42,7 @@ final class PieceReadQueue {
     /** The requests whose turn has come, and that are being read or will be next. */
     private final Deque<Request> taken = new ArrayDeque<>();
 
+    private final FairQueue<Request> awaitingRoom = new FairQueue<>();
     private boolean reading;
 
     PieceReadQueue(Host host, Disk disk, long bytesPerSecondEach, long bytesPerSecondInAll) {
@@ -47,8 +53,9 @@ final class PieceReadQueue {
 
     /** The owner identifies the line to wait in. All the connections of one member share one. */
     void serve(int owner, Peer reader, BatchKey key, @Nullable StoredPiece cached) {
-        var request = new Request(reader, key);
-        boolean queueFull = cached == null && waiting.weightOf(owner) >= MAX_WAITING_EACH;
+        var request = new Request(owner, reader, key, host.clock().steadyMillis());
+        boolean queueFull =
+                cached == null && waiting.weightOf(owner) + awaitingRoom.weightOf(owner) >= MAX_WAITING_EACH;
         if (queueFull || !host.network().hasRoom(reader) || !isAffordable(request)) {
             refuse(request);
         } else if (cached != null) {
@@ -66,7 +73,9 @@ final class PieceReadQueue {
         taken.removeIf(this::refuseIfUnaffordable);
         while (!waiting.isEmpty() && taken.size() < READS_PER_TASK) {
             Request request = waiting.remove();
-            if (!refuseIfUnaffordable(request)) {
+            if (mightBeDropped(request)) {
+                awaitRoom(request);
+            } else if (!refuseIfUnaffordable(request)) {
                 taken.add(request);
             }
         }
@@ -100,7 +109,7 @@ final class PieceReadQueue {
     }
 
     private boolean refuseIfUnaffordable(Request request) {
-        boolean refused = !isAffordable(request) || mightBeDropped(request);
+        boolean refused = !isAffordable(request);
         if (refused) {
             refuse(request);
         }
@@ -114,7 +123,7 @@ final class PieceReadQueue {
     private void answer(Request request, List<Piece> pieces) {
         rates.charge(request.reader(), REQUEST_COST_BYTES + bytesOf(pieces));
         if (mightBeDropped(request)) {
-            refuse(request);
+            awaitRoom(request);
         } else {
             host.network().send(request.reader(), new Pieces(request.key().batch(), pieces));
         }
@@ -123,6 +132,25 @@ final class PieceReadQueue {
     /** Earlier answers may have filled the link since the request came. A node soon asks again, but a member waits long. */
     private boolean mightBeDropped(Request request) {
         return request.reader() instanceof ClientId && !host.network().hasRoom(request.reader());
+    }
+
+    private void awaitRoom(Request request) {
+        if (host.clock().steadyMillis() - request.cameMillis() >= ROOM_PATIENCE_MILLIS) {
+            refuse(request);
+            return;
+        }
+        if (awaitingRoom.isEmpty()) {
+            var _ = host.clock().after(ROOM_POLL_MILLIS, this::tryAgain);
+        }
+        awaitingRoom.add(request.owner(), request);
+    }
+
+    private void tryAgain() {
+        while (!awaitingRoom.isEmpty()) {
+            Request request = awaitingRoom.remove();
+            waiting.add(request.owner(), request);
+        }
+        readMore();
     }
 
     private void refuse(Request request) {
