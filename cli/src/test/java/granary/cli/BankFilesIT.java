@@ -148,6 +148,29 @@ class BankFilesIT extends GatewayFixture {
     }
 
     @Test
+    void aFileThatPutsOffAPendingPaymentDoesNotSendIt() {
+        var payment = List.of(new Payment("put-off", payee, "5.00"));
+        List<String> stopped = List.of("storage:0", "storage:1", "storage:2", "storage:3");
+        stopped.forEach(node -> granary(network.dir(), "node", "stop", node));
+        try {
+            assertThat(gateway.payFile("?wait=5", paying("now", payer, payment))
+                            .join()
+                            .status())
+                    .isEqualTo(202);
+            killAndStartAgain();
+        } finally {
+            stopped.forEach(node -> granary(network.dir(), "node", "start", node));
+        }
+        gateway.signed(TRANSFERS + "?wait=120", transfer(1, 2, "1")).ok();
+        String later = paying("later", payer, payment).replaceFirst("(<ReqdExctnDt>(<Dt>)?)\\d{4}", "$12999");
+
+        Reply undecided = gateway.payFile("?wait=6", later).join();
+
+        assertThat(gateway.balance(payee)).isEqualTo("0.00");
+        undecided.problem("unanswered");
+    }
+
+    @Test
     void whatExpiredOrWasRefusedStaysRejectedInItsFileAndMayBePaidByAnother() {
         var late = List.of(new Payment("late", payee, "1.00"));
         var dear = List.of(new Payment("dear", payee, "1500.00"));

@@ -1,5 +1,6 @@
 package granary.gateway;
 
+import granary.client.journal.MachineMemory;
 import granary.client.journal.NeverPaidFile;
 import granary.client.journal.PaymentJournal;
 import granary.gateway.access.Authenticator;
@@ -52,8 +53,13 @@ record GatewayData(PaymentJournal journal, Authenticator authenticator) {
                                     config.neverPaid().dir().normalize().toAbsolutePath()));
         }
         makePrivateFolder(config.data());
+        var chosen = new ChosenJournal(config.revocations(), genesis.network(), MachineMemory.LOCAL);
+        if (!PaymentJournal.exists(config.journal())) {
+            chosen.clear();
+        }
         PaymentJournal journal = PaymentJournal.open(config.journal(), genesis);
         try {
+            chosen.require(journal, config.journal());
             spendWord(config);
             config.tokens().repeatForgottenRevocations();
             if (Files.notExists(config.tokenFile())) {

@@ -34,7 +34,7 @@ public record NetworkFolder(Path dir) {
 
     /** This file exists for as long as the network is being created. No node has run while it is there. */
     Path unfinished() {
-        return dir.resolve("unfinished");
+        return dir.resolve("granary-up-has-not-finished");
     }
 
     /** A trial's host that runs nodes has this key, with which its owner asks for their status. */

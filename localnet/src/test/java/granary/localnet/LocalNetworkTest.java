@@ -65,6 +65,7 @@ class LocalNetworkTest {
             Path folder = Files.createTempDirectory(dir, "used");
             Files.createDirectories(folder.resolve(name).getParent());
             Files.writeString(folder.resolve(name), "mine");
+            Files.createFile(folder.resolve("unfinished"));
 
             assertThatThrownBy(() -> LocalNetwork.create(folder, SHARED).close())
                     .hasMessageContaining("would replace");

@@ -184,11 +184,11 @@ public record FilePayer(
     }
 
     /**
-     * An earlier transaction for this same transfer is sent again. If the sender has since corrected the transfer, the
-     * earlier transaction's outcome is only queried.
+     * An earlier transaction for this same transfer is sent again. If the sender has since corrected the transfer, put it
+     * off or asked for what the ledger cannot do, the earlier transaction's outcome is only queried.
      */
     private CompletableFuture<Answer> outcomeOf(Transaction earlier, TransferCheck.Result result) {
-        return isSameTransfer(earlier, result)
+        return TransferCheck.isWantedNow(result) && isSameTransfer(earlier, result)
                 ? submit(earlier)
                 : mandate.lookUp(earlier.key(), client, timeLeft.get());
     }

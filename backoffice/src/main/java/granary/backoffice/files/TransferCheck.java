@@ -75,6 +75,17 @@ final class TransferCheck {
         };
     }
 
+    /** Whether nothing but a missing key keeps it from being paid. */
+    static boolean isWantedNow(Result result) {
+        return result instanceof Payable
+                || (result instanceof Unsignable unsignable
+                        && unsignable
+                                .rejected()
+                                .rejection()
+                                .code()
+                                .equals(Reason.TRANSACTION_FORBIDDEN.because("").code()));
+    }
+
     /** Rejects a payment whose end-to-end id has {@code paid}. Its {@code fate} says when and how. */
     static Unpayable repeat(Result asked, Operation.Transfer paid, String fate) {
         return transferIn(asked)

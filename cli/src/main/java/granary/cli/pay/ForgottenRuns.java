@@ -136,6 +136,24 @@ final class ForgottenRuns {
         return paid.size() == 1 && TaggedIds.serialIn(paid.getFirst().key().id()) / 2 != 0;
     }
 
+    /**
+     * Returns what the run has paid besides its known attempts, if a row has its payer, its payee or its reference. No row
+     * could repeat any other payment, and another of the member's folders may have made that under the same name.
+     */
+    List<PaymentAttempt> bearingOnTheFile(String name, Collection<PaymentAttempt> known) {
+        Set<Long> payers = payers();
+        Set<Long> payees = rows.stream().map(row -> row.payment().to()).collect(Collectors.toSet());
+        Set<String> references = rows.stream()
+                .map(row -> row.payment().reference())
+                .filter(reference -> !reference.isEmpty())
+                .collect(Collectors.toSet());
+        return of(name, known).stream()
+                .filter(attempt -> payers.contains(attempt.payment().from())
+                        || payees.contains(attempt.payment().to())
+                        || references.contains(attempt.payment().reference()))
+                .toList();
+    }
+
     /** Whether the ledger has shown anything of the run: a payment, or a refusal of any payer. */
     boolean has(String name) {
         return byRun.containsKey(fingerprintOf(name)) || refusedRuns.contains(fingerprintOf(name));
@@ -179,7 +197,7 @@ final class ForgottenRuns {
      * Returns what the run has paid besides its known attempts, whether or not the file still has those payers. An entry
      * shows no memo, so a payment that had one is looked for among the rows that are not known as paid.
      */
-    List<PaymentAttempt> of(String name, Collection<PaymentAttempt> known) {
+    private List<PaymentAttempt> of(String name, Collection<PaymentAttempt> known) {
         List<ForgottenTransaction> forgotten = byRun.getOrDefault(fingerprintOf(name), List.of());
         if (forgotten.isEmpty()) {
             return List.of();

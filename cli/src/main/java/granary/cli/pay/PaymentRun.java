@@ -64,7 +64,7 @@ final class PaymentRun {
                 });
             }
         }
-        forgotten.of(name, attempts.values()).forEach(this::note);
+        forgotten.bearingOnTheFile(name, attempts.values()).forEach(this::note);
         forgottenRefusals = forgotten.refusalsOf(name, attempts.values());
     }
 

@@ -115,6 +115,21 @@ class FirstJournalTest {
     }
 
     @Test
+    void aJournalRecoversAfterItsFoldersLinkWasSwitchedToAnotherAndBack(
+            @TempDir Path dir, @TempDir Path otherDisk, @TempDir Path home) throws IOException {
+        Genesis genesis = found(dir, 0);
+        Path link = Files.createSymbolicLink(home.resolve("bank"), dir);
+        assertThat(recovering(link, genesis)).containsExactly(false, false);
+        assertThat(recovering(dir, genesis)).containsExactly(false, false);
+
+        for (Path target : List.of(otherDisk, dir)) {
+            Files.delete(link);
+            Files.createSymbolicLink(link, target);
+            assertThat(recovering(link, genesis)).containsExactly(true, true);
+        }
+    }
+
+    @Test
     void aCopyOfTheOperatorsWordVouchesForNothing(@TempDir Path dir, @TempDir Path copy) throws IOException {
         Genesis genesis = found(dir, 24);
         declare(dir, Instant.now());

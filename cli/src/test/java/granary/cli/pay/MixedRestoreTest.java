@@ -114,6 +114,14 @@ class MixedRestoreTest {
     }
 
     @Test
+    void whatAnotherFolderPaidBetweenOtherAccountsUnderTheSameNameIsNoStray() {
+        forget("march", FIRST);
+
+        assertThat(tally("march", THIRD).strays()).isEmpty();
+        assertThat(tally("march", THIRD).unsigned()).isEqualTo(rows(THIRD));
+    }
+
+    @Test
     void aForgottenRunThatWasOnlyRefusedHasBeenSent() {
         refused.add(new Result(key("march", FIRST), Outcome.INSUFFICIENT_FUNDS));
 

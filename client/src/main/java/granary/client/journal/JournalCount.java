@@ -55,7 +55,7 @@ final class JournalCount {
         kept = placed && machine.note(name, ownedFile, count);
     }
 
-    /** Makes another journal's count match none of its copies. The note stays, so that no other user can take its name. */
+    /** Makes a journal's count match none of its copies. The note stays, so that no other user can take its name. */
     static void end(MachineMemory machine, long journal, Path ownedFile) throws IOException {
         Optional<Count> noted = machine.recall(nameOf(journal), ownedFile, Count::read);
         if (noted.isPresent()) {

@@ -5,8 +5,11 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.LinkedHashSet;
+import java.util.List;
 
 /**
  * What a journal serves as, wherever its files lie. While one journal is away another may stand in for it, and nothing
@@ -21,23 +24,45 @@ public record JournalPlace(Path dir, String purpose) {
      * the next one will find this one in the same way.
      */
     boolean takeFor(long journal, Hash network, MachineMemory machine, Path ownedFile) throws IOException {
-        String real = dir.toRealPath().toString();
-        String prefix = "place-%016x-"
-                .formatted(HashDomain.LEAF
-                        .hash(out -> out.put(network).text(real).text(purpose))
-                        .word0());
+        // A symbolic link may be switched to another disk, and one folder may be reached by several.
+        var paths = new LinkedHashSet<>(
+                List.of(dir.toRealPath(), dir.toAbsolutePath().normalize()));
+        // What root makes in another user's folder stands in for that user's journal.
+        boolean byRoot = Files.getAttribute(ownedFile, "unix:uid").equals(0);
+        boolean noted = true;
+        for (Path path : paths) {
+            String prefix = "place-%016x-"
+                    .formatted(HashDomain.LEAF
+                            .hash(out -> out.put(network).text(path.toString()).text(purpose))
+                            .word0());
+            if (byRoot && !Files.getAttribute(dir, "unix:uid").equals(0)) {
+                var _ = endOthers(prefix, journal, machine, dir, ownedFile);
+            }
+            // Every user can read the prefix, so the name's end is random.
+            Encodable note = out -> out.i64(journal);
+            noted &= endOthers(prefix, journal, machine, ownedFile, ownedFile)
+                    || machine.note(prefix + "%016x".formatted(new SecureRandom().nextLong()), ownedFile, note);
+        }
+        return noted;
+    }
+
+    /**
+     * Returns whether this journal's own note is among those of the owner of {@code theirs}. If another's is, this one
+     * has been stood in for too, unless it is new.
+     */
+    private static boolean endOthers(String prefix, long journal, MachineMemory machine, Path theirs, Path ownedFile)
+            throws IOException {
         boolean noted = false;
-        for (String name : machine.namesWith(prefix, ownedFile)) {
-            long last = machine.recall(name, ownedFile, LayoutReader::i64).orElse(0L);
+        for (String name : machine.namesWith(prefix, theirs)) {
+            long last = machine.recall(name, theirs, LayoutReader::i64).orElse(0L);
             if (last == journal) {
                 noted = true;
             } else {
-                JournalCount.end(machine, last, ownedFile);
-                machine.forgetAll(name, ownedFile);
+                JournalCount.end(machine, last, theirs);
+                JournalCount.end(machine, journal, ownedFile);
+                machine.forgetAll(name, theirs);
             }
         }
-        // Every user can read the prefix, so the name's end is random.
-        Encodable note = out -> out.i64(journal);
-        return noted || machine.note(prefix + "%016x".formatted(new SecureRandom().nextLong()), ownedFile, note);
+        return noted;
     }
 }
