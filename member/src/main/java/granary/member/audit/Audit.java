@@ -47,7 +47,7 @@ public final class Audit implements AutoCloseable {
     private long voidBatches;
     private long results;
 
-    /** Starts fetching at once. The timeout applies to each block, and not to the whole audit. */
+    /** Starts fetching at once. The timeout applies to each block or batch, and not to the whole audit. */
     public Audit(
             ClientRuntime runtime, Signer clientKey, NodeQueries nodes, OpeningAccounts opening, Duration timeout) {
         Verifier verifier = nodes.verifier();
@@ -89,7 +89,8 @@ public final class Audit implements AutoCloseable {
                 stretch.add(last);
                 progress.reached(last.height(), results);
                 deadlineNanos = System.nanoTime() + timeout.toNanos();
-            } else if (System.nanoTime() - deadlineNanos > 0) {
+            } else if (System.nanoTime() - deadlineNanos > 0
+                    && ask(AuditReplay::millisSinceABatchCame) >= timeout.toMillis()) {
                 throw new TimeoutException("waited " + timeout.toSeconds() + " s for " + ask(AuditReplay::waitingFor));
             }
         }

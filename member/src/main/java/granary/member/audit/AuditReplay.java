@@ -79,6 +79,7 @@ public final class AuditReplay implements Machine {
     private int batchesAhead;
     private long bytesAhead;
     private long lastWantedHeight;
+    private long fetchedMillis;
     private boolean running;
 
     /** Takes over a ledger at height 0. */
@@ -102,6 +103,11 @@ public final class AuditReplay implements Machine {
         return chain.hasReachedTip() ? OptionalLong.of(chain.head().height()) : OptionalLong.empty();
     }
 
+    /** On a slow link a block's pieces may come after those of later ones. Only so many are asked for ahead. */
+    public long millisSinceABatchCame() {
+        return host.clock().steadyMillis() - fetchedMillis;
+    }
+
     /** Says what the replay waits for, for the error message of an audit that has stalled. */
     public String waitingFor() {
         return blocks.isEmpty()
@@ -111,6 +117,7 @@ public final class AuditReplay implements Machine {
 
     @Override
     public void start() {
+        fetchedMillis = host.clock().steadyMillis();
         chain.start();
     }
 
@@ -191,6 +198,7 @@ public final class AuditReplay implements Machine {
     }
 
     private void decode(Slot slot, List<Verified<Piece>> fetched) {
+        fetchedMillis = host.clock().steadyMillis();
         host.workers().run(() -> check(slot.batch.header(), fetched), transactions -> {
             slot.transactions = transactions;
             close(slot);

@@ -56,8 +56,15 @@ class ReplayOnASlowLinkTest {
         });
         long startMillis = world.elapsedMillis();
         world.allowWaitsOf(400_000);
-        world.runUntil(() -> replayed.size() == seal.height());
+        var longestQuietMillis = new AtomicLong();
+        world.runUntil(() -> {
+            longestQuietMillis.accumulateAndGet(auditor.machine().millisSinceABatchCame(), Math::max);
+            return replayed.size() == seal.height();
+        });
 
+        assertThat(longestQuietMillis.get())
+                .as("the longest time for which the audit seems stalled")
+                .isLessThan(10_000);
         assertThat(replayed.getLast().attestation()).isEqualTo(seal.attestation());
         assertThat(freeMillis.get() - startMillis)
                 .as("the time until the link is free")
