@@ -24,6 +24,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Reads many accounts with their Merkle proofs, switching from single reads to range reads where those are cheaper.
@@ -65,9 +66,20 @@ public final class AccountFinder {
     public Map<Long, Account> find(Collection<Long> numbers, Supplier<Duration> timeout) {
         var wanted = new HashSet<>(numbers);
         var found = new HashMap<Long, Account>();
-        read(wanted, found::containsKey, timeout, (account, _) -> {
+        ObjLongConsumer<Account> keep = (account, _) -> {
             if (wanted.contains(account.number())) {
                 found.put(account.number(), account);
+            }
+        };
+        var unasked = new HashSet<>(wanted);
+        rounds(wanted, found::containsKey).forEachOrdered(round -> {
+            List<LeafRange> crowded = readSingly(round, timeout, keep);
+            round.forEach(unasked::remove);
+            // A range costs a round trip, which is wasted unless it can spare a single read.
+            if (found.keySet().containsAll(unasked)) {
+                crowded.forEach(singleReads::remove);
+            } else {
+                readRanges(crowded, timeout, keep);
             }
         });
         return found;
@@ -105,13 +117,16 @@ public final class AccountFinder {
             Predicate<Long> isKnown,
             Supplier<Duration> timeout,
             ObjLongConsumer<Account> proven) {
+        rounds(numbers, isKnown)
+                .forEachOrdered(round -> readRanges(readSingly(round, timeout, proven), timeout, proven));
+    }
+
+    /** The stream is lazy, so a round leaves out what the earlier ones have made known. */
+    private static Stream<List<Long>> rounds(Collection<Long> numbers, Predicate<Long> isKnown) {
         // Without the shuffle, a whole round of single reads could be spent on one range.
         var shuffled = new ArrayList<>(new HashSet<>(numbers));
         Collections.shuffle(shuffled, new SplittableRandom(0));
-        shuffled.stream()
-                .filter(isKnown.negate())
-                .gather(Gatherers.windowFixed(READS_AT_ONCE))
-                .forEachOrdered(round -> readRanges(readSingly(round, timeout, proven), timeout, proven));
+        return shuffled.stream().filter(isKnown.negate()).gather(Gatherers.windowFixed(READS_AT_ONCE));
     }
 
     /** Returns the ranges that have now become worth reading. */

@@ -106,7 +106,13 @@ public final class ClientMachine implements Machine {
         watcherResolver =
                 new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, transactionWatcher);
         reads = new VerifiedReader(
-                verifier, host, responseVerifier, peerHealth, floor, new ExecutorSelector(genesis, member, peerHealth));
+                verifier,
+                host,
+                responseVerifier,
+                peerHealth,
+                ledger,
+                floor,
+                new ExecutorSelector(genesis, member, peerHealth));
         lookups = new RecordReader(reads);
         indexers = new IndexerClient(genesis, member, host, peerHealth);
         feeds = new FeedPageReader(verifier, host, responseVerifier, floor, indexers);

@@ -48,6 +48,16 @@ class AccountFinderTest {
     }
 
     @Test
+    void noRangeIsReadOnceEveryAccountHasBeenAskedFor() {
+        List<Long> present =
+                LongStream.range(0, 100).map(slot -> slot * GAP).boxed().toList();
+        List<Long> wanted = Stream.concat(present.stream(), Stream.of(1L)).toList();
+
+        assertThat(finder.find(wanted, TIMEOUT).keySet()).isEqualTo(Set.copyOf(present));
+        assertThat(rangeReads).isZero();
+    }
+
+    @Test
     void scatteredAccountsAreReadSinglyAndMissingOnesAreLeftOut() {
         List<Long> present =
                 LongStream.range(0, 400).map(index -> index * 512 * GAP).boxed().toList();

@@ -68,6 +68,11 @@ public final class LedgerClock {
         return height >= 0 && clock.steadyMillis() - heardMillis <= CURRENT_MILLIS;
     }
 
+    /** Whether blocks are slow. That tells of the network as a whole, and not of this client's own link. */
+    public boolean isSlow() {
+        return slow;
+    }
+
     /** Returns the ledger time of the highest seal. */
     public long sealedMillis() {
         return sealedMillis;

@@ -36,6 +36,12 @@ public final class VerifiedReader {
 
     private static final int MAX_ASKED_AT_ONCE = 64;
 
+    /**
+     * On a slow network a read holds its place for seconds, and those behind it would use up their time in the queue. So
+     * this many reads of one record then share a place.
+     */
+    private static final int SMALL_READS_PER_PLACE = 8;
+
     /** An executor is late with a read after this long, and a millisecond more for every few leaves. */
     private static final long LATE_MILLIS = 200;
 
@@ -86,6 +92,7 @@ public final class VerifiedReader {
     private final Host host;
     private final ResponseVerifier responseVerifier;
     private final PeerHealth peerHealth;
+    private final LedgerClock ledger;
     private final Floor floor;
     private final ExecutorSelector executors;
     private final OwedReplies owed;
@@ -99,12 +106,14 @@ public final class VerifiedReader {
             Host host,
             ResponseVerifier responseVerifier,
             PeerHealth peerHealth,
+            LedgerClock ledger,
             Floor floor,
             ExecutorSelector executors) {
         this.verifier = verifier;
         this.host = host;
         this.responseVerifier = responseVerifier;
         this.peerHealth = peerHealth;
+        this.ledger = ledger;
         this.floor = floor;
         this.executors = executors;
         owed = new OwedReplies(verifier.genesis().execution(), host.clock());
@@ -165,7 +174,7 @@ public final class VerifiedReader {
     }
 
     private void askQueued() {
-        while (asked.size() < MAX_ASKED_AT_ONCE && !queued.isEmpty()) {
+        while (!queued.isEmpty() && placesTaken() < MAX_ASKED_AT_ONCE) {
             Open<?, ?> read = queued.removeFirst();
             asked.put(read.request, read);
             reviewPreferred(read);
@@ -175,6 +184,15 @@ public final class VerifiedReader {
             }
             hedgeLater(read);
         }
+    }
+
+    private long placesTaken() {
+        long sharing = ledger.isSlow()
+                ? asked.values().stream()
+                        .filter(read -> read.query.leaves() == 1)
+                        .count()
+                : 0;
+        return asked.size() - sharing + sharing / SMALL_READS_PER_PLACE;
     }
 
     /** An executor that is never quite late can still be too slow for the load, and then reads wait to be asked. */
