@@ -895,3 +895,7 @@ Since [B510](bugs/B510-named-block-passed-over.md) a recovery with a survey chan
 
 Since [B513](bugs/B513-a-copy-at-another-path.md) a note is an empty file, named after its network and orderer. Each test of `VoteMarkFileTest` now has a key and a network of its own, and finds the note by that network.
 The test without `chown` asks for one note where it asked for one with content. The folder that stands for another user's file is now filled, so that the node cannot delete it. Nobody else has checked this yet.
+
+## A deleted log, before the close
+
+Since [B553](bugs/B553-a-close-drops-a-lost-log.md) a close saves a lost log too. `DeletedFilesTest.aWriteAfterTheLogWasDeletedIsKeptWithAllBeforeIt` and `anIdleStoreSavesWhatItsDeletedLogHeld` therefore also read the folder while the store is open. No assertion was removed. Nobody else has checked this yet.

@@ -14,14 +14,17 @@ import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verifier;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Fetches and verifies pages of a member's feed, under the same rules of freshness as any other read. */
 public final class FeedPageReader {
     private static final int SHORT_PAGE_ENTRIES = 64;
+    private static final long BEYOND_THE_END = Long.MAX_VALUE;
 
     /** A feed may have grown by many pages since a total that is older than this. */
     private static final long RECENT_MILLIS = 2000;
@@ -37,6 +40,9 @@ public final class FeedPageReader {
     /** The most entries that each member is known to have had, which tells how long a page will be. */
     private final Map<Integer, Total> totals = new HashMap<>();
 
+    /** The members whose totals are being renewed. */
+    private final Set<Integer> renewing = new HashSet<>();
+
     public FeedPageReader(
             Verifier verifier, Host host, ResponseVerifier responseVerifier, Floor floor, IndexerClient indexers) {
         this.verifier = verifier;
@@ -50,13 +56,17 @@ public final class FeedPageReader {
     public void page(
             int member, long cursor, long waitMillis, long timeoutMillis, Consumer<Optional<FeedPage>> answer) {
         long wait = Math.clamp(waitMillis, 0, Math.min(timeoutMillis / 2, ClientMessage.FeedRequest.MAX_WAIT_MILLIS));
-        indexers.ask(new Next(member, cursor, host.clock().steadyMillis() + wait), timeoutMillis, page -> {
+        var next = new Next(member, cursor, host.clock().steadyMillis() + wait);
+        indexers.ask(next, timeoutMillis, page -> {
             page.ifPresent(proven -> {
                 floor.raise(proven.seal().height());
                 observe(proven.book());
             });
             answer.accept(page);
         });
+        if (next.waitsOnAnOldTotal()) {
+            renewTotal(member, timeoutMillis);
+        }
     }
 
     /** Takes note of a verified record, if it is the book of a member. */
@@ -68,11 +78,23 @@ public final class FeedPageReader {
         }
     }
 
+    /** The page beyond a feed's end is surely short, so it needs no place in a window, and it proves the total. */
+    private void renewTotal(int member, long timeoutMillis) {
+        if (renewing.add(member)) {
+            indexers.ask(new Next(member, BEYOND_THE_END, host.clock().steadyMillis()), timeoutMillis, page -> {
+                renewing.remove(member);
+                page.ifPresent(proven -> observe(proven.book()));
+                indexers.dispatch();
+            });
+        }
+    }
+
     private final class Next implements PageQuery<FeedPage> {
         private final int member;
         private final long cursor;
         private final long waitUntilMillis;
         private final long floorHeight = floor.height();
+        private boolean isSent;
 
         Next(int member, long cursor, long waitUntilMillis) {
             this.member = member;
@@ -82,6 +104,7 @@ public final class FeedPageReader {
 
         @Override
         public ClientMessage.IndexRequest request(long number) {
+            isSent = true;
             return new ClientMessage.FeedRequest(number, member, cursor, floorHeight, waitMillis());
         }
 
@@ -93,12 +116,25 @@ public final class FeedPageReader {
         /** A reader that waits for news is taken to be up to date, unless its member's total says otherwise. */
         @Override
         public boolean isShort() {
+            if (cursor == BEYOND_THE_END) {
+                return true;
+            }
             Total total = totals.get(member);
             if (total == null) {
                 return waitMillis() > 0;
             }
             boolean isRecent = host.clock().steadyMillis() - total.seenMillis <= RECENT_MILLIS;
-            return (isRecent || waitMillis() > 0) && FeedPage.length(cursor, total.entries) <= SHORT_PAGE_ENTRIES;
+            return (isRecent || waitMillis() > 0) && isShortBy(total);
+        }
+
+        /** Whether the page found no room, and counts as long only because its member's total is old. */
+        boolean waitsOnAnOldTotal() {
+            Total total = totals.get(member);
+            return !isSent && total != null && isShortBy(total) && !isShort();
+        }
+
+        private boolean isShortBy(Total total) {
+            return FeedPage.length(cursor, total.entries) <= SHORT_PAGE_ENTRIES;
         }
 
         @Override

@@ -154,7 +154,7 @@ public final class IndexerClient {
     }
 
     /** Moves on every query that is due, the oldest first, and sets the timer for the next. */
-    private void dispatch() {
+    void dispatch() {
         long nowMillis = host.clock().steadyMillis();
         while (asked.size() < OwedPages.MAX_REQUESTS && !queued.isEmpty()) {
             Open<?> open = queued.removeFirst();

@@ -7,6 +7,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.port.Writes;
 import granary.runtime.monitor.MetricsRegistry;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,6 +87,7 @@ class DeletedFilesTest {
 
         sync(LATER);
 
+        assertKeptInACrash(IN_TABLE, IN_LOG, LATER);
         assertKept(IN_TABLE, IN_LOG, LATER);
     }
 
@@ -95,7 +97,40 @@ class DeletedFilesTest {
 
         store.checkFiles();
 
+        assertKeptInACrash(IN_TABLE, IN_LOG);
         assertKept(IN_TABLE, IN_LOG);
+    }
+
+    /** RocksDB goes on at its old offset, so the log grows as usual, behind a hole that would end the replay. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 4000})
+    void aWriteAfterTheLogWasCutIsKeptWithAllBeforeIt(int length) throws IOException {
+        cutLogs(length);
+
+        sync(LATER);
+
+        assertKeptInACrash(IN_TABLE, IN_LOG, LATER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCloseSavesWhatALostLogHeld(boolean isCut) throws IOException {
+        if (isCut) {
+            cutLogs(0);
+        } else {
+            delete("*.log");
+        }
+
+        assertKept(IN_TABLE, IN_LOG);
+    }
+
+    @Test
+    void aCloseLeavesALogThatIsInPlace() throws IOException {
+        List<Path> logs = files("*.log");
+
+        store.close();
+
+        assertThat(files("*.log")).isEqualTo(logs);
     }
 
     @Test
@@ -133,6 +168,22 @@ class DeletedFilesTest {
         store.close();
         store = folder.open();
         assertThat(List.of(keys)).allSatisfy(key -> assertThat(store.get(key)).isEqualTo(VALUE));
+    }
+
+    /** A close saves a lost log too, so this looks at the folder while the store is still open. */
+    private void assertKeptInACrash(byte[]... keys) throws IOException {
+        try (RocksStore left = RocksStore.openToRead(dir.resolve("db"))) {
+            assertThat(List.of(keys))
+                    .allSatisfy(key -> assertThat(left.get(key)).isEqualTo(VALUE));
+        }
+    }
+
+    private void cutLogs(int length) throws IOException {
+        for (Path log : files("*.log")) {
+            try (var file = new RandomAccessFile(log.toFile(), "rw")) {
+                file.setLength(length);
+            }
+        }
     }
 
     private void delete(String glob) throws IOException {

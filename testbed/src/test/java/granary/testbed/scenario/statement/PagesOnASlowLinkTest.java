@@ -7,6 +7,7 @@ import granary.client.answer.Answer;
 import granary.execution.ExecutionTuning;
 import granary.execution.index.IndexMode;
 import granary.protocol.genesis.Timing;
+import granary.protocol.message.ClientMessage;
 import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Every node is honest and idle. A member asks for sixteen full pages at once, as a gateway does when it starts. */
 class PagesOnASlowLinkTest {
     private static final int PAGES_AT_ONCE = 16;
+    private static final int EMPTY_FEEDS = 30;
     private static final long CHECK_MILLIS = 5000;
     private static final long READ_TIMEOUT_MILLIS = 30_000;
 
@@ -73,6 +76,20 @@ class PagesOnASlowLinkTest {
         assertThat(readings).as("a read behind the pages").singleElement().matches(Optional::isPresent);
     }
 
+    /** One page from each of four indexers in each round trip would take 24 s. */
+    @Test
+    void feedsThatAreStillEmptyAfterAPauseDoNotQueue() {
+        SimClient<ClientMachine> client = startedClient();
+        askForEmptyFeeds(client);
+        world.runFor(5000);
+        world.links().delay(envelope -> envelope.carries(ClientMessage.Feed.class) ? 3000 : 0);
+
+        List<Optional<FeedPage>> pages = askForEmptyFeeds(client);
+        world.runFor(7000);
+
+        assertThat(pages).hasSize(EMPTY_FEEDS).allMatch(Optional::isPresent);
+    }
+
     /** At 4 Mbit/s one copy of each page takes 17 s in all. */
     @ParameterizedTest
     @ValueSource(ints = {10, 4})
@@ -93,6 +110,14 @@ class PagesOnASlowLinkTest {
         for (int page = 0; page < PAGES_AT_ONCE; page++) {
             client.run(() -> client.machine().feed(0, 0, 0, timeoutMillis, pages::add));
         }
+        return pages;
+    }
+
+    private static List<Optional<FeedPage>> askForEmptyFeeds(SimClient<ClientMachine> client) {
+        var pages = new ArrayList<Optional<FeedPage>>();
+        IntStream.range(0, EMPTY_FEEDS)
+                .forEach(member ->
+                        client.run(() -> client.machine().feed(member, 0, 0, READ_TIMEOUT_MILLIS, pages::add)));
         return pages;
     }
 
