@@ -15,7 +15,7 @@ The orderer was reported as not whole, but only a second recovery replaced its f
 ## Fix
 
 The refusal names each orderer that has not run since its mark was given a fresh stamp, and says to run `node fence` on it first. The manual says so too.
-Like the rest of a joint recovery, this relies on the operators. An orderer that is started against that advice still keeps its low fence.
+Like the rest of a joint recovery, this relies on the operators. An orderer that is started against that advice still kept its low fence, until [B550](B550-abandoned-recovery-left-a-quorum-armed.md) made the new report cancel the recovery.
 
 ## Cost
 

@@ -39,7 +39,7 @@ A block above H may have been final among the lost orderers. No node that is lef
 
 **A lost notarized block.** Step 5 fails if a disk holds the notarization of a block that no disk holds. H is then the highest view whose notarized block one disk holds with its ancestors.
 Every orderer deletes its votes and certificates above H, and is fenced through H, as if all had lost them. Steps 6 and 7 must hold for that chain, with the executors' word and not the operators', and no disk may know a final block above H.
-A try that is abandoned halfway has deleted only what the survey showed to have had no effect, and leaves no changed orderer whole.
+A try that is abandoned halfway has deleted only what the survey showed to have had no effect, and leaves no changed orderer whole. The next report [cancels it](B550-abandoned-recovery-left-a-quorum-armed.md).
 
 **Lost marks.** A reboot can empty the marks' folders and restart the executors together, so that step 7 fails with all data whole. `node report --never-restored` lets an operator vouch for such a disk, which then counts
 in step 1, in place of step 7. It is refused if the data records a loss or a mark contradicts it. It lasts for one report, the orderer is still fenced through H, and steps 5 and 6 still apply.

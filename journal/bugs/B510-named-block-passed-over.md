@@ -35,4 +35,4 @@ The four cases of `NamedBlockStandsTest` each finalized a rival before the fix: 
 The tester's script was run again on real processes, and met the same state: the restarted executor named a block that was notarized and nullified, and that one disk held. The three waited for the fourth, the block stood, and there was no evidence against anybody.
 
 By reading only: an executor that loses its disk, or its last unsynced record, no longer names a block that it attested. If an orderer holds that block below T, it stands all the same. If none does, it is given up. It was not sealed, but a peer that
-still remembers the attestation can accuse that executor.
+still remembered the attestation could accuse that executor. That is [B551](B551-given-up-blocks-in-other-layers.md).

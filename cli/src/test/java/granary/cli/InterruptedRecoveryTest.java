@@ -11,6 +11,7 @@ import granary.member.node.NodeConfig;
 import granary.member.node.RecoveryNote;
 import granary.ordering.vote.FinalitySurvey;
 import granary.ordering.vote.JointRecovery.Report;
+import granary.ordering.vote.StampRange;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OperatorMessage.LastFinal;
@@ -18,6 +19,7 @@ import granary.protocol.port.VoteMark.Stamp;
 import granary.runtime.NodeFiles;
 import granary.runtime.SetupException;
 import granary.runtime.disk.Folders;
+import granary.runtime.disk.ReadOnlyDisk;
 import granary.runtime.disk.VoteMarkFile;
 import granary.testbed.bench.fault.DiskImage;
 import java.io.IOException;
@@ -25,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -32,7 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Three of four orderers have lost their marks, and {@code node recover} is cut short on the whole one. */
+/** Three of four orderers have lost their marks, and {@code node recover} is cut short or abandoned on the whole one. */
 class InterruptedRecoveryTest {
     private static final NodeId WHOLE = NodeId.ordering(3);
 
@@ -95,6 +98,30 @@ class InterruptedRecoveryTest {
 
         assertThat(mark.read()).isEqualTo(recovered);
         recover().wasBadInput("since its report");
+    }
+
+    /** Recovered orderers may be a quorum, which would carry out the abandoned plan as soon as they were started. */
+    @Test
+    void aNewReportLeavesARecoveredOrdererAsOneThatHasLostData() {
+        reportAndSurvey();
+        recover().done();
+        assertThat(markVouchesForData()).isTrue();
+
+        reportAndSurvey();
+
+        assertThat(markVouchesForData()).isFalse();
+        granary.offline("node report --never-restored --config %s --out ~/vouched.json", network.configFile(WHOLE))
+                .done();
+        assertThat(markVouchesForData()).isFalse();
+        recover().done();
+        assertThat(markVouchesForData()).isTrue();
+    }
+
+    private boolean markVouchesForData() {
+        try (var disk = ReadOnlyDisk.open(Objects.requireNonNull(ReadOnlyDisk.databaseIn(files.dataDir())))) {
+            return StampRange.on(disk)
+                    .admits(files.voteMark(network.genesis().network(), WHOLE).read());
+        }
     }
 
     private void reportAndSurvey() {

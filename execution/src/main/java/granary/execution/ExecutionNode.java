@@ -219,7 +219,10 @@ public final class ExecutionNode implements NodeMachine {
                 withReplica(current -> current.indexServer().ask(client, request));
             case OperatorMessage.RootsRequest request -> operators.roots(client, request);
             case OperatorMessage.LastFinalRequest request ->
-                withReplica(_ -> follower.answer(request).ifPresent(seen -> operators.lastFinal(client, seen)));
+                withReplica(_ -> follower.answer(request).ifPresent(seen -> {
+                    attestor.forgetAbove(seen.height());
+                    operators.lastFinal(client, seen);
+                }));
             case OperatorMessage.EvidenceRequest request -> operators.evidence(client, request);
             default -> host.monitor().blame(client, Fault.UNEXPECTED_MESSAGE);
         }

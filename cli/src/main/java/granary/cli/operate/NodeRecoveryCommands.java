@@ -49,7 +49,8 @@ final class NodeRecoveryCommands {
             name = "report",
             description = {
                 "Report on a stopped orderer's data, for 'node recover'.",
-                "Send the file to every other orderer's operator, and keep the node stopped until you have run 'node recover'."
+                "Send the file to every other orderer's operator, and keep the node stopped until you have run 'node recover'.",
+                "It cancels an earlier 'node recover' after which the node has not run."
             })
     static final class Report extends BaseCommand implements Callable<Integer> {
         @Option(names = "--config", required = true, paramLabel = "FILE", description = "The orderer's TOML file.")
@@ -71,6 +72,7 @@ final class NodeRecoveryCommands {
         @Override
         public Integer call() {
             var orderer = StoppedOrderer.configuredIn(config);
+            orderer.abandonRecovery();
             JointRecovery.Report report = orderer.report(vouches);
             if (vouches && !report.vouched() && !report.whole()) {
                 throw new SetupException("cannot vouch for " + report.node()
@@ -214,6 +216,13 @@ final class NodeRecoveryCommands {
             return read(disk -> JointRecovery.Report.of(genesis, node, disk, stampInMark(), operatorVouches));
         }
 
+        /** The node then starts as one that has lost data. Its operator can still vouch for it until that start. */
+        void abandonRecovery() {
+            if (read(disk -> JointRecovery.isArmed(disk, stampInMark()))) {
+                writeMark(JointRecovery.freshStamp(new SecureRandom()));
+            }
+        }
+
         boolean wasCutShort(JointRecovery.Report reported, Plan.FenceThrough plan) {
             return read(disk -> JointRecovery.wasCutShort(disk, stampInMark(), reported, plan));
         }
@@ -256,8 +265,12 @@ final class NodeRecoveryCommands {
             if (plan.parentView().isPresent()) {
                 new RecoveryNote(files, node).write();
             }
+            writeMark(fresh);
+        }
+
+        private void writeMark(Stamp stamp) {
             try {
-                files.voteMark(genesis.network(), node).write(fresh);
+                files.voteMark(genesis.network(), node).write(stamp);
             } catch (DiskFailedException e) {
                 throw new SetupException(String.valueOf(e.getMessage()), e);
             }

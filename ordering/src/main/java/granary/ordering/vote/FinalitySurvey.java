@@ -39,7 +39,8 @@ import java.util.stream.Stream;
  */
 public record FinalitySurvey(SortedMap<NodeId, LastFinal> answers) {
     private static final String LET_THEM_EXCHANGE =
-            "Start all orderers for a minute, so that they pass on what they hold, and begin again with new reports";
+            "Start all orderers for a minute, so that they pass on what they hold, and begin again with new reports."
+                    + " Whoever has run 'node recover' since its last report must run 'node report' before that start";
 
     /** Returns the nodes that must answer. */
     public static List<NodeId> nodesIn(Genesis genesis) {

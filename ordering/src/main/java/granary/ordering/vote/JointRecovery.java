@@ -136,6 +136,14 @@ public final class JointRecovery {
         return marked.count() == 0 && !marked.equals(Stamp.FIRST);
     }
 
+    /**
+     * Whether a recovery has made the mark vouch for the disk, and the orderer has not run since. A new report abandons
+     * that recovery, so the mark must first be given a {@link #freshStamp}. Otherwise a start would carry out its plan.
+     */
+    public static boolean isArmed(Disk disk, Stamp marked) {
+        return awaitsStart(marked) && StampRange.on(disk).admits(marked);
+    }
+
     /** Returns a stamp that no disk admits yet. Its count is zero, which that of a running orderer never is. */
     public static Stamp freshStamp(RandomGenerator random) {
         return new Stamp(random.nextLong(), 0);

@@ -78,6 +78,32 @@ class RestoredOrderersTest {
         ledger.awaitReady();
     }
 
+    @Test
+    void aQuorumThatHasAbandonedARecoveryWaitsForTheNextOne() {
+        long height = ledger.save(transfer).receipt().height();
+        restoreAndStop();
+        recover();
+        for (SimNode node : ledger.ordering()) {
+            if (JointRecovery.isArmed(
+                    node.disk().inspect(),
+                    Objects.requireNonNull(node.voteMark().stamp()))) {
+                node.voteMark().replace(JointRecovery.freshStamp(world.random()));
+            }
+        }
+        long finalHeight = ledger.checkers().chain().tip().height();
+
+        ledger.start();
+        world.runFor(10_000);
+
+        assertThat(ledger.checkers().chain().tip().height()).isEqualTo(finalHeight);
+        ledger.ordering().forEach(SimNode::crash);
+        recover();
+        world.allowWaitsOf(10_000);
+        ledger.start();
+        ledger.save(ledger.transfer(2, 1, 7));
+        assertThat(ledger.save(transfer).receipt().height()).isEqualTo(height);
+    }
+
     /** The paused executors are the snapshots, and their twins are the lives that they forget. */
     @Test
     @KnownBug(value = "B421", failsWith = "to be an instance of")
