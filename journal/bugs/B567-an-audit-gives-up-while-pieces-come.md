@@ -9,10 +9,11 @@ On a link of 10 or 14 Mbit/s, an audit of 96,000 long transfers ended with 3, ha
 ## Cause
 
 An audit asks for 48 MB ahead, and the next block's pieces have no priority. Only a whole block counted as progress.
+Also, when refusals had taken long to arrive, the audit waited up to a minute before it asked again, although no answer was on its way.
 
 ## Fix
 
-Any batch that arrives counts as progress too.
+Any batch that arrives counts as progress too. A fetch that awaits nobody asks again within 2 s. With only the first rule the tester's script still failed, and with both it passed at 10 Mbit/s, in 86 s.
 
 ## Cost
 
@@ -20,4 +21,4 @@ An audit whose next batch is lost gives up later, once those that it asked for a
 
 ## Tests
 
-`ReplayOnASlowLinkTest` now also bounds the time for which the replay reports no batch. The use of that figure by `Audit` is shown only by the tester's script.
+`PatientFetchTest` failed without the second rule. `ReplayOnASlowLinkTest` now also bounds the time for which the replay reports no batch. The use of that figure by `Audit` is shown only by the tester's script.

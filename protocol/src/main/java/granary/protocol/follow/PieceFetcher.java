@@ -245,7 +245,9 @@ public final class PieceFetcher {
         /** The timeout is computed again when it fires, because answers to other fetches may have lengthened it. */
         void awaitAnswers(long sinceMillis, long atLeastMillis) {
             long nowMillis = host.clock().steadyMillis();
-            long timeoutMillis = timeoutMillis(atLeastMillis);
+            // Once all have answered or refused, no copy can be on its way, so there is nothing to be patient for.
+            long timeoutMillis =
+                    Math.min(timeoutMillis(atLeastMillis), awaited.isEmpty() ? MAX_TIMEOUT_MILLIS : maxTimeoutMillis);
             long leftMillis = sinceMillis + timeoutMillis - nowMillis;
             if (leftMillis > 0) {
                 timeout = host.clock()
