@@ -896,6 +896,10 @@ Since [B510](bugs/B510-named-block-passed-over.md) a recovery with a survey chan
 Since [B513](bugs/B513-a-copy-at-another-path.md) a note is an empty file, named after its network and orderer. Each test of `VoteMarkFileTest` now has a key and a network of its own, and finds the note by that network.
 The test without `chown` asks for one note where it asked for one with content. The folder that stands for another user's file is now filled, so that the node cannot delete it. Nobody else has checked this yet.
 
+That change weakened `markThatMovedAwayAndCameBackNewerIsNoRestore`, as a tester found. The mark that was away shared the machine's note, so no test of the class had a mark above its note ([B285](bugs/B285-moved-mark-seems-old.md)).
+It is now written under another network's hash, which stands for another machine, and the test again fails if only a mark that equals the note counts.
+Since [B566](bugs/B566-report-on-a-backup-without-a-mark.md), the test of replacing an old copy's mark calls `readOrReplace`, with the same assertions. Nobody else has checked these two yet.
+
 ## A deleted log, before the close
 
 Since [B553](bugs/B553-a-close-drops-a-lost-log.md) a close saves a lost log too. `DeletedFilesTest.aWriteAfterTheLogWasDeletedIsKeptWithAllBeforeIt` and `anIdleStoreSavesWhatItsDeletedLogHeld` therefore also read the folder while the store is open. No assertion was removed. Nobody else has checked this yet.

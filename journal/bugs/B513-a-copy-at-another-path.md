@@ -23,7 +23,7 @@ The machine remembers one number for each network and orderer. Only a lower one 
 ## Cost
 
 - Each vote makes and deletes a file in `/dev/shm`, where it overwrote one. That was not measured.
-- Once a copy has voted or been recovered, the original is old and needs a fence. So is it after `node report` on a copy that has no mark.
+- Once a copy has voted or been recovered, the original is old and needs a fence. So was it after `node report` on a copy that has no mark, until [B566](B566-report-on-a-backup-without-a-mark.md).
 - `inspect` reads no key, so a forged note can make it call a mark old. The node and `node report` are not misled.
 - An earlier build's note does not say whose it is. So a copy at another path is noticed only once the orderer has started on this build. An earlier build does not see the new notes.
 - A container with a `/dev/shm` of its own is another machine, as before, and stays in B75.

@@ -51,6 +51,15 @@ class RestoredFolderReportTest {
     }
 
     @Test
+    void reportingOnACopyThatHasNoMarkLeavesTheOriginalWhole() throws IOException {
+        Files.delete(NodeFiles.voteMarkIn(backup, ORDERER));
+
+        assertThat(isWhole(backup)).isFalse();
+
+        assertThat(isWhole(home)).isTrue();
+    }
+
+    @Test
     void nobodyCanVouchForAFolderWhoseMarkIsOldEvenAfterOtherReports() throws IOException {
         Folders.delete(home);
         Files.move(backup, home);

@@ -40,6 +40,7 @@ class VoteMarkFileTest {
     /** All that runs on this machine shares the notes of one network, so each test has its own. */
     private final Hash network = new Hash(new SecureRandom().nextLong(), 0, 0, 0);
 
+    private final Hash elsewhere = new Hash(new SecureRandom().nextLong(), 1, 0, 0);
     private final byte[] seed = new byte[32];
 
     @TempDir
@@ -149,10 +150,7 @@ class VoteMarkFileTest {
     @Test
     void noteThatAnEarlierBuildNamedAfterThePathStillCounts() throws IOException {
         VoteMarkFile.create(file(), network, ORDERER);
-        String place = Files.getAttribute(file(), "unix:uid") + ":" + file().toRealPath();
-        Hash name =
-                HashDomain.LEAF.hash(new LayoutWriter().put(network).text(place).toArray());
-        Path earlier = Files.createTempFile(SHARED_MEMORY, "granary-vote-mark-" + name, "");
+        Path earlier = noteOfAnEarlierBuild();
         try {
             Files.write(earlier, new LayoutWriter().i64(7).toArray());
             VoteMark restored = open(mark());
@@ -172,12 +170,45 @@ class VoteMarkFileTest {
         NodeFiles copy = copy();
         mark().write(STAMP);
 
-        copy.voteMark(network, ORDERER).replaceIfOld(new Stamp(9, 1));
-        mark().replaceIfOld(new Stamp(9, 2));
+        copy.voteMark(network, ORDERER).readOrReplace(new Stamp(9, 0), new Stamp(9, 1));
+        mark().readOrReplace(new Stamp(9, 0), new Stamp(9, 2));
 
         assertThat(mark().read()).isEqualTo(STAMP);
         deleteNotes();
         assertThat(copy.voteMark(network, ORDERER).read()).isEqualTo(new Stamp(9, 1));
+    }
+
+    @Test
+    void replacingACopysMissingMarkLeavesTheOriginalCurrentEvenAfterAReboot() throws IOException {
+        mark().write(STAMP);
+        NodeFiles copy = copy();
+        for (int boot = 0; boot < 2; boot++) {
+            Files.delete(copy.voteMarkFile(ORDERER));
+            var fresh = new Stamp(boot, 0);
+
+            assertThat(copy.voteMark(network, ORDERER).readOrReplace(fresh, new Stamp(9, 1)))
+                    .isEqualTo(fresh);
+
+            assertThat(copy.voteMark(network, ORDERER).read()).isEqualTo(fresh);
+            assertThat(mark().read()).isEqualTo(STAMP);
+            deleteNotes();
+        }
+    }
+
+    @Test
+    void replacedMissingMarkIsNotOldBesideAnEarlierBuildsNote() throws IOException {
+        VoteMarkFile.create(file(), network, ORDERER);
+        Path earlier = noteOfAnEarlierBuild();
+        try {
+            Files.write(earlier, new LayoutWriter().i64(7).toArray());
+            Files.delete(file());
+
+            mark().readOrReplace(STAMP, new Stamp(9, 1));
+
+            assertThat(mark().read()).isEqualTo(STAMP);
+        } finally {
+            Files.delete(earlier);
+        }
     }
 
     /** After a reboot, a folder stands for another user's file, since the node can neither write nor delete either. */
@@ -199,13 +230,13 @@ class VoteMarkFileTest {
         }
     }
 
-    /** The same holds for a node that runs on another machine for a while, or in a container. */
+    /** Another network's notes stand for another machine's, so this machine's note stays below the mark. */
     @Test
     void markThatMovedAwayAndCameBackNewerIsNoRestore() throws IOException {
         mark().write(new Stamp(5, 9));
         Path away = Files.createDirectory(home.resolve("away"));
         Files.move(home.resolve("mark"), away.resolve("mark"));
-        open(new VoteMarkFile(NodeFiles.voteMarkIn(away, ORDERER), network, ORDERER, seed))
+        open(new VoteMarkFile(NodeFiles.voteMarkIn(away, ORDERER), elsewhere, ORDERER, seed))
                 .write(STAMP, () -> {});
 
         Files.move(away.resolve("mark"), home.resolve("mark"));
@@ -305,9 +336,17 @@ class VoteMarkFileTest {
 
     private List<Path> notes() throws IOException {
         try (Stream<Path> notes = Files.list(SHARED_MEMORY)) {
-            return notes.filter(note -> note.toString().contains(network.toString()))
+            return notes.filter(note -> note.toString().contains(network.toString())
+                            || note.toString().contains(elsewhere.toString()))
                     .toList();
         }
+    }
+
+    private Path noteOfAnEarlierBuild() throws IOException {
+        String place = Files.getAttribute(file(), "unix:uid") + ":" + file().toRealPath();
+        Hash name =
+                HashDomain.LEAF.hash(new LayoutWriter().put(network).text(place).toArray());
+        return Files.createTempFile(SHARED_MEMORY, "granary-vote-mark-" + name, "");
     }
 
     private Path note() throws IOException {

@@ -24,7 +24,6 @@ import granary.runtime.SetupException;
 import granary.runtime.StoppedNode;
 import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.ReadOnlyDisk;
-import granary.runtime.disk.VoteMarkFile;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -245,14 +244,9 @@ final class NodeRecoveryCommands {
          * shows a restore, so it is given the stamp of a vote that the data lacks, for which nobody can vouch.
          */
         private Stamp stampInMark() {
-            VoteMarkFile mark = files.voteMark(genesis.network(), node);
-            mark.replaceIfOld(new Stamp(new SecureRandom().nextLong(), 1));
-            Stamp stamp = mark.read();
-            if (stamp == null) {
-                stamp = JointRecovery.freshStamp(new SecureRandom());
-                mark.write(stamp);
-            }
-            return stamp;
+            var random = new SecureRandom();
+            return files.voteMark(genesis.network(), node)
+                    .readOrReplace(JointRecovery.freshStamp(random), new Stamp(random.nextLong(), 1));
         }
 
         /**

@@ -107,15 +107,23 @@ public final class VoteMarkFile {
     }
 
     /**
-     * Puts a stamp that matches no data in place of a mark that the machine knows to be old, so that the file itself
-     * shows the restore from then on. The machine's number does not rise, so a current mark elsewhere stays current.
+     * Returns the stamp, after putting one of these in place of a mark that is missing or damaged, or that the machine
+     * knows to be old. The machine's number does not rise, so a current mark elsewhere stays current.
      */
-    public synchronized void replaceIfOld(Stamp matchingNoData) {
+    public synchronized Stamp readOrReplace(Stamp ifMissing, Stamp ifOld) {
         long remembered = memory.recall();
         Content content = readFile();
-        if (content != null && content.serial < remembered) {
-            writeFile(new Content(matchingNoData, remembered));
+        if (content != null && content.serial >= remembered) {
+            return content.stamp;
         }
+        Stamp replacement = content == null ? ifMissing : ifOld;
+        writeFile(new Content(replacement, remembered));
+        // An earlier build's note is found only once the file exists.
+        long rememberedNow = memory.recall();
+        if (rememberedNow > remembered) {
+            writeFile(new Content(replacement, rememberedNow));
+        }
+        return replacement;
     }
 
     /** The memory is read first, since a running node may write both meanwhile. */
