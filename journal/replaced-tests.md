@@ -867,6 +867,7 @@ A second reader found the changes of these last two sections as strict. The new 
 
 Since [B502](bugs/B502-a-journal-that-was-stood-in-for.md) a journal has two notes. `JournalRecoveryTest` now picks the count by its name, and its squatter takes the names of both.
 Since [B503](bugs/B503-restore-to-before-the-gateways-first-start.md), `GatewayTest.theTokenIsPrivateAndOutlivesARestartButNotItsJournal` asks for the new journal, and the drills run `ceremony never-paid` where they wrote its file by hand.
+A second reader found these as strict.
 
 ## Holders that answer
 
@@ -903,3 +904,7 @@ Since [B566](bugs/B566-report-on-a-backup-without-a-mark.md), the test of replac
 ## A deleted log, before the close
 
 Since [B553](bugs/B553-a-close-drops-a-lost-log.md) a close saves a lost log too. `DeletedFilesTest.aWriteAfterTheLogWasDeletedIsKeptWithAllBeforeIt` and `anIdleStoreSavesWhatItsDeletedLogHeld` therefore also read the folder while the store is open. No assertion was removed. Nobody else has checked this yet.
+
+## A journal of an unknown format
+
+Format 3 is now the journal's own, so `JournalTest.aJournalOfAnUnknownFormatIsRefusedAndKept` tries 2 and 4 where it tried 3. Nobody else has checked that.

@@ -30,7 +30,7 @@ What never reached the ledger stays under [B86](B86-forgotten-outcomes-that-move
 - The tag of [B125](B125-moved-iban-paid-twice.md) has 28 bits, down from 32. With the id's own check, 24 bits tell a file's payment from another transfer with the same debtor and reference, down from 28.
 - An id is dated up to 1,023 ms early, which comes off its five minutes.
 - A forgotten payment is stored three times, and each new file reads one in 256 of the forgotten refusals.
-- The ids' layout has changed. A forgotten payment of an earlier build is still found by its debtor's number, and is `AM05`. Its `MsgId`, a moved IBAN and its file's refusals are not recognised.
+- The ids' layout has changed. So [journals and disks have new formats](B570-two-layouts-of-ids.md).
 
 ## Tests
 

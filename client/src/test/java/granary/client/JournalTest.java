@@ -41,6 +41,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JournalTest {
     private static final byte[] REQUEST = "pay 5".getBytes(UTF_8);
@@ -197,17 +199,18 @@ class JournalTest {
         assertThat(signings).hasValue(1);
     }
 
-    @Test
-    void aJournalOfAnUnknownFormatIsRefusedAndKept() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void aJournalOfAnUnknownFormatIsRefusedAndKept(int format) {
         try (PaymentJournal journal = open(dir)) {
             journal.signOnce("key", REQUEST, this::sign);
         }
-        overwrite("v", new LayoutWriter().i32(3).toArray());
+        overwrite("v", new LayoutWriter().i32(format).toArray());
 
         assertThatThrownBy(() -> open(dir))
                 .isInstanceOf(SetupException.class)
                 .hasCauseInstanceOf(UnreadableDataException.class)
-                .hasMessageContaining("format 3");
+                .hasMessageContaining("in format " + format);
 
         overwrite("v", new LayoutWriter().i32(2).toArray());
         try (PaymentJournal journal = open(dir)) {

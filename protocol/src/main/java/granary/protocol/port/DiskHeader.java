@@ -18,7 +18,7 @@ public final class DiskHeader {
      * The version of the layout of everything on a node's disk. Raise it with any change that the last release would
      * misread. The key of this record, and the number's place at the start of its value, never change.
      */
-    public static final int FORMAT = 6;
+    public static final int FORMAT = 7;
 
     private static final byte[] KEY = {0, 0};
 

@@ -1,0 +1,23 @@
+# B570: two builds with different layouts of ids opened each other's journals, and paid twice
+
+Found by a tester of the fixes for forgotten files, on real processes.
+
+## How it showed
+
+A bank file was paid by `3051ce88`, `gateway/` was restored, and the file was sent to the next build, or the other way round. Some payments were made again, and others were reported as rejected. That broke P66 and P67.
+
+## Cause
+
+[B519](B519-a-forgotten-msgid.md) changed the layout of ids, and raised no version. Each build's recovery missed some of the other's payments.
+
+## Fix
+
+Journals are now in format 3, so neither build opens the other's. Nodes' disks are in format 7, so no ledger with the earlier ids goes on under this build.
+
+## Cost
+
+A network of an earlier build must be founded again. No release has those builds. The links' version is the same, so nothing stops an earlier gateway, with a journal of its own, from paying on a new ledger. Do not mix them.
+
+## Tests
+
+`JournalTest.aJournalOfAnUnknownFormatIsRefusedAndKept` now has format 2. The tester's script was not run again, since it needs both builds on one journal.
