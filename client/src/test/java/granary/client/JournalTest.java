@@ -212,7 +212,7 @@ class JournalTest {
                 .hasCauseInstanceOf(UnreadableDataException.class)
                 .hasMessageContaining("in format " + format);
 
-        overwrite("v", new LayoutWriter().i32(2).toArray());
+        overwrite("v", new LayoutWriter().i32(3).toArray());
         try (PaymentJournal journal = open(dir)) {
             assertThat(journal.signed("key")).isPresent();
         }
