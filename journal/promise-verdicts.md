@@ -72,6 +72,8 @@ Neither run had a wrong answer, or a payment that was lost or made twice. No che
 Five testers also read the code of that commit, and aimed faults at real processes. **They found what these runs do not:** second payments and forks after restores, among the bugs from
 [B500](bugs/README.md) on. Their own checkers of loads under faults, over more than 800,000 transfers, found nothing.
 
+On `57904867`, which has some of those fixes, the simulator ran 14,000 new seeds from 3,000,000 on, at mixed sizes, with no violation.
+
 ## On `3051ce88` and `637b3980`
 
 Somebody else, who wrote none of the production code, made one run on each. The first had the check of its commit, and the second [a stricter one](#what-the-check-has-gained).

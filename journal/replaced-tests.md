@@ -881,21 +881,18 @@ Their loads, seeds and limits are the same. The first now also waits for its las
 A helper of the second can now pay from several members, which only a new case does.
 A second reader found both as strict.
 
-
 ## Mixed restores
 
 Two tests of `RestoredJournalsIT` have more steps and checks, for [B500](bugs/B500-a-run-with-no-manifest.md), [B504](bugs/B504-a-settled-transaction-with-no-entry.md) and [B511](bugs/B511-nothing-sent-for-a-lost-run.md). None was removed.
 
-Its attack, limit and seed are the same, and it still fails if no orderer asks. `ScatteredJunkTest` plays the attack against real holders. Nobody else has checked this yet.
-
 ## Whole orderers after a survey
 
-Since [B510](bugs/B510-named-block-passed-over.md) a recovery with a survey changes every orderer. `RestoredOrderersTest.recover` therefore applies the plan to all four, as the command does, where it left out the survivor. No assertion changed. Nobody else has checked this yet.
+Since [B510](bugs/B510-named-block-passed-over.md) a recovery with a survey changes every orderer. `RestoredOrderersTest.recover` therefore applies the plan to all four, as the command does, where it left out the survivor. No assertion changed. A second reader found it as strict as the new rule allows.
 
 ## The note of a vote mark
 
 Since [B513](bugs/B513-a-copy-at-another-path.md) a note is an empty file, named after its network and orderer. Each test of `VoteMarkFileTest` now has a key and a network of its own, and finds the note by that network.
-The test without `chown` asks for one note where it asked for one with content. The folder that stands for another user's file is now filled, so that the node cannot delete it. Nobody else has checked this yet.
+The test without `chown` asks for one note where it asked for one with content. The folder that stands for another user's file is now filled, so that the node cannot delete it. A second reader found these as strict.
 
 That change weakened `markThatMovedAwayAndCameBackNewerIsNoRestore`, as a tester found. The mark that was away shared the machine's note, so no test of the class had a mark above its note ([B285](bugs/B285-moved-mark-seems-old.md)).
 It is now written under another network's hash, which stands for another machine, and the test again fails if only a mark that equals the note counts.

@@ -74,7 +74,7 @@ A second reader found the first four steps sound, and two holes in the procedure
 
 - A report of another network is refused. Another orderer's stale report is caught only by the operators' comparing their views.
 - Votes go only to orderers, and are kept only in memory. What other nodes keep of a certificate above H is its view, which ordering reaches again.
-- The checkers forget only votes and certificates above H, and fail if a block was final there. They still judge every vote of a whole orderer.
+- The checkers forget only votes and certificates above H, and fail if a block was final there. Without a survey they still judge every vote of a whole orderer.
 
 A third reader attacked the survey. Tests showed three holes: [recovered orderers named an old tip](B420-recovered-orderers-name-an-old-tip.md), [a disk from before the recovery served a rival block](B422-disk-from-before-a-recovery.md), and
 [a resumed executor passes for caught up](B421-resumed-executor-in-a-survey.md), which is open. With going back, all three sweeps passed on 400 seeds. The rest was by reading:

@@ -188,14 +188,31 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B509](B509-no-note-under-systemd.md) | Under the shipped systemd unit an orderer kept no note of its vote mark, and restored folders forked the chain | fixed |
 | [B510](B510-named-block-passed-over.md) | A joint recovery replaced a final block that the survey had named | fixed |
 | [B511](B511-nothing-sent-for-a-lost-run.md) | After a restore, `pay` said "nothing sent" of a run that had been sent and refused | fixed |
+| [B512](B512-a-refusal-becomes-a-repeat.md) | After a restore, a forgotten file's `AM04` became `AM05` | fixed |
 | [B513](B513-a-copy-at-another-path.md) | A copy of an orderer's folder that was started from another path passed for current | fixed |
 | [B514](B514-vouching-for-an-old-mark.md) | An operator could vouch for a folder whose vote mark the machine knew to be old | fixed |
 | [B515](B515-up-deletes-a-folder.md) | `up` deleted a folder named `example` that it had not made | fixed |
 | [B516](B516-emptied-disk-stays-ready.md) | A node whose files were deleted under it stayed `ready` | fixed |
 | [B517](B517-mounted-disk-not-noticed.md) | Orderers never noticed that their disk had been mounted | fixed |
 | [B518](B518-an-audit-waits-for-dropped-answers.md) | `audit` failed on a healthy ledger of full batches | fixed |
+| [B519](B519-a-forgotten-msgid.md) | After a restore, another file took a forgotten `MsgId`, and the file that had paid was rejected | fixed |
 | [B525](B525-bridged-finalization-forgotten.md) | A node left out of a survey a block that it had seen final | fixed |
 | [B526](B526-interrupted-recover.md) | An interrupted `node recover` refused good data | fixed |
+| [B540](B540-a-repeat-raises-no-floor.md) | A report that rejected a repeat raised no floor | fixed |
+| [B550](B550-abandoned-recovery-left-a-quorum-armed.md) | An abandoned recovery left a quorum ready to fork the chain | fixed |
+| [B551](B551-given-up-blocks-in-other-layers.md) | An honest executor was convicted for a block that a recovery gave up (open for a storage node's old disk) | **open** |
+| [B552](B552-a-log-cut-under-load.md) | A log that was cut under load went on taking confirmed writes | fixed |
+| [B553](B553-a-close-drops-a-lost-log.md) | An orderly stop threw away what a deleted log had held | fixed |
+| [B554](B554-short-pages-queue-after-a-pause.md) | After a pause, short pages of many feeds queued one behind another | fixed |
+| [B555](B555-an-earlier-journal-of-keys-comes-back.md) | A journal of keys that came back after a new one was made paid a key twice | **open** |
+| [B556](B556-one-run-name-in-two-folders.md) | A member's second folder could not pay under a run's name that the first had used | fixed |
+| [B557](B557-a-stand-in-behind-a-link.md) | A stand-in behind a symbolic link, or of another user, went unnoticed | fixed |
+| [B558](B558-a-postponed-payment-was-sent.md) | A file that put off a pending payment had it paid at once | fixed |
+| [B559](B559-a-file-named-unfinished.md) | Any file named `unfinished` let `up` delete a user's files | fixed |
+| [B565](B565-payers-wait-in-the-read-queue.md) | On a slow network, two bulks keep a gateway from signing anything | **open** |
+| [B566](B566-report-on-a-backup-without-a-mark.md) | A report on a backup without a vote mark made the original orderer old | fixed |
+| [B567](B567-an-audit-gives-up-while-pieces-come.md) | `audit` gave up on a slow link while pieces were still coming | fixed |
+| [B570](B570-two-layouts-of-ids.md) | Two builds with different layouts of ids opened each other's journals, and paid twice | fixed |
 
 ## What the fixes cost together
 
