@@ -13,6 +13,8 @@ import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
+import granary.testkit.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,6 +28,9 @@ class CertificateRoomTest {
 
     /** A tick, a round, and the writes of the vote marks. */
     private static final long ONE_BLOCK_MILLIS = 137;
+
+    /** The bound on the whole wait in a member's own lane, with no faulty leader, and with execution's share. */
+    private static final long BOUND_MILLIS = 1520;
 
     private final Cluster cluster = new Cluster(new SimWorld(
             1, new TestGenesis(new NetworkSize(7, 60, 4), Timing.STANDARD, Capacity.standard(MEMBERS, 60))));
@@ -153,6 +158,43 @@ class CertificateRoomTest {
         assertThat(cluster.holder(59).received(SignAlone.class))
                 .flatExtracting(SignAlone::batches)
                 .hasSizeBetween(1, (int) allowedEach * orderers.size());
+    }
+
+    /** Every other lane keeps batches dear, and the honest lane has a dear one of its own in every second tick. */
+    @Test
+    @KnownBug(value = "B569", failsWith = "the longest wait of the honest lane")
+    void aRunOfDearBatchesIsOrderedWithinTheBoundWhileEveryLaneWantsTurns() {
+        var honest = new ArrayList<SignedHeader>();
+        IntStream.range(0, FIRST_LIAR).forEach(holder -> signAloneIfAsked(holder, honest));
+        cluster.every(100, () -> lyingLanes(14).forEach(lane -> cluster.offer(cluster.batches.next(lane, 16))));
+        cluster.every(400, () -> lyingLanes(MEMBERS - 1).forEach(this::offerOneThatStaysDear));
+        cluster.world.runFor(1000);
+
+        for (int i = 0; i < 7; i++) {
+            SignedHeader batch = cluster.offer(cluster.batches.next(HONEST, 200), List.of());
+            honest.add(batch);
+            IntStream.range(0, FIRST_LIAR).forEach(holder -> tell(orderers, holder, withJunk(List.of(batch), 14)));
+            cluster.world.runFor(200);
+        }
+
+        assertThat(honest.stream().mapToLong(cluster::awaitOrdered).max().orElseThrow())
+                .as("the longest wait of the honest lane")
+                .isLessThan(BOUND_MILLIS);
+    }
+
+    private void offerOneThatStaysDear(MemberId lane) {
+        List<SignedHeader> dear = List.of(cluster.batches.next(lane, 16));
+        IntStream.range(0, 20).forEach(holder -> tell(orderers, holder, dear));
+        IntStream.range(FIRST_LIAR, 60).forEach(liar -> tell(orderers, liar, withJunk(dear, 6)));
+    }
+
+    private void signAloneIfAsked(int holder, List<SignedHeader> batches) {
+        cluster.holder(holder)
+                .on(
+                        SignAlone.class,
+                        (orderer, request) -> batches.stream()
+                                .filter(batch -> request.batches().contains(batch.header()))
+                                .forEach(batch -> tell(List.of((NodeId) orderer), holder, List.of(batch))));
     }
 
     private void signAloneIfAsked(int holder, SignedHeader batch) {
