@@ -46,3 +46,5 @@ Three cases of `HoldingTest` ask for a piece that is unknown or not yet synced, 
 All were by the fix's author. A first version had no limit on an orderer's questions, and let a lying orderer draw an answer for every held piece three times a second. It also waited a tick before it asked.
 The scenario was varied, with 1 to 26 lanes that scatter, up to 16 that share the tick, and other paddings. Censoring leaders now ask for signatures in each of their turns, flooding holders do not answer, and corrupting holders forge their answers.
 No search for attacks was made.
+
+On real processes, a tester then tried junk, liars, pauses and kills among 10 and 16 storage nodes. That held, but another found [B569](B569-turns-to-be-signed-alone.md) in the simulator.

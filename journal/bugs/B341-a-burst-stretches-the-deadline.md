@@ -48,3 +48,5 @@ A developer who had not written the fix compared the simulator's turns with the 
 `HolderTurnsTest` has a case for each, which fails without its cure.
 
 The second rule does not slow the deadline's growth. Among 31 orderers, every message was suddenly delayed by 0.2, 0.5, 1, 2 or 3.9 s. The times until the first and the twenty-first final block were the same with and without it, to within 20 ms. That first block took 19 to 56 s either way, and 26 s at the delay of 0.2 s, which was not looked into.
+
+On real processes, a tester then tried delays of up to 3.5 s with lying leaders. The deadline grew and came back, but that run showed [B565](B565-payers-wait-in-the-read-queue.md).

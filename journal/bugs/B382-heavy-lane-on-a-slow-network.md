@@ -31,3 +31,5 @@ Holders still send only to executors whose links have room. Such pieces can push
 ## Attempts to break it
 
 By the fix's author only: one lane at 2,000 a second, and five at 200 each, did not stop reads. Five at 500 each did: see [B452](B452-heavy-lanes-on-a-slow-network.md).
+
+On real processes, a tester then tried 500 transfers a second with delays of 3.9 s. All 25 reads were answered.

@@ -47,4 +47,8 @@ A read still waits in the queue that all of a link's connections share. In the s
 `ReadsBehindBulksTest` failed at 2 Mbit/s, and now passes there. `HiddenBacklogTest.executorsThatAreKeptForReadsAreNotSentABacklogWhileTheyAreLate` also fails without the fix.
 
 The ordeal `narrow_link` was run with the same seed on a loaded machine, and each read was timed. Without the fix, 7 of 45 reads timed out in one run, and the longest took 19 s and 17 s in two more.
-With it, in one run, all were answered in under 2 s. Nobody else has tried to break the fix.
+With it, in one run, all were answered in under 2 s.
+
+## Attempts to break it
+
+On real processes, a tester then tried the narrow link with a new seed. All 45 reads were answered.

@@ -24,3 +24,7 @@ Pieces stay in their holder's quota while their batch is checked. A forgery that
 ## Tests
 
 `SlowSealsTest.aThirdOfStorageThatForwardsForgeriesInTurnDoesNotStopReads`, which fails without the fix.
+
+## Attempts to break it
+
+On real processes, a tester then tried up to three holders that forged their pieces. It held.

@@ -22,3 +22,7 @@ After a pause, a reader that does not wait gets one page from each indexer in th
 ## Tests
 
 `PagesOnASlowLinkTest.aFeedThatWasEmptyAWhileAgoIsNotTakenToBeShort`, which fails without the fix.
+
+## Attempts to break it
+
+On real processes, a tester then tried many empty feeds on a slow link. The fix had caused [B554](B554-short-pages-queue-after-a-pause.md).

@@ -43,3 +43,5 @@ A lying leader can bring that about in every lap, with a large block of its own.
 ## Attempts to break it
 
 [The fourth search](../attack-search.md#the-fourth-search) ran partly on this fix. A lost packet can still delay a block of any size beyond δ, and then costs an honest turn. Nothing here was run on real processes.
+
+On real processes, a tester then tried 24 members that flooded or hoarded, with blocks that may never have been large enough. With the limit forced on in the simulator, the longest wait was 3.8 s.

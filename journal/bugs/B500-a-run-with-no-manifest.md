@@ -32,4 +32,6 @@ Four tests of `MixedRestoreTest`, one for each mixture, fail without the fix. So
 
 ## Attempts to break it
 
-Both testers' scripts were run again, and each file was paid once. Nobody else has attacked it yet.
+Both testers' scripts were run again, and each file was paid once.
+
+On real processes, a tester then tried missing and stale manifests, half-forgotten runs and duplicate rows. It held.

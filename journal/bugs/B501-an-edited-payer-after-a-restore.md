@@ -25,4 +25,6 @@ None.
 
 ## Attempts to break it
 
-The tester's script was run again, and `pay` stopped. Nobody else has attacked it yet.
+The tester's script was run again, and `pay` stopped.
+
+On real processes, a tester then tried edited payers, with and without a memo. That held, but the fix had caused [B556](B556-one-run-name-in-two-folders.md).

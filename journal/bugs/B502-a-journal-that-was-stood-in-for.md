@@ -24,3 +24,7 @@ Every opening lists `/dev/shm`, and each journal leaves one more file of 8 bytes
 
 `JournalRecoveryTest.aJournalThatComesBackAfterAnotherStoodInForItRecovers` and `FirstJournalTest.aJournalOfFilesRecoversAfterOneOnAnotherDiskStoodInForIt`.
 Both failed without the fix. The tester's script was run again with no indexer up: the journal that came back recovered, and signed nothing.
+
+## Attempts to break it
+
+On real processes, a tester then tried swapped folders, and found [B555](B555-an-earlier-journal-of-keys-comes-back.md) and [B557](B557-a-stand-in-behind-a-link.md).

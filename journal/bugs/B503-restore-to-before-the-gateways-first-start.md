@@ -25,3 +25,7 @@ A first start more than an hour after `up`, `ceremony init` or `ceremony never-p
 
 `GatewayTest.aFolderThatGoesBackToBeforeItsFirstStartGetsNoJournalUnasked`.
 It failed without the fix. In the tester's script the gateway now refuses to start.
+
+## Attempts to break it
+
+On real processes, a tester then tried lost and restored folders, and found [B555](B555-an-earlier-journal-of-keys-comes-back.md).

@@ -29,4 +29,6 @@ A key that defined an asset before this change is not recognised by a copy that 
 
 ## Attempts to break it
 
-The tester's script was run again, and the retry got the first id and height. Nobody else has attacked it yet.
+The tester's script was run again, and the retry got the first id and height.
+
+On real processes, a tester then tried eleven keys, with mixed, refused and changed requests. It held.

@@ -21,3 +21,4 @@ One more signature and request for each further route.
 ## Tests
 
 `InterbankIT.oneFileTakesTwoRoutesThatHaveOneKeyAndATokenEach`.
+It failed without the fix, and a second tester's attempts on real processes held.

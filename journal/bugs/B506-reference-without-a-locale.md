@@ -21,3 +21,4 @@ The launcher runs `locale` once. U+FFFD itself cannot be given on a command line
 ## Tests
 
 `LaunchTest.withNoLocaleAnArgumentIsReadAsUtf8OrRefused`.
+It failed without the fix, and a second tester's attempts on real processes held.

@@ -21,3 +21,7 @@ The debtor's account is read for such payments too.
 ## Tests
 
 `BankFilesIT.aPaymentIsTheSameOneThoughItsRepeatIsDatedAhead`.
+
+## Attempts to break it
+
+On real processes, a tester then tried later dates, cheques and conversions. That held, but the fix had caused [B558](B558-a-postponed-payment-was-sent.md).

@@ -22,3 +22,7 @@ None.
 
 `FirstJournalTest.theOperatorsWordDoesNotVouchForTheLossOfJournalsThatExisted`.
 It failed without the fix. In the tester's script nothing is paid again, because the gateway stops at [its own lost journal](B503-restore-to-before-the-gateways-first-start.md) first.
+
+## Attempts to break it
+
+On real processes, a tester then tried the word and then a loss of `gateway/`. It held.

@@ -36,3 +36,5 @@ The tester's script was run again on real processes, and met the same state: the
 
 By reading only: an executor that loses its disk, or its last unsynced record, no longer names a block that it attested. If an orderer holds that block below T, it stands all the same. If none does, it is given up. It was not sealed, but a peer that
 still remembered the attestation could accuse that executor. That is [B551](B551-given-up-blocks-in-other-layers.md).
+
+On real processes, a tester then tried the first attack with two abandoned tries added. That held, but the tester found [B550](B550-abandoned-recovery-left-a-quorum-armed.md) and [B551](B551-given-up-blocks-in-other-layers.md).

@@ -26,4 +26,4 @@ While a run has no manifest, a file with no readable row and no `--run` gives ex
 
 ## Attempts to break it
 
-Nobody has attacked it yet.
+On real processes, a tester then tried a lost run that was refused. It held, but `pay` still ends with 2 if the file is missing and an option is mistyped as well.

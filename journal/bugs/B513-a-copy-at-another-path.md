@@ -39,3 +39,5 @@ The tester's script was run again. All four orderers of the copy say that their 
 
 By the author, on real processes. A backup from the earlier build, put back in place, was old for the new one, and the current folder upgraded without a fence. Another user's old copy had "lost data". That user's current copy ran
 without a fence, and the original had "lost data" afterwards.
+
+On real processes, a tester then tried kills, moves, old copies and changes of build, and found [B566](B566-report-on-a-backup-without-a-mark.md).

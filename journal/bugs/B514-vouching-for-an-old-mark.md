@@ -27,4 +27,4 @@ The tester's script was run again, and the command refuses.
 
 ## Attempts to break it
 
-None yet by another person.
+On real processes, a tester then tried to vouch for old copies and restores in place. It held.

@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `LocalNetworkTest.aNewNetworkReplacesNothingThatItFindsInItsFolder`.
+
+## Attempts to break it
+
+On real processes, a tester then tried used folders, and found [B559](B559-a-file-named-unfinished.md).

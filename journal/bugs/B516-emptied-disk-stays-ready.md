@@ -43,3 +43,5 @@ Then every log of every node and of the gateway was deleted, and 3 s later all w
 The journal of files, which is closed between its uses, was refused as damaged.
 
 Files that are overwritten in place, as by a restore under a running node, are not looked for. Like rot, they are found when they are read, or at the next opening.
+
+On real processes, a tester then tried 866,081 transfers with kills, pauses and frozen disks, and saw no false alarm. But the tester found [B552](B552-a-log-cut-under-load.md) and [B553](B553-a-close-drops-a-lost-log.md).

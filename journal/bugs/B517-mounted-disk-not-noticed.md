@@ -27,3 +27,5 @@ None beyond that of B516.
 ## Attempts to break it
 
 Those of B516. The tester also saw idle executors hold on to a file system that had been unmounted. The same check covers that, but it was not run again.
+
+On real processes, a tester then tried 25 rounds of unmounting and mounting. It held.

@@ -23,3 +23,7 @@ In the tester's script three audits passed with nothing dropped, in 9 to 17 s on
 ## Tests
 
 `ServingTotalTest.aMemberThatAsksForMoreThanItsLinkQueuesHasEveryRequestAnsweredOrRefused`, which failed without the fix.
+
+## Attempts to break it
+
+On real processes, a tester then tried slow links, three audits at once and a killed holder. Nothing was dropped, but the tester found [B567](B567-an-audit-gives-up-while-pieces-come.md).

@@ -39,3 +39,5 @@ What never reached the ledger stays under [B86](B86-forgotten-outcomes-that-move
 ## Attempts to break it
 
 By its author's reading only. A stranger can have a changed copy of an id refused, so refusals never show that a file lacks a payment.
+
+On real processes, a tester then tried files of the previous build, and found [B570](B570-two-layouts-of-ids.md).

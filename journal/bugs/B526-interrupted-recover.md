@@ -34,3 +34,5 @@ The file `recovered` in the data folder grows by a line with each try. A file of
 ## Attempts to break it
 
 By reading only. A backup from before step 1 lacks the name and is refused. One that has the name also has the plan's writes.
+
+On real processes, a tester then tried to kill the command at four points. It held.

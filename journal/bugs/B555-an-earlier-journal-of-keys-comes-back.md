@@ -26,3 +26,4 @@ If only the earlier journal is left, the operator must follow the procedure for 
 ## Tests
 
 `GatewayTest.aJournalThatComesBackAfterANewOneWasMadeIsRefused`. Its last case is the open one, and is expected to fail.
+Its other cases failed without the fix. In the tester's script the gateway now refuses the earlier journal.

@@ -21,3 +21,4 @@ Two folders whose files do share one of those still need different names, as the
 ## Tests
 
 `MixedRestoreTest.whatAnotherFolderPaidBetweenOtherAccountsUnderTheSameNameIsNoStray`.
+It failed without the fix, and the tester's script now pays both files.

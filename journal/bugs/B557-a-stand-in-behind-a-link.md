@@ -21,3 +21,4 @@ One more note, where the two paths differ.
 ## Tests
 
 `FirstJournalTest.aJournalRecoversAfterItsFoldersLinkWasSwitchedToAnotherAndBack`. The case of root has no test in the suite, which cannot change its user.
+The test failed without the fix. The tester's script was run again for the link and for root, and each paid once.

@@ -21,3 +21,4 @@ None.
 ## Tests
 
 `BankFilesIT.aFileThatPutsOffAPendingPaymentDoesNotSendIt`.
+It failed without the fix. The tester's script was not run again.

@@ -21,3 +21,4 @@ A creation that an earlier build left unfinished must be deleted by hand.
 ## Tests
 
 `LocalNetworkTest.aNewNetworkReplacesNothingThatItFindsInItsFolder` now has such a file.
+It failed without the fix. The tester's script was not run again.

@@ -212,6 +212,8 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B565](B565-payers-wait-in-the-read-queue.md) | On a slow network, two bulks keep a gateway from signing anything | **open** |
 | [B566](B566-report-on-a-backup-without-a-mark.md) | A report on a backup without a vote mark made the original orderer old | fixed |
 | [B567](B567-an-audit-gives-up-while-pieces-come.md) | `audit` gave up on a slow link while pieces were still coming | fixed |
+| [B568](B568-a-jump-in-delay.md) | The chain stops for over 30 s after a jump in delay | **open** |
+| [B569](B569-turns-to-be-signed-alone.md) | Dear junk uses up an honest lane's turns to be signed alone | **open** |
 | [B570](B570-two-layouts-of-ids.md) | Two builds with different layouts of ids opened each other's journals, and paid twice | fixed |
 
 ## What the fixes cost together
