@@ -27,3 +27,4 @@ While a run has no manifest, a file with no readable row and no `--run` gives ex
 ## Attempts to break it
 
 On real processes, a tester then tried a lost run that was refused. It held, but `pay` still ends with 2 if the file is missing and an option is mistyped as well.
+That is open, and no fix has been tried. `MixedRestoreTest.aRunWithNeitherFileNorManifestIsInDoubtBeforeTheJournalIsOpened` is expected to fail.

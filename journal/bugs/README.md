@@ -187,7 +187,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B508](B508-the-word-for-a-journal-that-exists.md) | The word that a folder is new vouched for the loss of a journal that existed | fixed |
 | [B509](B509-no-note-under-systemd.md) | Under the shipped systemd unit an orderer kept no note of its vote mark, and restored folders forked the chain | fixed |
 | [B510](B510-named-block-passed-over.md) | A joint recovery replaced a final block that the survey had named | fixed |
-| [B511](B511-nothing-sent-for-a-lost-run.md) | After a restore, `pay` said "nothing sent" of a run that had been sent and refused | fixed |
+| [B511](B511-nothing-sent-for-a-lost-run.md) | After a restore, `pay` said "nothing sent" of a run that had been sent and refused | **open** |
 | [B512](B512-a-refusal-becomes-a-repeat.md) | After a restore, a forgotten file's `AM04` became `AM05` | fixed |
 | [B513](B513-a-copy-at-another-path.md) | A copy of an orderer's folder that was started from another path passed for current | fixed |
 | [B514](B514-vouching-for-an-old-mark.md) | An operator could vouch for a folder whose vote mark the machine knew to be old | fixed |
