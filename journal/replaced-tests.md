@@ -905,3 +905,12 @@ Since [B553](bugs/B553-a-close-drops-a-lost-log.md) a close saves a lost log too
 ## A journal of an unknown format
 
 Format 3 is now the journal's own, so `JournalTest.aJournalOfAnUnknownFormatIsRefusedAndKept` tries 2 and 4 where it tried 3. Nobody else has checked that.
+
+## A journal that has signed
+
+Since [B575](bugs/B575-the-gateway-refuses-its-own-journal.md) only a journal that has signed is chosen, so both journals now sign in `GatewayTest.aJournalThatComesBackAfterANewOneWasMadeIsRefused`, as they did in the tester's case. Nobody else has checked that.
+
+## A kill that erased the drill's HSM
+
+SoftHSM runs inside the gateway, and rewrites its token's file at each login. A drill's own SIGKILL left that file empty, which no kill of a client does to a device. A tester showed that with none of our code.
+The drill now puts back a file that its kill has emptied, and records it. No fault, limit or seed has changed, and a second reader found it as strict.

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
 import threading
 import time
@@ -19,6 +20,24 @@ SOFTHSM = Path("/usr/lib/softhsm/libsofthsm2.so")
 METRICS_PORT_OFFSET = 6000
 
 
+class HsmUser(Process):
+    """SoftHSM runs inside its user, and empties and rewrites `token.object` at each login. A kill between the two erases the token,
+    which no kill of a client does to a device. So only a file that the drill's own kill has left empty is put back."""
+
+    def __init__(self, hsm, *arguments, **more):
+        super().__init__(*arguments, **more)
+        [self.token_file] = hsm.glob("tokens/*/token.object")
+        self.token = self.token_file.read_bytes()
+
+    def stop(self, how=signal.SIGKILL):
+        with self.lock:
+            was_running = self.child and not self.has_exited()
+            super().stop(how)
+            if was_running and how == signal.SIGKILL and not self.token_file.read_bytes():
+                self.recorder.say("hsm-mended", name=self.name)
+                self.token_file.write_bytes(self.token)
+
+
 class Cooperative(Network):
     def __init__(self, checkout, out, recorder):
         self.checkout, self.out, self.folder, self.recorder, self.hsm = checkout, out, out / MEMBERS[0], recorder, out / "hsm"
@@ -33,8 +52,8 @@ class Cooperative(Network):
         (self.folder / "gateway.toml").write_text('reading = "open"\n')
         subprocess.run(self.command("ceremony", "never-paid"), check=True, capture_output=True)
         self.set_clock("gateway", 0)
-        self.processes["gateway"] = Process("gateway", recorder, self.command("gateway", "run", "--listen", self.url.removeprefix("http://")), out,
-                                            os.environ | faked_clock(self.home("gateway") / "clock"), log="gateway.log")
+        self.processes["gateway"] = HsmUser(self.hsm, "gateway", recorder, self.command("gateway", "run", "--listen", self.url.removeprefix("http://")),
+                                            out, os.environ | faked_clock(self.home("gateway") / "clock"), log="gateway.log")
         for node in self.nodes:
             threading.Thread(target=self.watch, args=[node], daemon=True).start()
 

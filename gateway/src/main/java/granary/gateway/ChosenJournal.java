@@ -1,81 +1,121 @@
 package granary.gateway;
 
+import granary.client.journal.JournalPlace;
 import granary.client.journal.MachineMemory;
 import granary.client.journal.PaymentJournal;
+import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
+import granary.protocol.codec.LayoutWriter;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import granary.runtime.SetupException;
+import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Optional;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 
 /**
- * Remembers which journal of keys a gateway has. Each has a secret of its own, so one that comes back after a new one was
- * made could not find what that one has paid. The choice is kept where a restore of the gateway's data leaves it alone,
- * and in the machine's memory.
+ * Remembers which journal of keys last signed in a gateway's folder. Each has a secret of its own, so one that comes back
+ * after another has signed could not find what that one has paid. The choice is kept where a restore of the gateway's data
+ * leaves it alone, and in the machine's memory. If they differ, the later one counts.
  *
  * @param folder that of the revoked tokens
  */
 record ChosenJournal(Path folder, Hash network, MachineMemory machine) {
     private static final long NONE = 0;
 
-    /** Must come before a new journal is made, so that a kill in between leaves no choice of the old one. */
-    void clear() {
-        keep(NONE);
+    private record Choice(long journal, long madeMillis) implements Encodable {
+        static Choice read(LayoutReader in) {
+            return new Choice(in.i64(), in.i64());
+        }
+
+        @Override
+        public void write(LayoutWriter out) {
+            out.i64(journal).i64(madeMillis);
+        }
     }
 
-    /** Chooses the journal, or throws a {@link SetupException} if another has been chosen. */
+    /** Must come before a new journal is made, so that a kill in between leaves no choice of the old one. */
+    void clear() {
+        try {
+            choose(NONE);
+        } catch (IOException e) {
+            throw unusable(e);
+        }
+    }
+
+    /** Has the journal chosen before it signs, or throws a {@link SetupException} if another has been chosen. */
     void require(PaymentJournal journal, Path place) {
         long own = journal.secretIds().fingerprint("journal") + 1;
         try {
-            Files.createDirectories(folder);
-            Optional<Long> onFile = Files.exists(file())
-                    ? Optional.of(Long.parseLong(Files.readString(file()).strip()))
-                    : Optional.empty();
-            Optional<Long> noted = machine.recall(name(), folder, LayoutReader::i64);
-            if (isOther(onFile, own) || isOther(noted, own)) {
+            long chosen = latest().journal();
+            if (chosen != NONE && chosen != own) {
                 throw new SetupException(
-                        ("another journal has been made since the one in %s, which cannot find what that one paid. So a"
+                        ("another journal has signed here since the one in %s, which cannot find what that one paid. So a"
                                         + " retry could pay twice. Restore any copy of the later journal, or follow"
                                         + " 'A lost journal' in docs/gateway.md")
                                 .formatted(place));
             }
-            if (!onFile.equals(Optional.of(own)) || !noted.equals(onFile)) {
-                keep(own);
-            }
-        } catch (IOException | NumberFormatException e) {
-            throw new SetupException("cannot read " + file() + ": " + e, e);
-        }
-    }
-
-    private static boolean isOther(Optional<Long> chosen, long own) {
-        return chosen.filter(journal -> journal != NONE && journal != own).isPresent();
-    }
-
-    private void keep(long journal) {
-        try {
-            Files.createDirectories(folder);
-            Path draft = folder.resolve("journal.draft");
-            Folders.sync(Files.writeString(draft, journal + "\n"));
-            Files.move(draft, file(), StandardCopyOption.ATOMIC_MOVE);
-            Folders.sync(folder);
-            var _ = machine.note(name(), folder, out -> out.i64(journal));
         } catch (IOException e) {
-            throw new SetupException("cannot write " + file() + ": " + e, e);
+            throw unusable(e);
+        }
+        journal.beforeFirstSigning(() -> {
+            try {
+                choose(own);
+            } catch (IOException e) {
+                throw new DiskFailedException("cannot write " + file() + ": " + e, e);
+            }
+        });
+    }
+
+    /** Returns the names of the notes in the machine's memory. */
+    List<String> names() throws IOException {
+        return JournalPlace.pathsTo(folder).stream()
+                .map(path -> "keys-%016x"
+                        .formatted(HashDomain.LEAF
+                                .hash(out ->
+                                        out.put(network).text(path.toString()).i64(machine.boot()))
+                                .word0()))
+                .toList();
+    }
+
+    private Choice latest() throws IOException {
+        Files.createDirectories(folder);
+        var choices = new ArrayList<>(List.of(new Choice(NONE, 0)));
+        if (Files.exists(file())) {
+            try {
+                choices.add(LayoutReader.decode(Files.readAllBytes(file()), Choice::read));
+            } catch (MalformedException e) {
+                throw new IOException("it is damaged", e);
+            }
+        }
+        for (String name : names()) {
+            machine.recall(name, folder, Choice::read).ifPresent(choices::add);
+        }
+        return choices.stream()
+                .max(Comparator.comparingLong(Choice::madeMillis))
+                .orElseThrow();
+    }
+
+    private void choose(long journal) throws IOException {
+        var choice = new Choice(journal, Math.max(System.currentTimeMillis(), latest().madeMillis() + 1));
+        Path draft = folder.resolve("journal.draft");
+        Folders.sync(Files.write(draft, choice.encode()));
+        Files.move(draft, file(), StandardCopyOption.ATOMIC_MOVE);
+        Folders.sync(folder);
+        for (String name : names()) {
+            var _ = machine.note(name, folder, choice);
         }
     }
 
-    /** Returns the name of the note in the machine's memory. */
-    String name() throws IOException {
-        String place = folder.toRealPath().toString();
-        return "keys-%016x"
-                .formatted(HashDomain.LEAF
-                        .hash(out -> out.put(network).text(place).i64(machine.boot()))
-                        .word0());
+    private SetupException unusable(IOException cause) {
+        return new SetupException("cannot use " + file() + ": " + cause, cause);
     }
 
     private Path file() {

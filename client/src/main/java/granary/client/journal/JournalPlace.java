@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What a journal serves as, wherever its files lie. While one journal is away another may stand in for it, and nothing
@@ -19,18 +20,34 @@ import java.util.List;
  * @param purpose tells that folder's journals apart
  */
 public record JournalPlace(Path dir, String purpose) {
+    /** Returns the folder's names. A symbolic link may be switched to another disk, and one folder may be reached by several. */
+    public static Set<Path> pathsTo(Path folder) throws IOException {
+        return pathsTo(
+                folder, Path.of("").toAbsolutePath(), Path.of(System.getenv().getOrDefault("PWD", "/")));
+    }
+
+    /** The process knows its {@code working} folder only by its real path. The shell knows how it was {@code entered}. */
+    public static Set<Path> pathsTo(Path folder, Path working, Path entered) throws IOException {
+        Path given = working.resolve(folder).normalize();
+        var paths = new LinkedHashSet<>(List.of(working.resolve(folder).toRealPath(), given));
+        if (given.startsWith(working)
+                && entered.isAbsolute()
+                && Files.exists(entered)
+                && Files.isSameFile(entered, working)) {
+            paths.add(entered.resolve(working.relativize(given)).normalize());
+        }
+        return paths;
+    }
+
     /**
      * Ends the count of any other journal that has served here, so that it recovers if it comes back. Returns whether
      * the next one will find this one in the same way.
      */
     boolean takeFor(long journal, Hash network, MachineMemory machine, Path ownedFile) throws IOException {
-        // A symbolic link may be switched to another disk, and one folder may be reached by several.
-        var paths = new LinkedHashSet<>(
-                List.of(dir.toRealPath(), dir.toAbsolutePath().normalize()));
         // What root makes in another user's folder stands in for that user's journal.
         boolean byRoot = Files.getAttribute(ownedFile, "unix:uid").equals(0);
         boolean noted = true;
-        for (Path path : paths) {
+        for (Path path : pathsTo(dir)) {
             String prefix = "place-%016x-"
                     .formatted(HashDomain.LEAF
                             .hash(out -> out.put(network).text(path.toString()).text(purpose))

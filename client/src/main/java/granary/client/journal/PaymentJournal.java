@@ -52,6 +52,8 @@ public final class PaymentJournal implements AutoCloseable {
     private final TaggedIds secretIds;
     private final Map<String, CompletableFuture<Void>> signing = new ConcurrentHashMap<>();
     private final AtomicLong durableFloor = new AtomicLong();
+    private final Object firstSigning = new Object();
+    private Runnable beforeFirstSigning = () -> {};
     private long writtenFloor;
 
     private record JournalEntry(Hash request, List<Transaction> transactions) implements Encodable {
@@ -185,6 +187,13 @@ public final class PaymentJournal implements AutoCloseable {
         }
     }
 
+    /** Has {@link #signOnce} take this step before it stores anything, until the step has once succeeded. */
+    public void beforeFirstSigning(Runnable step) {
+        synchronized (firstSigning) {
+            beforeFirstSigning = step;
+        }
+    }
+
     public Optional<List<Transaction>> signed(String key) {
         return find(key).map(JournalEntry::transactions);
     }
@@ -288,6 +297,10 @@ public final class PaymentJournal implements AutoCloseable {
     }
 
     private JournalEntry store(String key, JournalEntry entry) {
+        synchronized (firstSigning) {
+            beforeFirstSigning.run();
+            beforeFirstSigning = () -> {};
+        }
         memory.syncSigned(new Writes().put(place(JournalTable.SIGNED, key), entry.encode()));
         return entry;
     }

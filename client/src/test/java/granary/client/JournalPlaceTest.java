@@ -1,0 +1,23 @@
+package granary.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.client.journal.JournalPlace;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JournalPlaceTest {
+    @Test
+    void aFolderThatWasEnteredByALinkIsKnownByThatLinkToo(@TempDir Path home) throws IOException {
+        Path disk = Files.createDirectory(home.toRealPath().resolve("disk"));
+        Path link = Files.createSymbolicLink(disk.resolveSibling("bank"), disk);
+
+        assertThat(JournalPlace.pathsTo(Path.of("."), disk, link)).containsExactly(disk, link);
+        assertThat(JournalPlace.pathsTo(Path.of("."), disk, home))
+                .as("with a stale PWD")
+                .containsExactly(disk);
+    }
+}
