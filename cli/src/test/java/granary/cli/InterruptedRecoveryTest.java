@@ -22,6 +22,7 @@ import granary.runtime.disk.Folders;
 import granary.runtime.disk.ReadOnlyDisk;
 import granary.runtime.disk.VoteMarkFile;
 import granary.testbed.bench.fault.DiskImage;
+import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,6 +116,68 @@ class InterruptedRecoveryTest {
         assertThat(markVouchesForData()).isFalse();
         recover().done();
         assertThat(markVouchesForData()).isTrue();
+    }
+
+    @Test
+    void aReportCancelsTheRecoveryWhileTheMarkIsNotMountedAndARebootDoesNotUndoThat() throws IOException {
+        reportAndSurvey();
+        recover().done();
+        VoteMarkFile mark = files.voteMark(network.genesis().network(), WHOLE);
+        Stamp recovered = Objects.requireNonNull(mark.read());
+
+        reportWithoutMark();
+
+        assertThat(markVouchesForData()).isFalse();
+        // The mark is current again, as it is on a machine that remembers nothing.
+        mark.write(recovered);
+        assertThat(markVouchesForData()).isFalse();
+    }
+
+    @Test
+    void aReportOnOtherDataCancelsTheRecovery() throws IOException {
+        recoverAndSwapInOlderData();
+        Files.delete(files.voteMarkFile(WHOLE).resolveSibling("ordering-3.recovered"));
+
+        reportAndSurvey();
+
+        putRecoveredDataBack();
+        assertThat(markVouchesForData()).isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "B574", failsWith = "whether a start would carry out the plan")
+    void aReportOnOtherDataCancelsTheRecoveryEvenWhileTheMarkIsNotMounted() throws IOException {
+        recoverAndSwapInOlderData();
+
+        reportWithoutMark();
+
+        putRecoveredDataBack();
+        assertThat(markVouchesForData())
+                .as("whether a start would carry out the plan")
+                .isFalse();
+    }
+
+    private void recoverAndSwapInOlderData() throws IOException {
+        reportAndSurvey();
+        Path old = files.dataDir().resolveSibling("old");
+        DiskImage.copy(files.dataDir(), old);
+        recover().done();
+        Files.move(files.dataDir(), files.dataDir().resolveSibling("aside"));
+        Files.move(old, files.dataDir());
+    }
+
+    private void putRecoveredDataBack() throws IOException {
+        Folders.delete(files.dataDir());
+        Files.move(files.dataDir().resolveSibling("aside"), files.dataDir());
+    }
+
+    private void reportWithoutMark() throws IOException {
+        Path folder = files.voteMarkFile(WHOLE).resolveSibling("");
+        Path unmounted = Files.move(folder, folder.resolveSibling("unmounted"));
+        Files.createDirectory(folder);
+        reportAndSurvey();
+        Folders.delete(folder);
+        Files.move(unmounted, folder);
     }
 
     private boolean markVouchesForData() {

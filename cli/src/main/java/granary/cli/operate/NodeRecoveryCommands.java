@@ -71,7 +71,7 @@ final class NodeRecoveryCommands {
         @Override
         public Integer call() {
             var orderer = StoppedOrderer.configuredIn(config);
-            orderer.abandonRecovery();
+            boolean cancelled = orderer.abandonRecovery();
             JointRecovery.Report report = orderer.report(vouches);
             if (vouches && !report.vouched() && !report.whole()) {
                 throw new SetupException("cannot vouch for " + report.node()
@@ -84,11 +84,12 @@ final class NodeRecoveryCommands {
                             "certified_view", report.certifiedView(),
                             "vouched", report.vouched(),
                             "whole", report.whole())),
-                    "%s %s, and has reached view %d. Keep it stopped until you have run 'node recover'."
+                    "%s %s, and has reached view %d.%s Keep it stopped until you have run 'node recover'."
                             .formatted(
                                     report.node(),
                                     report.whole() ? "is whole" : report.vouched() ? "is vouched for" : "has lost data",
-                                    report.certifiedView()));
+                                    report.certifiedView(),
+                                    cancelled ? " The earlier recovery is cancelled." : ""));
             return ExitCode.DONE;
         }
     }
@@ -215,11 +216,20 @@ final class NodeRecoveryCommands {
             return read(disk -> JointRecovery.Report.of(genesis, node, disk, stampInMark(), operatorVouches));
         }
 
-        /** The node then starts as one that has lost data. Its operator can still vouch for it until that start. */
-        void abandonRecovery() {
-            if (read(disk -> JointRecovery.isArmed(disk, stampInMark()))) {
+        /**
+         * The node then starts as one that has lost data. Its operator can still vouch for it until that start. The mark
+         * and the data are each changed, since either may be the only one of the two that is in its place. Returns whether there was a recovery.
+         */
+        boolean abandonRecovery() {
+            boolean inMark = read(disk -> JointRecovery.isArmed(disk, stampInMark()));
+            boolean inData = read(JointRecovery::isArmed);
+            if (inMark) {
                 writeMark(JointRecovery.freshStamp(new SecureRandom()));
             }
+            if (inData) {
+                new StoppedNode(genesis, node, files.dataDir()).amend(JointRecovery.disarming(new SecureRandom()));
+            }
+            return inMark || inData;
         }
 
         boolean wasCutShort(JointRecovery.Report reported, Plan.FenceThrough plan) {

@@ -35,6 +35,9 @@ import java.util.random.RandomGenerator;
  * <p>With f or fewer whole, a {@link FinalitySurvey} of the other layers must take the place of the first rule.
  */
 public final class JointRecovery {
+    /** Is set in the incarnation of a recovery's stamp, so that the disk and the mark each show a recovery alone. */
+    private static final long RECOVERY_BIT = 1;
+
     private JointRecovery() {}
 
     /**
@@ -137,16 +140,32 @@ public final class JointRecovery {
     }
 
     /**
-     * Whether a recovery has made the mark vouch for the disk, and the orderer has not run since. A new report abandons
-     * that recovery, so the mark must first be given a {@link #freshStamp}. Otherwise a start would carry out its plan.
+     * Whether the disk or the mark shows a recovery, and the mark shows no run since. A new report abandons that
+     * recovery, so the mark must first be given a {@link #freshStamp}. Otherwise a start would carry out its plan.
      */
     public static boolean isArmed(Disk disk, Stamp marked) {
-        return awaitsStart(marked) && StampRange.on(disk).admits(marked);
+        return awaitsStart(marked)
+                && (isOfRecovery(marked) || isArmed(disk) || StampRange.on(disk).admits(marked));
+    }
+
+    /** Whether the disk has a recovery's stamp. The mark that vouches for it may be elsewhere just now. */
+    public static boolean isArmed(Disk disk) {
+        return isOfRecovery(StampRange.on(disk).latest());
+    }
+
+    /** Returns the writes after which no mark vouches for the disk. */
+    public static Writes disarming(RandomGenerator random) {
+        Stamp unmarked = freshStamp(random);
+        return new StampRange(unmarked, unmarked).putIn(new Writes());
+    }
+
+    private static boolean isOfRecovery(Stamp stamp) {
+        return awaitsStart(stamp) && (stamp.incarnation() & RECOVERY_BIT) != 0;
     }
 
     /** Returns a stamp that no disk admits yet. Its count is zero, which that of a running orderer never is. */
     public static Stamp freshStamp(RandomGenerator random) {
-        return new Stamp(random.nextLong(), 0);
+        return new Stamp(random.nextLong() & ~RECOVERY_BIT, 0);
     }
 
     /** Whether the disk has taken the plan's writes and has not been used since, while the mark is still as reported. */
@@ -162,7 +181,7 @@ public final class JointRecovery {
                 .put(marked)
                 .i64(plan.view())
                 .i64(plan.parentView().orElse(-1));
-        return new Stamp(HashDomain.LEAF.hash(origin.toArray()).word0(), 0);
+        return new Stamp(HashDomain.LEAF.hash(origin.toArray()).word0() | RECOVERY_BIT, 0);
     }
 
     /**
