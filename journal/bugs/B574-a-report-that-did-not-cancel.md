@@ -29,6 +29,7 @@ No layout changed. An earlier build's recovery may still need both halves to be 
 
 In `InterruptedRecoveryTest`, `aReportCancelsTheRecoveryWhileTheMarkIsNotMountedAndARebootDoesNotUndoThat` and `aReportOnOtherDataCancelsTheRecovery` fail without the fix.
 `aReportOnOtherDataCancelsTheRecoveryEvenWhileTheMarkIsNotMounted` shows the open case.
+The tester's script was run again on real processes, for both cases. The three waited, no second chain was made, and beside the fourth they took its blocks. As in B550, the next survey refused, so both runs end in a halt.
 
 ## Attempts to break it
 
