@@ -900,11 +900,11 @@ Since [B566](bugs/B566-report-on-a-backup-without-a-mark.md), the test of replac
 
 ## A deleted log, before the close
 
-Since [B553](bugs/B553-a-close-drops-a-lost-log.md) a close saves a lost log too. `DeletedFilesTest.aWriteAfterTheLogWasDeletedIsKeptWithAllBeforeIt` and `anIdleStoreSavesWhatItsDeletedLogHeld` therefore also read the folder while the store is open. No assertion was removed. Nobody else has checked this yet.
+Since [B553](bugs/B553-a-close-drops-a-lost-log.md) a close saves a lost log too. `DeletedFilesTest.aWriteAfterTheLogWasDeletedIsKeptWithAllBeforeIt` and `anIdleStoreSavesWhatItsDeletedLogHeld` therefore also read the folder while the store is open. No assertion was removed, and a second reader found them as strict.
 
 ## A journal of an unknown format
 
-Format 3 is now the journal's own, so `JournalTest.aJournalOfAnUnknownFormatIsRefusedAndKept` tries 2 and 4 where it tried 3. Nobody else has checked that.
+Format 3 is now the journal's own, so `JournalTest.aJournalOfAnUnknownFormatIsRefusedAndKept` tries 2 and 4 where it tried 3. A second reader found that as strict.
 
 ## A journal that has signed
 

@@ -21,3 +21,4 @@ A gateway's first payment after each start waits for two more syncs. A choice th
 ## Tests
 
 `GatewayTest.aJournalMayTakeThePlaceOfOneThatNeverSignedOrSignedBeforeIt`.
+It failed when the note outranked the file. In the tester's script the gateway now starts in all three cases.

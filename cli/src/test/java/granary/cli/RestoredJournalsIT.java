@@ -33,8 +33,12 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -332,6 +336,86 @@ class RestoredJournalsIT extends GatewayFixture {
 
         assertThat(System.currentTimeMillis() - restoredMillis).isGreaterThan(TIMING.idSkewMillis());
         assertThat(Files.readString(restored.dir().resolve("floor")).strip()).isEqualTo(Long.toString(height));
+    }
+
+    /** One journal of files lacks what another has paid, as when two copies are restored in turn. They share one wait. */
+    @Nested
+    @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+    class WhenAnotherCopyHasPaid {
+        private static final String DEBTOR = "DE02100100100006820101";
+
+        private final String declined = file("declined", 100, new Payment("declined", 101, "1"))
+                .replace("<Othr><Id>101</Id></Othr>", "<IBAN>" + IBAN + "</IBAN>");
+        private final String unsent = file("unsent", 102, new Payment("unsent", 101, "2"));
+        private final Payment paid = new Payment("paid", 105, "1");
+        private final Payment dear = new Payment("dear", 105, "9000000");
+        private final String forgotten = file("forgotten", 104, paid, dear);
+        private FileSender kept;
+        private String twins;
+        private String twinsAtFirst;
+        private List<String> duringRecovery;
+
+        @BeforeAll
+        @Timeout(600)
+        void payFromOneCopyAndRecoverTheOther(@TempDir Path keptDir, @TempDir Path otherDir) throws IOException {
+            kept = new FileSender(network.dir(), keptDir);
+            assertThat(kept.pay(declined)).isEqualTo("RJCT RJCT AC03");
+            kept.signLongAgoAndSendNothing(unsent);
+            Files.writeString(otherDir.resolve("ibans.csv"), IBAN + ",101\n" + DEBTOR + ",106");
+            try (var other = new FileSender(network.dir(), otherDir)) {
+                assertThat(List.of(other.pay(declined), other.pay(unsent))).containsOnly("ACSC ACSC");
+                assertThat(other.pay(forgotten)).isEqualTo("PART ACSC RJCT AM04");
+                List<String> names = other.endToEndIdsWithOneFingerprint(DEBTOR, 106);
+                twins = file("twins", 106, new Payment(names.get(0), 107, "1"), new Payment(names.get(1), 107, "2"))
+                        .replace("<Othr><Id>106</Id></Othr>", "<IBAN>" + DEBTOR + "</IBAN>");
+                twinsAtFirst = other.pay(twins);
+            }
+            Files.copy(otherDir.resolve("ibans.csv"), keptDir.resolve("ibans.csv"));
+            kept.passForACopy();
+            duringRecovery = List.of(kept.pay(declined), kept.pay(unsent), kept.pay(unsent));
+            repeat(() -> kept.check(forgotten), answer -> answer.contains(RESTORED));
+        }
+
+        @AfterAll
+        void close() {
+            kept.close();
+        }
+
+        @Test
+        void aFileThatHasPaidIsNotRejectedOnAnOlderRecord() {
+            assertThat(List.of(kept.pay(declined), kept.pay(unsent)))
+                    .as("files that have paid")
+                    .containsOnly("ACSC ACSC");
+            assertThat(duringRecovery).allMatch(answer -> answer.contains(RESTORED) || answer.equals("ACSC ACSC"));
+            assertThat(gains(101)).containsExactly(3L);
+        }
+
+        @Test
+        void aCheckGivesAForgottenFileTheStatusesThatItHad() {
+            assertThat(kept.check(forgotten))
+                    .as("the check of a forgotten file")
+                    .isEqualTo("PART ACSC RJCT AM04");
+            var more = new Payment("more", 105, "1");
+            assertThat(kept.check(file("forgotten", 104, paid, dear, more))).isEqualTo("PART ACSC RJCT AM04 RJCT AB03");
+            assertThat(kept.check(file("new", 104, paid, more))).isEqualTo("PART RJCT AM05 ACTC");
+        }
+
+        @Test
+        void twoPaymentsWithOneFingerprintAreBothPaidAndBothRecovered() throws IOException {
+            assertThat(twinsAtFirst).as("two payments with one fingerprint").isEqualTo("ACSC ACSC ACSC");
+            Path ibans = kept.dir().resolve("ibans.csv");
+            String table = Files.readString(ibans);
+            Files.writeString(ibans, table.replace(",106", ",108"));
+            assertThat(kept.pay(twins.replace("twins", "moved"))).isEqualTo("RJCT RJCT DU04 RJCT DU04");
+            Files.writeString(ibans, table);
+            assertThat(kept.pay(twins.replace("twins", "again"))).isEqualTo("RJCT RJCT AM05 RJCT AM05");
+            assertThat(kept.pay(twins)).isEqualTo("ACSC ACSC ACSC");
+            assertThat(gains(107)).containsExactly(3L);
+        }
+
+        private static String file(String messageId, long debtor, Payment... payments) {
+            return paying(messageId, debtor, List.of(payments)).replace("USD", "XXX");
+        }
     }
 
     /** {@code pay} checks the funds before it signs, so this leaves what a run that was killed just then would. */

@@ -12,8 +12,10 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Signer;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Makes the bodies of one file's transactions, and knows by their ids the payments that the journal has forgotten. An id
@@ -27,6 +29,7 @@ final class FileBodies {
     private final PaymentFingerprints fingerprints;
     private final FileMark mark;
     private final List<Optional<ForgottenTransaction>> forgotten;
+    private final Set<CreditTransfer> withSpareTag = new HashSet<>();
     private final FileTraces traces;
     private final long timeMillis;
 
@@ -40,6 +43,13 @@ final class FileBodies {
         traces = FileTraces.of(file, fingerprints, memory);
         timeMillis =
                 traces.timeMillis().orElseGet(() -> mark.timeUpTo(payer.clock().millis()));
+        var taken = new HashSet<List<Long>>();
+        for (CreditTransfer asked : file.transfers()) {
+            payer.ibans()
+                    .numberOf(asked.debtor())
+                    .filter(debtor -> !taken.add(List.of(debtor, fingerprints.inId(mark, debtor, asked, false))))
+                    .ifPresent(_ -> withSpareTag.add(asked));
+        }
     }
 
     FileTraces traces() {
@@ -52,9 +62,10 @@ final class FileBodies {
 
     TransactionBody of(Payable payable) {
         long debtor = payable.transfer().from();
+        long fingerprint = fingerprints.inId(mark, debtor, payable.asked(), withSpareTag.contains(payable.asked()));
         var direct = new TransactionBody(
                 TransactionBody.networkTag(payer.genesis()),
-                ids.id(debtor, timeMillis, fingerprints.inId(mark, debtor, payable.asked()), mark.serial()),
+                ids.id(debtor, timeMillis, fingerprint, mark.serial()),
                 debtor,
                 payable.signers().stream().map(Signer::publicKey).toList(),
                 List.of(payable.transfer()),
@@ -86,7 +97,9 @@ final class FileBodies {
                 .numberOf(asked.debtor())
                 .flatMap(debtor -> memory.forgotten(fingerprints.byNumber(debtor, asked.endToEndId())).stream()
                         .findFirst())
-                .or(() -> memory.forgotten(fingerprints.byName(asked)).stream().findFirst());
+                .or(() -> fingerprints.byName(asked).stream()
+                        .flatMap(name -> memory.forgotten(name).stream())
+                        .findFirst());
         found.ifPresent(paid -> payer.mandate().requireDebtor(paid.key().origin()));
         return found;
     }

@@ -140,17 +140,26 @@ final class FileJournal {
         return journal;
     }
 
-    /**
-     * Returns the decision on this file, or on another that has its message id. The latter counts only if the ledger
-     * has been read, and does not show that this file paid as well.
-     */
+    /** Returns the decision on this file, or on another that has its message id. */
     Optional<DecidedFile> file(PaymentInitiation file, PaymentFingerprints fingerprints) {
         return journal.note(recoveredKey(file), DecidedFile::read)
                 .or(() -> journal.note(fileKey(file.messageId()), DecidedFile::read)
-                        .filter(decided -> decided.digest().equals(file.digest())
-                                || !(journal.memory().isRecovering()
-                                        || FileTraces.of(file, fingerprints, journal.memory())
-                                                .showPaymentsBeside(decided.transactions()))));
+                        .filter(decided -> stands(decided, file, fingerprints)));
+    }
+
+    /**
+     * Another copy of the journal may have paid the file, unless this decision on it has reached the ledger, where that
+     * copy would have found it. So any other decision rejects the file only once the ledger has been read, and shows no
+     * such payment. What has no outcome yet is still sent meanwhile.
+     */
+    private boolean stands(DecidedFile decided, PaymentInitiation file, PaymentFingerprints fingerprints) {
+        List<Transaction> own = decided.digest().equals(file.digest()) ? decided.transactions() : List.of();
+        if (own.stream().flatMap(signed -> answer(signed).stream()).anyMatch(Answer.Saved.class::isInstance)) {
+            return true;
+        }
+        return journal.memory().isRecovering()
+                ? own.stream().map(this::answer).anyMatch(Optional::isEmpty)
+                : !FileTraces.of(file, fingerprints, journal.memory()).showPaymentsBeside(decided.transactions());
     }
 
     Optional<EarlierSigning> payment(long debtor, String endToEndId) {

@@ -2,6 +2,7 @@ package granary.backoffice.files;
 
 import granary.backoffice.files.FileJournal.DecidedFile;
 import granary.backoffice.files.FileJournal.EarlierSigning;
+import granary.backoffice.files.TransferCheck.Payable;
 import granary.backoffice.files.TransferCheck.Unpayable;
 import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.IbanTable;
@@ -22,6 +23,8 @@ import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionBody;
+import granary.protocol.transaction.TransactionKey;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.LocalDateTime;
@@ -62,19 +65,25 @@ public record FilePayer(
     public StatusReport pay(PaymentInitiation file) {
         return decisionOn(file)
                 .map(decided -> report(file, decided, this::send))
+                .filter(report -> !hasExpired(report) || decisionOn(file).isPresent())
                 .or(() -> defectOf(file).map(defect -> StatusReport.rejecting(file, defect)))
                 .orElseGet(() -> report(file, decide(file), this::send));
     }
 
     /**
      * Checks a file, but signs, sends and stores nothing. For a file that has been decided, it reports the journal's
-     * record.
+     * record, and for a forgotten one the ledger's.
      */
     public StatusReport check(PaymentInitiation file) {
         return decisionOn(file)
                 .map(decided -> report(file, decided, this::onRecord))
                 .or(() -> defectOf(file).map(defect -> StatusReport.rejecting(file, defect)))
                 .orElseGet(() -> foresee(file, checked(file)));
+    }
+
+    /** An expiry that has only just been learnt can end the decision's standing in a journal that is recovering. */
+    private static boolean hasExpired(StatusReport report) {
+        return report.answers().stream().anyMatch(Answer.Expired.class::isInstance);
     }
 
     /** A file that contradicts itself is not stored, so it can be corrected under the same message id. */
@@ -238,12 +247,25 @@ public record FilePayer(
         if (known.bodies().traces().areOfAnotherFile()) {
             return report(file, DecidedFile.FORGOTTEN, this::onRecord);
         }
-        List<PaymentStatus> statuses = known.toPay(routing).stream()
-                .map(result -> result instanceof Unpayable(Rejection rejection)
-                        ? declined(rejection)
-                        : new PaymentStatus.Acceptable())
+        List<CompletableFuture<PaymentStatus>> statuses = known.toPay(routing).stream()
+                .map(result -> foreseen(result, known.bodies()))
                 .toList();
-        return StatusReport.of(file, statuses).restingOn(floor());
+        return StatusReport.of(
+                        file, statuses.stream().map(CompletableFuture::join).toList())
+                .restingOn(floor());
+    }
+
+    /** A forgotten file would get its old ids, so the ledger already has its outcomes. */
+    private CompletableFuture<PaymentStatus> foreseen(TransferCheck.Result result, FileBodies bodies) {
+        if (result instanceof Payable payable && bodies.traces().usedId()) {
+            TransactionBody body = bodies.of(payable);
+            return mandate.lookUp(new TransactionKey(body.origin(), body.id(), body.hash()), client, timeLeft.get())
+                    .thenApply(LedgerStatuses::of);
+        }
+        return CompletableFuture.completedFuture(
+                result instanceof Unpayable(Rejection rejection)
+                        ? declined(rejection)
+                        : new PaymentStatus.Acceptable());
     }
 
     /** The journal's floor is at or above every payment for which it has rejected another as a repeat. */

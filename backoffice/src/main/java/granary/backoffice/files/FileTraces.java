@@ -29,7 +29,9 @@ record FileTraces(boolean usedId, boolean paid, Optional<Long> timeMillis, Set<H
         FileMark mark = FileMark.of(fingerprints.ids(), file.messageId());
         List<TransactionKey> paid = memory.everForgotten(fingerprints.byFile(mark));
         List<Result> refused = fingerprints.refusalsOf(mark, memory.refusals());
-        Set<Long> tags = file.transfers().stream().map(fingerprints::tagOf).collect(Collectors.toSet());
+        Set<Long> tags = file.transfers().stream()
+                .flatMap(asked -> fingerprints.tagsOf(asked).stream())
+                .collect(Collectors.toSet());
         Optional<TransactionId> id = paid.isEmpty()
                 ? ForgottenRefusals.idAmong(
                         refused.stream().filter(refusal -> tags.contains(fingerprints.tagIn(refusal.key()))))

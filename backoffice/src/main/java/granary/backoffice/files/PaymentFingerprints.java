@@ -22,9 +22,9 @@ record PaymentFingerprints(TaggedIds ids) implements ForgottenIndex {
     private static final int CHECK_BITS = 12;
     private static final long PAYMENT_MASK = (1L << FileMark.PAYMENT_BITS) - 1;
 
-    /** Returns the fingerprint for the payment's id. */
-    long inId(FileMark file, long debtor, CreditTransfer asked) {
-        return file.lowestFingerprint() | withCheck(tagOf(asked), debtor, asked.endToEndId());
+    /** Returns the fingerprint for the payment's id, with its spare tag if an earlier payment of the file has the usual one. */
+    long inId(FileMark file, long debtor, CreditTransfer asked, boolean spare) {
+        return file.lowestFingerprint() | withCheck(tagsOf(asked).get(spare ? 1 : 0), debtor, asked.endToEndId());
     }
 
     long byFile(FileMark file) {
@@ -35,8 +35,8 @@ record PaymentFingerprints(TaggedIds ids) implements ForgottenIndex {
         return ids.fingerprint("payment/" + debtor + "/" + endToEndId);
     }
 
-    long byName(CreditTransfer asked) {
-        return byTag(tagOf(asked), asked.endToEndId());
+    List<Long> byName(CreditTransfer asked) {
+        return tagsOf(asked).stream().map(tag -> byTag(tag, asked.endToEndId())).toList();
     }
 
     List<Result> refusalsOf(FileMark file, ForgottenRefusals refusals) {
@@ -63,10 +63,12 @@ record PaymentFingerprints(TaggedIds ids) implements ForgottenIndex {
         return ids.fingerprint("tag/" + tag + "/" + endToEndId);
     }
 
-    long tagOf(CreditTransfer asked) {
+    /** Returns the usual tag, and then the spare one. */
+    List<Long> tagsOf(CreditTransfer asked) {
         AccountName debtor = asked.debtor();
         String name = debtor.scheme() + "/" + debtor.id().toUpperCase(Locale.ROOT);
-        return (ids.fingerprint("name/" + name + "/" + asked.endToEndId()) & PAYMENT_MASK) >>> CHECK_BITS;
+        long tag = (ids.fingerprint("name/" + name + "/" + asked.endToEndId()) & PAYMENT_MASK) >>> CHECK_BITS;
+        return List.of(tag, tag ^ 1);
     }
 
     private long withCheck(long tag, long debtor, String endToEndId) {

@@ -40,6 +40,20 @@ final class OpeningCheck {
         return true;
     }
 
+    /** Throws if RocksDB might never return from reading a log or the list of files. */
+    void requireReadableRecords() throws IOException {
+        if (!Files.isDirectory(folder)) {
+            return;
+        }
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "{MANIFEST-*,[0-9]*.log}")) {
+            for (Path file : files) {
+                if (Files.isRegularFile(file) && LogRecords.hasRecycledRecord(file)) {
+                    throw loss("a record in " + file.getFileName() + " is of a kind that was never written");
+                }
+            }
+        }
+    }
+
     /** Returns the commits that the database has, or throws if the database is not whole. */
     CommitTally commitsOf(RocksDB db, List<ColumnFamilyHandle> families) throws RocksDBException {
         CommitTally tally = CommitTally.made(db);

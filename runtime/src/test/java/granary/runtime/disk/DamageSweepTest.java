@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -85,6 +86,31 @@ class DamageSweepTest {
                 restore();
                 Files.write(dir.resolve("db").resolve(file.getKey()), harmed);
                 judge(file.getKey() + " at " + offset + " of " + file.getValue().length, file.getKey(), harmed);
+            }
+        }
+        assertThat(wrong).isEmpty();
+        assertThat(damaged).isPositive();
+    }
+
+    /** A header has a checksum of four bytes, a length of two, and the record's kind. Blocks have 32 KiB. */
+    @Test
+    @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aFlipOfAnyBitInTheKindOfARecordIsFound() throws IOException {
+        for (Map.Entry<String, byte[]> file : sound.entrySet()) {
+            byte[] bytes = file.getValue();
+            if (file.getKey().endsWith(".log") || file.getKey().startsWith("MANIFEST")) {
+                int secondKind = 7 + Byte.toUnsignedInt(bytes[4]) + (Byte.toUnsignedInt(bytes[5]) << 8) + 6;
+                for (int offset : IntStream.of(6, secondKind, (32 << 10) + 6)
+                        .filter(at -> at < bytes.length)
+                        .toArray()) {
+                    for (int bit = 0; bit < Byte.SIZE; bit++) {
+                        byte[] harmed = bytes.clone();
+                        harmed[offset] ^= (byte) (1 << bit);
+                        restore();
+                        Files.write(dir.resolve("db").resolve(file.getKey()), harmed);
+                        judge(file.getKey() + " at " + offset + ", bit " + bit, file.getKey(), harmed);
+                    }
+                }
             }
         }
         assertThat(wrong).isEmpty();

@@ -1,0 +1,51 @@
+package granary.runtime.disk;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.zip.CRC32C;
+
+/**
+ * Walks the records of a RocksDB log or list of files. RocksDB spins for ever on a record of the kind that only a recycled
+ * log has, before it looks at the checksum. Our logs are never recycled, so such a record has had a bit flipped.
+ */
+final class LogRecords {
+    private static final int BLOCK_BYTES = 32 << 10;
+    private static final int LENGTH_AT = 4;
+    private static final int KIND_AT = 6;
+    private static final int HEADER_BYTES = 7;
+    private static final int CHECKSUM_MASK = 0xa282ead8;
+    private static final Set<Integer> RECYCLED_KINDS = Set.of(5, 6, 7, 8, 11, 131);
+
+    private LogRecords() {}
+
+    /** The walk ends at the first record that is torn, as the replay does. */
+    static boolean hasRecycledRecord(Path file) throws IOException {
+        try (InputStream in = Files.newInputStream(file)) {
+            for (byte[] block = in.readNBytes(BLOCK_BYTES); block.length > 0; block = in.readNBytes(BLOCK_BYTES)) {
+                ByteBuffer fields = ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN);
+                for (int start = 0; start + HEADER_BYTES <= block.length; ) {
+                    if (RECYCLED_KINDS.contains(Byte.toUnsignedInt(block[start + KIND_AT]))) {
+                        return true;
+                    }
+                    int end = start + HEADER_BYTES + Short.toUnsignedInt(fields.getShort(start + LENGTH_AT));
+                    if (end > block.length || fields.getInt(start) != checksum(block, start + KIND_AT, end)) {
+                        return false;
+                    }
+                    start = end;
+                }
+            }
+            return false;
+        }
+    }
+
+    private static int checksum(byte[] block, int from, int to) {
+        var crc = new CRC32C();
+        crc.update(block, from, to - from);
+        return Integer.rotateRight((int) crc.getValue(), 15) + CHECKSUM_MASK;
+    }
+}
