@@ -54,6 +54,18 @@ No check was loosened, and neither run was repeated. Both bugs are new and open,
 The end of a run [waits longer than it once did](replaced-tests.md#the-check-of-the-promises-waits-from-the-time-that-a-journal-names). These verdicts do not rest on the longer wait for journals, since every story ended within 154 s of the 240.
 Of the requests that the storms left open, 25 ended over 200 s into the ordeals. The 18 latest were read, and each was of a caller that stays away for five minutes on purpose, and was answered within seconds of its return.
 
+## On `8b0c89d3`
+
+Another tester repeated the check after most of the fixes from B500 on. No run had a wrong answer, or a payment that was lost or made twice.
+
+| Run | Places | Result |
+|---|---:|---|
+| Seven in each layer, seed 70613 | 87,012 | It passed, and all 91 forgeries were caught |
+| Four with `--cuts` and `--roll rollback`, seed 70614 | 89,738 | **It failed three checks:** [B577](bugs/B577-a-flipped-kind-of-record.md), [B578](bugs/B578-a-stack-trace-for-a-damaged-blob.md), and P9 by [the check's own reads](replaced-tests.md#the-consoles-looks-during-the-count-of-orderers-bytes) |
+| The drills, seed 70615 | | **They stopped early,** when [their own kill erased SoftHSM's token](replaced-tests.md#a-kill-that-erased-the-drills-hsm). The founders' drill passed once that was mended |
+
+The roll reached only executors, no outage outlasted the id window, no disk was mounted late, and P13 was not checked. The fixes from B571 on are later than these runs.
+
 ## On `564512ca`
 
 A tester who wrote none of the code made two runs, on a machine with a load of about 100. No check was loosened, and no run was repeated.
@@ -65,7 +77,7 @@ A tester who wrote none of the code made two runs, on a machine with a load of a
 
 The audit failed, which is [B518](bugs/B518-an-audit-waits-for-dropped-answers.md), and *unordered-pieces-go* needs its count. So P4, P5, P76 and P78 were not confirmed in that run.
 And *orderers-see-no-data* (P9) saw one orderer move 1.04 MB more during the padded bulk than during the bare one. No kind of message with transactions was among it, and the other three did not grow.
-That is the size of one segment of the chain, as served to a follower, but **the cause was not established.** The check now records the kinds.
+That is the size of one segment of the chain, as served to a follower, and a later run [traced the same to the check itself](#on-8b0c89d3).
 
 Neither run had a wrong answer, or a payment that was lost or made twice. No check names P8, P11, P12, P13 or P75, and the drills were not run.
 

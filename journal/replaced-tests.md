@@ -914,3 +914,7 @@ Since [B575](bugs/B575-the-gateway-refuses-its-own-journal.md) only a journal th
 
 SoftHSM runs inside the gateway, and rewrites its token's file at each login. A drill's own SIGKILL left that file empty, which no kill of a client does to a device. A tester showed that with none of our code.
 The drill now puts back a file that its kill has emptied, and records it. No fault, limit or seed has changed, and a second reader found it as strict.
+
+## The console's looks during the count of orderers' bytes
+
+*orderers-see-no-data* counted the segments of the chain that the check's own console fetched, a megabyte each, which could feign growth or hide it. Those looks now pause from 20 s before the count. The bound is the same, and a second reader found it as strict.

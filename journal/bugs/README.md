@@ -215,6 +215,15 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B568](B568-a-jump-in-delay.md) | The chain stops for over 30 s after a jump in delay | **open** |
 | [B569](B569-turns-to-be-signed-alone.md) | Dear junk uses up an honest lane's turns to be signed alone | **open** |
 | [B570](B570-two-layouts-of-ids.md) | Two builds with different layouts of ids opened each other's journals, and paid twice | fixed |
+| [B571](B571-an-older-record-of-a-paid-file.md) | After two copies were restored in turn, a file that had paid stayed rejected | fixed |
+| [B572](B572-check-of-a-forgotten-file.md) | `--check` said that a forgotten file, which had paid, would be signed | fixed |
+| [B573](B573-two-payments-with-one-id.md) | Two payments of one file could get the same id, and one was rejected | fixed |
+| [B574](B574-a-report-that-did-not-cancel.md) | A new report did not always cancel an abandoned recovery | **open** |
+| [B575](B575-the-gateway-refuses-its-own-journal.md) | The gateway refused the only journal that had paid | fixed |
+| [B576](B576-more-paths-to-one-folder.md) | Two more stand-ins behind a symbolic link went unnoticed | fixed |
+| [B577](B577-a-flipped-kind-of-record.md) | One flipped bit made the opening of a store spin for ever | fixed |
+| [B578](B578-a-stack-trace-for-a-damaged-blob.md) | `pay` printed a stack trace for a damaged journal | fixed |
+| [B579](B579-a-cut-inside-a-write.md) | A log that is cut inside the write that is being synced passes for whole | **open** |
 
 ## What the fixes cost together
 

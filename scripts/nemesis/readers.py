@@ -91,8 +91,8 @@ class Readers:
     def read_console(self, dice):
         """Only whom it calls a liar is judged, but any fault of the gateway's is recorded."""
         known = dice.choice(self.watchable or [Result("", "")])
-        path = dice.choice(["/v1/network", "/v1/blocks", "/ready", f"/v1/blocks/{known.height or 1}/batches/0",
-                            f"/v1/transactions/{known.origin}/{known.id}/{known.body_hash}/journey"])
+        of_old_blocks = [f"/v1/blocks/{known.height or 1}/batches/0", f"/v1/transactions/{known.origin}/{known.id}/{known.body_hash}/journey"]
+        path = dice.choice(["/v1/network", "/v1/blocks", "/ready"] + of_old_blocks * (not self.spares_old_blocks.is_set()))
         status, shown = self.http(path, timeout=5)
         if status == 200 and path == "/v1/network":
             self.recorder.note("console", lying=[node["node"] for layer in shown["layers"] for node in layer["nodes"] if node["condition"] == "lying"])

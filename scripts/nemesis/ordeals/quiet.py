@@ -15,6 +15,8 @@ MEMBER = 44
 TRANSFERS = 8000
 PADDING = {"reference": "r" * 140, "memo": "m" * 200}
 KINDS_WITH_TRANSACTIONS = {"Submit", "Store", "Forwarded", "Pieces"}
+# The gateway gives up on a look at the chain after so long.
+LONGEST_LOOK_SECONDS = 20
 # From docs/bounded-wait.md, with the standard tick and delay bound.
 DELAY_BOUND_SECONDS = 0.05
 WAIT_SECONDS = 1.7 + 0.52
@@ -37,7 +39,13 @@ def small_certificates(story, _):
         story.step(check, "the outcomes of a bulk", sorted({it["outcome"] for it in results}), ["settled"])
         return {node: kinds - before[node] for node, kinds in bytes_by_kind().items()}
 
-    bare, padded = bytes_for(payer.row("")), bytes_for(payer.row("") | PADDING)
+    # The console's look at an old block fetches up to a megabyte of the chain, which would feign growth or hide it.
+    story.callers.spares_old_blocks.set()
+    try:
+        time.sleep(LONGEST_LOOK_SECONDS)
+        bare, padded = bytes_for(payer.row("")), bytes_for(payer.row("") | PADDING)
+    finally:
+        story.callers.spares_old_blocks.clear()
     padding, growth = TRANSFERS * len("".join(PADDING.values())), {node: padded[node].total() - bare[node].total() for node in nodes}
     story.step(check, "storage carries the padding", sum(growth[node] for node in network.committees.of["storage"]) > padding, True, growth=growth)
     for node in network.committees.of["ordering"]:

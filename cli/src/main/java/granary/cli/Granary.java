@@ -33,6 +33,7 @@ import granary.client.trade.TradeException;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.SignerUnavailableException;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.port.DiskDamagedException;
 import granary.runtime.SetupException;
 import java.util.Map;
 import java.util.ServiceLoader;
@@ -215,15 +216,22 @@ public final class Granary extends BaseCommand {
 
     /** Reports a foreseen error in one sentence. Any other gets a stack trace, and its outcome counts as unknown. */
     private static int failed(Exception problem, CommandLine command, ParseResult parsed) {
-        if (!(problem instanceof SetupException
+        // A journal reads some of its files only when it needs them, and an earlier try may have paid.
+        boolean ofDisk = problem instanceof DiskDamagedException;
+        if (!(ofDisk
+                || problem instanceof SetupException
                 || problem instanceof MalformedException
                 || problem instanceof TradeException
                 || problem instanceof SignerUnavailableException)) {
             problem.printStackTrace(command.getErr());
             return ExitCode.UNKNOWN;
         }
-        command.getErr().println("granary: " + problem.getMessage());
-        var shown = new TreeMap<>(Map.of("error", String.valueOf(problem.getMessage())));
+        String error = ofDisk
+                ? "data in this command's folder is damaged: %s. If it is a journal, restore any copy of it, as docs/gateway.md says"
+                        .formatted(problem.getMessage())
+                : String.valueOf(problem.getMessage());
+        command.getErr().println("granary: " + error);
+        var shown = new TreeMap<>(Map.of("error", error));
         // A key may fail in the middle of a file of payments, or in the retry of one that was sent before.
         boolean unanswered = problem instanceof SignerUnavailableException;
         if (unanswered) {
@@ -236,6 +244,6 @@ public final class Granary extends BaseCommand {
         CommonOptions.of(command.getCommandSpec())
                 .filter(CommonOptions::json)
                 .ifPresent(common -> common.print(shown, ""));
-        return truthful(unanswered ? ExitCode.UNKNOWN : ExitCode.BAD_INPUT, command.getCommandSpec());
+        return truthful(unanswered || ofDisk ? ExitCode.UNKNOWN : ExitCode.BAD_INPUT, command.getCommandSpec());
     }
 }

@@ -3,8 +3,11 @@ package granary.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.terminal.ExitCode;
+import granary.protocol.port.DiskDamagedException;
 import granary.protocol.transaction.TransactionId;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -12,6 +15,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** How a command ends that never gets as far as the ledger. Neither 1 nor 2 may be said of what may have been paid. */
 class ExitCodeTest {
@@ -40,6 +44,21 @@ class ExitCodeTest {
 
         assertThat(launch(withoutALibrary, "", "status")).isEqualTo(ExitCode.UNKNOWN);
         assertThat(dir.resolve("printed")).content().contains("NoClassDefFoundError");
+    }
+
+    @Test
+    void damageThatIsMetLateIsToldInASentence() throws Exception {
+        var err = new StringWriter();
+        CommandLine commands = Granary.commandLine().setErr(new PrintWriter(err, true));
+
+        int exitCode = commands.getExecutionExceptionHandler()
+                .handleExecutionException(
+                        new DiskDamagedException("a blob is cut"),
+                        commands.getSubcommands().get("pay"),
+                        commands.parseArgs("pay", "a.csv"));
+
+        assertThat(exitCode).isEqualTo(ExitCode.UNKNOWN);
+        assertThat(err.toString()).contains("a blob is cut", "restore").doesNotContain("\tat ");
     }
 
     @Test
