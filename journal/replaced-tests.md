@@ -918,3 +918,8 @@ The drill now puts back a file that its kill has emptied, and records it. No fau
 ## The console's looks during the count of orderers' bytes
 
 *orderers-see-no-data* counted the segments of the chain that the check's own console fetched, a megabyte each, which could feign growth or hide it. Those looks now pause from 20 s before the count. The bound is the same, and a second reader found it as strict.
+
+## Message ids in the tests of routes
+
+Each test of `InterbankIT` makes a new folder for the same member, and two of them sent different payments under the `MsgId` `first`. Since [B519](bugs/B519-a-forgotten-msgid.md) the later one gets `DU01`,
+as it must if the folder has lost its journal. Each test's ids now begin with its currency. No assertion, limit or timing has changed.

@@ -28,6 +28,7 @@ What never reached the ledger stays under [B86](B86-forgotten-outcomes-that-move
 
 - Each forgotten file has a chance of one in 2^32 to share a new file's bits. That file is rejected with `DU01`, pays nothing, and can be sent under another `MsgId`.
 - The tag of [B125](B125-moved-iban-paid-twice.md) has 28 bits, down from 32. With the id's own check, 24 bits tell a file's payment from another transfer with the same debtor and reference, down from 28.
+- A `MsgId` that one of a member's folders has used may get `DU01` in another, since their payments cannot be told from forgotten ones.
 - An id is dated up to 1,023 ms early, which comes off its five minutes.
 - A forgotten payment is stored three times, and each new file reads one in 256 of the forgotten refusals.
 - The ids' layout has changed. So [journals and disks have new formats](B570-two-layouts-of-ids.md).

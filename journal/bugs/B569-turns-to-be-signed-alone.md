@@ -1,6 +1,6 @@
 # B569: dear junk uses up an honest lane's turns to be signed alone
 
-Found by a tester of the bound's fixes, in the simulator, with scripted holders that enforce no quotas. This bug is open.
+Found by a tester of the bound's fixes, in the simulator, with scripted holders that enforce no quotas. A developer then repeated it with forty real holders, and an honest batch waited 4.6 s. This bug is open.
 
 ## How it showed
 

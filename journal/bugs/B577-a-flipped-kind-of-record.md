@@ -21,3 +21,4 @@ Each opening reads the logs once more. The time was not measured.
 ## Tests
 
 `DamageSweepTest.aFlipOfAnyBitInTheKindOfARecordIsFound`.
+The tester's script was run again: both flips were called damage, and the orderer started.
