@@ -832,7 +832,7 @@ A second reader found these as strict. Since then `GreedyRequests` also asks for
 
 Another reader agrees: with two pieces needed, a repeated piece or another holder's would still complete the batch and fail the test.
 The same reader found `SlowSealsTest` and `PagesOnASlowLinkTest` **as strict** after [B450](bugs/B450-a-forgery-wastes-forwarded-pieces.md) and [B451](bugs/B451-an-old-total-makes-pages-short.md).
-Their older cases only had helpers split, and keep their delays, loads and assertions. A throttle in the simulator acts as it did.
+Their older cases only had methods split, and keep their delays, loads and assertions. A throttle in the simulator acts as it did.
 
 ## The recovery with a survey
 
@@ -878,7 +878,7 @@ Its attack, limit and seed are the same, and it still fails if no orderer asks. 
 
 `ReadsBehindBulksTest` at 2 Mbit/s and `SlowSealsTest.aHeavyLaneDoesNotStopReads` must pass with the fixes of [B383](bugs/B383-reads-behind-results-on-a-narrow-link.md) and [B382](bugs/B382-heavy-lane-on-a-slow-network.md).
 Their loads, seeds and limits are the same. The first now also waits for its last reads to end, and has a marked case at 1 Mbit/s.
-A helper of the second can now pay from several members, which only a new case does.
+A method of the second can now pay from several members, which only a new case does.
 A second reader found both as strict.
 
 ## Mixed restores

@@ -12,7 +12,7 @@ The bit turned a record into one of the kinds that only a recycled log has. Rock
 
 ## Fix
 
-Before RocksDB reads a store, `LogRecords` walks its logs and lists of files up to the first torn record. A record of such a kind is damage.
+Before RocksDB reads a store, `LogRecords` walks its logs and lists of files. A record of such a kind is damage.
 
 ## Cost
 

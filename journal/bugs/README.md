@@ -224,6 +224,8 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B577](B577-a-flipped-kind-of-record.md) | One flipped bit made the opening of a store spin for ever | fixed |
 | [B578](B578-a-stack-trace-for-a-damaged-blob.md) | `pay` printed a stack trace for a damaged journal | fixed |
 | [B579](B579-a-cut-inside-a-write.md) | A log that is cut inside the write that is being synced passes for whole | **open** |
+| [B580](B580-a-damaged-choice-of-journal.md) | A damaged `journal.chosen` kept a sound gateway from starting | fixed |
+| [B581](B581-garbage-across-a-block.md) | Garbage across two blocks of a log still made the opening spin | fixed |
 
 ## What the fixes cost together
 

@@ -14,11 +14,13 @@ import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Remembers which journal of keys last signed in a gateway's folder. Each has a secret of its own, so one that comes back
@@ -32,12 +34,18 @@ record ChosenJournal(Path folder, Hash network, MachineMemory machine) {
 
     private record Choice(long journal, long madeMillis) implements Encodable {
         static Choice read(LayoutReader in) {
-            return new Choice(in.i64(), in.i64());
+            var choice = new Choice(in.i64(), in.i64());
+            MalformedException.require(in.i64() == choice.checksum(), "the checksum does not match");
+            return choice;
+        }
+
+        long checksum() {
+            return HashDomain.LEAF.hash(out -> out.i64(journal).i64(madeMillis)).word0();
         }
 
         @Override
         public void write(LayoutWriter out) {
-            out.i64(journal).i64(madeMillis);
+            out.i64(journal).i64(madeMillis).i64(checksum());
         }
     }
 
@@ -54,7 +62,10 @@ record ChosenJournal(Path folder, Hash network, MachineMemory machine) {
     void require(PaymentJournal journal, Path place) {
         long own = journal.secretIds().fingerprint("journal") + 1;
         try {
-            long chosen = latest().journal();
+            long chosen = latest().orElseThrow(
+                            () -> new SetupException(file() + " is damaged. Delete it if the journal in " + place
+                                    + " is the last that has signed here"))
+                    .journal();
             if (chosen != NONE && chosen != own) {
                 throw new SetupException(
                         ("another journal has signed here since the one in %s, which cannot find what that one paid. So a"
@@ -85,26 +96,29 @@ record ChosenJournal(Path folder, Hash network, MachineMemory machine) {
                 .toList();
     }
 
-    private Choice latest() throws IOException {
+    /** Returns nothing if the file is damaged and the machine remembers no choice either. */
+    private Optional<Choice> latest() throws IOException {
         Files.createDirectories(folder);
-        var choices = new ArrayList<>(List.of(new Choice(NONE, 0)));
-        if (Files.exists(file())) {
-            try {
-                choices.add(LayoutReader.decode(Files.readAllBytes(file()), Choice::read));
-            } catch (MalformedException e) {
-                throw new IOException("it is damaged", e);
-            }
+        var choices = new ArrayList<Choice>();
+        try {
+            choices.add(LayoutReader.decode(Files.readAllBytes(file()), Choice::read));
+        } catch (NoSuchFileException _) {
+            choices.add(new Choice(NONE, 0));
+        } catch (MalformedException _) {
+            // A note is written after the file, so it can stand in for it.
         }
         for (String name : names()) {
             machine.recall(name, folder, Choice::read).ifPresent(choices::add);
         }
-        return choices.stream()
-                .max(Comparator.comparingLong(Choice::madeMillis))
-                .orElseThrow();
+        return choices.stream().max(Comparator.comparingLong(Choice::madeMillis));
     }
 
     private void choose(long journal) throws IOException {
-        var choice = new Choice(journal, Math.max(System.currentTimeMillis(), latest().madeMillis() + 1));
+        var choice = new Choice(
+                journal,
+                Math.max(
+                        System.currentTimeMillis(),
+                        latest().map(Choice::madeMillis).orElse(0L) + 1));
         Path draft = folder.resolve("journal.draft");
         Folders.sync(Files.write(draft, choice.encode()));
         Files.move(draft, file(), StandardCopyOption.ATOMIC_MOVE);

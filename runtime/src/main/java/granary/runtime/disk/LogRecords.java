@@ -23,7 +23,7 @@ final class LogRecords {
 
     private LogRecords() {}
 
-    /** The walk ends at the first record that is torn, as the replay does. */
+    /** After a record that is torn the walk goes on with the next block, as the reader of RocksDB does. */
     static boolean hasRecycledRecord(Path file) throws IOException {
         try (InputStream in = Files.newInputStream(file)) {
             for (byte[] block = in.readNBytes(BLOCK_BYTES); block.length > 0; block = in.readNBytes(BLOCK_BYTES)) {
@@ -34,7 +34,7 @@ final class LogRecords {
                     }
                     int end = start + HEADER_BYTES + Short.toUnsignedInt(fields.getShort(start + LENGTH_AT));
                     if (end > block.length || fields.getInt(start) != checksum(block, start + KIND_AT, end)) {
-                        return false;
+                        break;
                     }
                     start = end;
                 }

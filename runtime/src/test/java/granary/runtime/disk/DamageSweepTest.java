@@ -118,6 +118,23 @@ class DamageSweepTest {
     }
 
     @Test
+    @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void garbageThatCoversTheStartOfABlockIsFound() throws IOException {
+        String log = sound.keySet().stream()
+                .filter(name -> name.endsWith(".log") && sound.get(name).length > (32 << 10) + SECTOR)
+                .findFirst()
+                .orElseThrow();
+        byte[] harmed = sound.get(log).clone();
+        Arrays.fill(harmed, (32 << 10) - SECTOR, (32 << 10) + SECTOR, (byte) 5);
+        Files.write(dir.resolve("db").resolve(log), harmed);
+
+        judge("garbage", log, harmed);
+
+        assertThat(wrong).isEmpty();
+        assertThat(damaged).isOne();
+    }
+
+    @Test
     void theLossOfAnyFileOrOfTheMarkWithAnyOtherIsFoundOrHarmless() throws IOException {
         for (String name : sound.keySet()) {
             for (List<String> lost : List.of(List.of(name), List.of(name, SyncWatermark.FILE))) {
