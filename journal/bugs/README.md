@@ -226,6 +226,8 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B579](B579-a-cut-inside-a-write.md) | A log that is cut inside the write that is being synced passes for whole | **open** |
 | [B580](B580-a-damaged-choice-of-journal.md) | A damaged `journal.chosen` kept a sound gateway from starting | fixed |
 | [B581](B581-garbage-across-a-block.md) | Garbage across two blocks of a log still made the opening spin | fixed |
+| [B582](B582-no-journal-was-chosen.md) | An earlier journal of keys was accepted while the present one had signed nothing new | fixed |
+| [B583](B583-a-trial-at-the-same-path.md) | A gateway is refused at a path where a trial has paid since its start | **open** |
 
 ## What the fixes cost together
 

@@ -49,17 +49,22 @@ record ChosenJournal(Path folder, Hash network, MachineMemory machine) {
         }
     }
 
-    /** Must come before a new journal is made, so that a kill in between leaves no choice of the old one. */
-    void clear() {
+    /** Must come before a new journal is made, so that a kill in between leaves no choice of the old one. Returns whether there may have been one. */
+    boolean clear() {
         try {
+            boolean wasChosen = latest().map(choice -> choice.journal() != NONE).orElse(true);
             choose(NONE);
+            return wasChosen;
         } catch (IOException e) {
             throw unusable(e);
         }
     }
 
-    /** Has the journal chosen before it signs, or throws a {@link SetupException} if another has been chosen. */
-    void require(PaymentJournal journal, Path place) {
+    /**
+     * Throws a {@link SetupException} if another journal has been chosen. This one is chosen at once if it has signed
+     * anywhere, or {@code replaces} one that has, and otherwise before it signs.
+     */
+    void require(PaymentJournal journal, Path place, boolean replaces) {
         long own = journal.secretIds().fingerprint("journal") + 1;
         try {
             long chosen = latest().orElseThrow(
@@ -72,6 +77,9 @@ record ChosenJournal(Path folder, Hash network, MachineMemory machine) {
                                         + " retry could pay twice. Restore any copy of the later journal, or follow"
                                         + " 'A lost journal' in docs/gateway.md")
                                 .formatted(place));
+            }
+            if (replaces || journal.firstKeyFrom("").isPresent()) {
+                choose(own);
             }
         } catch (IOException e) {
             throw unusable(e);

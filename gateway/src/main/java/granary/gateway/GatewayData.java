@@ -54,12 +54,10 @@ record GatewayData(PaymentJournal journal, Authenticator authenticator) {
         }
         makePrivateFolder(config.data());
         var chosen = new ChosenJournal(config.revocations(), genesis.network(), MachineMemory.LOCAL);
-        if (!PaymentJournal.exists(config.journal())) {
-            chosen.clear();
-        }
+        boolean replaces = !PaymentJournal.exists(config.journal()) && chosen.clear();
         PaymentJournal journal = PaymentJournal.open(config.journal(), genesis);
         try {
-            chosen.require(journal, config.journal());
+            chosen.require(journal, config.journal(), replaces);
             spendWord(config);
             config.tokens().repeatForgottenRevocations();
             if (Files.notExists(config.tokenFile())) {
