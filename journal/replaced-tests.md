@@ -896,7 +896,7 @@ The test without `chown` asks for one note where it asked for one with content. 
 
 That change weakened `markThatMovedAwayAndCameBackNewerIsNoRestore`, as a tester found. The mark that was away shared the machine's note, so no test of the class had a mark above its note ([B285](bugs/B285-moved-mark-seems-old.md)).
 It is now written under another network's hash, which stands for another machine, and the test again fails if only a mark that equals the note counts.
-Since [B566](bugs/B566-report-on-a-backup-without-a-mark.md), the test of replacing an old copy's mark calls `readOrReplace`, with the same assertions. Nobody else has checked these two yet.
+Since [B566](bugs/B566-report-on-a-backup-without-a-mark.md), the test of replacing an old copy's mark calls `readOrReplace`, with the same assertions. A second reader found both as strict.
 
 ## A deleted log, before the close
 
@@ -908,7 +908,8 @@ Format 3 is now the journal's own, so `JournalTest.aJournalOfAnUnknownFormatIsRe
 
 ## A journal that has signed
 
-Since [B575](bugs/B575-the-gateway-refuses-its-own-journal.md) only a journal that has signed is chosen, so both journals now sign in `GatewayTest.aJournalThatComesBackAfterANewOneWasMadeIsRefused`, as they did in the tester's case. Nobody else has checked that.
+Since [B575](bugs/B575-the-gateway-refuses-its-own-journal.md) only a journal that has signed is chosen, so both journals now sign in `GatewayTest.aJournalThatComesBackAfterANewOneWasMadeIsRefused`, as they did in the tester's case.
+A second reader found it weaker, and [B582](bugs/B582-no-journal-was-chosen.md) came through the gap. That bug's test has both of the reader's cases.
 
 ## A kill that erased the drill's HSM
 
@@ -922,4 +923,4 @@ The drill now puts back a file that its kill has emptied, and records it. No fau
 ## Message ids in the tests of routes
 
 Each test of `InterbankIT` makes a new folder for the same member, and two of them sent different payments under the `MsgId` `first`. Since [B519](bugs/B519-a-forgotten-msgid.md) the later one gets `DU01`,
-as it must if the folder has lost its journal. Each test's ids now begin with its currency. No assertion, limit or timing has changed.
+as it must if the folder has lost its journal. Each test's ids now begin with its currency. No assertion, limit or timing has changed. A second reader found it as strict, and the rejection true.

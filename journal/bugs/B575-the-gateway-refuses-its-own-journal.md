@@ -22,3 +22,7 @@ A gateway's first payment after each start waits for two more syncs. A choice th
 
 `GatewayTest.aJournalMayTakeThePlaceOfOneThatNeverSignedOrSignedBeforeIt`.
 It failed when the note outranked the file. In the tester's script the gateway now starts in all three cases.
+
+## Attempts to break it
+
+A tester found [B580](B580-a-damaged-choice-of-journal.md), [B582](B582-no-journal-was-chosen.md) and [B583](B583-a-trial-at-the-same-path.md).

@@ -23,3 +23,7 @@ One more note for each further path. A relative `--dir` with no true `PWD` is st
 `GatewayTest.aJournalIsRefusedAfterAnotherHasSignedBehindTheSameLink` and `JournalPlaceTest`.
 Both failed with only the real path. In the tester's script the gateway now refuses the earlier journal.
 `pay` from inside the folder recovers, and each paid once.
+
+## Attempts to break it
+
+By reading only: `cd LINK/sub; pay --dir ..` still misses the link. That has not been reproduced.

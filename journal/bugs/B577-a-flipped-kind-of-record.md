@@ -22,3 +22,8 @@ Each opening reads the logs once more. The time was not measured.
 
 `DamageSweepTest.aFlipOfAnyBitInTheKindOfARecordIsFound`.
 The tester's script was run again: both flips were called damage, and the orderer started.
+
+## Attempts to break it
+
+A tester killed all twelve nodes twice, and tore a log's tail, with no false damage. But garbage still made the opening spin, which is [B581](B581-garbage-across-a-block.md).
+An unsynced tail of garbage that has such a kind is called damage. That takes a file system that shows stale blocks.

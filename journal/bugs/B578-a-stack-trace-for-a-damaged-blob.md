@@ -21,3 +21,8 @@ None.
 ## Tests
 
 `ExitCodeTest.damageThatIsMetLateIsToldInASentence`.
+It failed without the fix.
+
+## Attempts to break it
+
+A tester cut blobs in both journals, on real processes. It held.

@@ -21,3 +21,4 @@ None.
 ## Tests
 
 `DamageSweepTest.garbageThatCoversTheStartOfABlockIsFound`.
+It failed without the fix, and the tester's script was run again. Nobody else has tried to break the fix.

@@ -21,3 +21,4 @@ Two more syncs at a start.
 ## Tests
 
 `GatewayTest.anEarlierJournalIsRefusedThoughThePresentOneHasNotSignedHere`.
+It failed without the fix, and the tester's script was run again. Nobody else has tried to break the fix.
