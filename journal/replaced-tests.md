@@ -924,3 +924,8 @@ The drill now puts back a file that its kill has emptied, and records it. No fau
 
 Each test of `InterbankIT` makes a new folder for the same member, and two of them sent different payments under the `MsgId` `first`. Since [B519](bugs/B519-a-forgotten-msgid.md) the later one gets `DU01`,
 as it must if the folder has lost its journal. Each test's ids now begin with its currency. No assertion, limit or timing has changed. A second reader found it as strict, and the rejection true.
+
+## A cut inside a write
+
+`CurrentLogTest.aCutWhileAWriteIsSyncedIsNoticed` wrote text in place of records, which the fix of [B579](bugs/B579-a-cut-inside-a-write.md) rightly takes for a broken log. It now has a real store write them.
+It still cuts 16 bytes, and into the write before, and has more cases. It demands that the first look notices, where the second one used to be enough.

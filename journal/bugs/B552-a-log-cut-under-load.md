@@ -13,7 +13,7 @@ RocksDB goes on writing at its old offset, and leaves a hole of zeros before it.
 
 ## Fix
 
-`CurrentLog` remembers the 16 bytes that the log last ended with. After each write, each second and at a close, they must still be there, and the log must not begin with zeros. So a cut is noticed, [unless it falls inside the write that is being synced](B579-a-cut-inside-a-write.md).
+`CurrentLog` remembers the 16 bytes that the log last ended with. After each write, each second and at a close, they must still be there, and the log must not begin with zeros. A cut inside the write that is being synced [needed another check](B579-a-cut-inside-a-write.md).
 The log is then replaced from memory, as a deleted one is, before the write is confirmed. A mismatch costs a flush, and does not halt the store.
 
 ## Cost

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * content goes into tables. Only the thread that writes may call this class.
  *
  * <p>A log that was cut short grows too, since RocksDB goes on at its old offset. That leaves a hole of zeros, at which
- * a replay would end. So the bytes that the log last ended with must still be there.
+ * a replay would end. So the bytes that the log last ended with must still be there. A cut may also
+ * fall inside the write that is under way, so each write is read back.
  */
 final class CurrentLog implements Closeable {
     /**
@@ -47,7 +48,8 @@ final class CurrentLog implements Closeable {
         long bytesBefore = bytes;
         byte[] endingBefore = ending;
         noteEnd();
-        return (bytes > bytesBefore && isWholeUpTo(bytesBefore, endingBefore)) || moveToNewer();
+        return (bytes > bytesBefore && isWholeUpTo(bytesBefore, endingBefore) && hasWholeWritesFrom(bytesBefore))
+                || (moveToNewer() && hasWholeWritesFrom(0));
     }
 
     /** Whether the folder still has the log, or one that has taken over from it. */
@@ -100,6 +102,11 @@ final class CurrentLog implements Closeable {
     private boolean isWholeUpTo(long offset, byte[] expected) throws IOException {
         return Arrays.equals(sampleBefore(offset), expected)
                 && (bytes == 0 || !Arrays.equals(sampleBefore(SAMPLE_BYTES), HOLE));
+    }
+
+    /** A new log is empty if a flush began it just after the write. */
+    private boolean hasWholeWritesFrom(long offset) throws IOException {
+        return offset == bytes || (reader != null && LogRecords.areWhole(reader, offset, bytes));
     }
 
     /** A sample that the file does not have in full reads as a hole. */

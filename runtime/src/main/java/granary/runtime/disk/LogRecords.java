@@ -1,7 +1,9 @@
 package granary.runtime.disk;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
@@ -18,8 +20,12 @@ final class LogRecords {
     private static final int LENGTH_AT = 4;
     private static final int KIND_AT = 6;
     private static final int HEADER_BYTES = 7;
+    private static final int TORN = -1;
     private static final int CHECKSUM_MASK = 0xa282ead8;
     private static final Set<Integer> RECYCLED_KINDS = Set.of(5, 6, 7, 8, 11, 131);
+
+    /** A write is one record, or is split at the ends of blocks into a first, some middle ones and a last. */
+    private static final Set<Integer> FINAL_KINDS = Set.of(1, 4);
 
     private LogRecords() {}
 
@@ -27,20 +33,48 @@ final class LogRecords {
     static boolean hasRecycledRecord(Path file) throws IOException {
         try (InputStream in = Files.newInputStream(file)) {
             for (byte[] block = in.readNBytes(BLOCK_BYTES); block.length > 0; block = in.readNBytes(BLOCK_BYTES)) {
-                ByteBuffer fields = ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN);
-                for (int start = 0; start + HEADER_BYTES <= block.length; ) {
+                for (int start = 0; start != TORN && start + HEADER_BYTES <= block.length; ) {
                     if (RECYCLED_KINDS.contains(Byte.toUnsignedInt(block[start + KIND_AT]))) {
                         return true;
                     }
-                    int end = start + HEADER_BYTES + Short.toUnsignedInt(fields.getShort(start + LENGTH_AT));
-                    if (end > block.length || fields.getInt(start) != checksum(block, start + KIND_AT, end)) {
-                        break;
-                    }
-                    start = end;
+                    start = endOfRecord(block, start, block.length);
                 }
             }
             return false;
         }
+    }
+
+    /** Whether this stretch of a log, which begins where a write ended, holds whole writes and nothing else. */
+    static boolean areWhole(RandomAccessFile log, long from, long until) throws IOException {
+        var part = new byte[(int) Math.min(BLOCK_BYTES, until - from)];
+        boolean endsAWrite = true;
+        log.seek(from);
+        for (long offset = from; offset < until; ) {
+            int length = (int) Math.min(BLOCK_BYTES - offset % BLOCK_BYTES, until - offset);
+            try {
+                log.readFully(part, 0, length);
+            } catch (EOFException _) {
+                return false;
+            }
+            // The rest of a block is padding if no header fits into it. Padding is written only before a record.
+            endsAWrite = false;
+            for (int start = 0; start + HEADER_BYTES <= length; ) {
+                int kind = part[start + KIND_AT];
+                start = endOfRecord(part, start, length);
+                if (start == TORN) {
+                    return false;
+                }
+                endsAWrite = start == length && FINAL_KINDS.contains(kind);
+            }
+            offset += length;
+        }
+        return endsAWrite;
+    }
+
+    private static int endOfRecord(byte[] block, int start, int limit) {
+        ByteBuffer fields = ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN);
+        int end = start + HEADER_BYTES + Short.toUnsignedInt(fields.getShort(start + LENGTH_AT));
+        return end <= limit && fields.getInt(start) == checksum(block, start + KIND_AT, end) ? end : TORN;
     }
 
     private static int checksum(byte[] block, int from, int to) {
