@@ -16,20 +16,27 @@ The three carried out the abandoned plan, the chain forked, and a settled transf
 A recovery's stamp is now odd in its incarnation, and other stamps that await a start are even. So the disk and the mark each show a recovery alone.
 `node report` replaces that stamp wherever it finds it, in the mark and on the disk, so the cancelling outlasts a reboot. It says that it has cancelled a recovery, and the manual tells the operator to look for that.
 
-**Still open:** a report that finds neither the recovered data nor its mark cancels nothing. It looks just like B566's report on a backup, which must leave the original whole.
-A cure would have the machine remember that its last stamp was a recovery's. That was not tried, and would not outlast a reboot.
+**With both away.** At first a report that found neither the recovered data nor its mark cancelled nothing, since it looks just like B566's report on a backup. Two rules close that:
+
+1. The machine's note of the mark's number also says whether the stamp is a recovery's. If it is, any report raises the number, so the recovered mark is old wherever it is.
+2. A reboot loses that note. So an orderer does not start with a recovery's stamp that its machine does not remember. Its operator either reports anew, or deletes `mark/ordering-N.guard` to say that the recovery stands.
+
+A report that shares neither data, mark nor memory with the recovered orderer, as on another machine, changes nothing that the orderer can read. No rule can make it cancel. It does not say that it has, and the manual says where to report.
 
 ## Cost
 
 A report that cancels a recovery now writes to the data, and is refused if it cannot. A report on a copy of the data from between `node recover` and the start, without a mark, makes the original old even if it has run since. That orderer then needs a fence.
 
-No layout changed. An earlier build's recovery may still need both halves to be cancelled, and one that was cut short may have to begin again with new reports. An earlier build's stamp for a missing mark may be cancelled needlessly, once.
+From `node recover` until the orderer has passed its check at the start, a report on any backup on that machine cancels the recovery. A mark that was away then is old, and must be deleted before anybody can vouch for the data.
+In that time a reboot costs a step by the operator, and so does every recovery where the command and the node do not share `/dev/shm`. An orderer that has a guard exits if it cannot read its mark at the start, where it used to try again.
+
+No layout changed, and earlier builds read the new notes. An earlier build's recovery has no guard, may still need both halves to be cancelled, and if cut short may have to begin again with new reports. An earlier build's stamp for a missing mark may be cancelled needlessly, once.
 
 ## Tests
 
-In `InterruptedRecoveryTest`, `aReportCancelsTheRecoveryWhileTheMarkIsNotMountedAndARebootDoesNotUndoThat` and `aReportOnOtherDataCancelsTheRecovery` fail without the fix.
-`aReportOnOtherDataCancelsTheRecoveryEvenWhileTheMarkIsNotMounted` shows the open case.
-The tester's script was run again on real processes, for both cases. The three waited, no second chain was made, and beside the fourth they took its blocks. As in B550, the next survey refused, so both runs end in a halt.
+In `InterruptedRecoveryTest`, `aReportCancelsTheRecoveryWhileTheMarkIsNotMountedAndARebootDoesNotUndoThat` and `aReportOnOtherDataCancelsTheRecovery` fail without the first fix.
+`aReportOnOtherDataCancelsTheRecoveryEvenWhileTheMarkIsNotMounted` was expected to fail, and passes unchanged. Four more tests there cover a refused `node recover` in between, reboots, the operator's word, and an orderer that has run.
+The tester's script was run again on real processes, with either half away. The three waited, no second chain was made, and beside the fourth they took its blocks. As in B550, the next survey refused, so both runs end in a halt.
 
 ## Attempts to break it
 

@@ -8,6 +8,7 @@ import granary.localnet.NetworkPlan;
 import granary.member.ceremony.FinalitySurveyFile;
 import granary.member.ceremony.RecoveryReportFile;
 import granary.member.node.NodeConfig;
+import granary.member.node.ProductionNode;
 import granary.member.node.RecoveryNote;
 import granary.ordering.vote.FinalitySurvey;
 import granary.ordering.vote.JointRecovery.Report;
@@ -22,7 +23,6 @@ import granary.runtime.disk.Folders;
 import granary.runtime.disk.ReadOnlyDisk;
 import granary.runtime.disk.VoteMarkFile;
 import granary.testbed.bench.fault.DiskImage;
-import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three of four orderers have lost their marks, and {@code node recover} is cut short or abandoned on the whole one. */
 class InterruptedRecoveryTest {
@@ -145,7 +146,6 @@ class InterruptedRecoveryTest {
     }
 
     @Test
-    @KnownBug(value = "B574", failsWith = "whether a start would carry out the plan")
     void aReportOnOtherDataCancelsTheRecoveryEvenWhileTheMarkIsNotMounted() throws IOException {
         recoverAndSwapInOlderData();
 
@@ -155,6 +155,84 @@ class InterruptedRecoveryTest {
         assertThat(markVouchesForData())
                 .as("whether a start would carry out the plan")
                 .isFalse();
+    }
+
+    /** The refused command has put a stand-in in the place of the mark. */
+    @Test
+    void aRefusedRecoveryWithoutTheMarkDoesNotHideTheEarlierOneFromTheNextReport() throws IOException {
+        recoverAndSwapInOlderData();
+
+        withoutMark(() -> {
+            recover().wasBadInput("since its report");
+            reportAndSurvey();
+        });
+
+        putRecoveredDataBack();
+        assertThat(markVouchesForData()).isFalse();
+    }
+
+    @ParameterizedTest(name = "the reboot is before the report: {0}")
+    @ValueSource(booleans = {false, true})
+    void aRebootDoesNotLetAnOrdererCarryOutARecoveryThatWasCancelledOnOtherFolders(boolean before) throws IOException {
+        recoverAndSwapInOlderData();
+        if (before) {
+            reboot();
+        }
+        reportWithoutMark();
+        if (!before) {
+            reboot();
+        }
+        putRecoveredDataBack();
+
+        assertThatThrownBy(this::start).isInstanceOf(SetupException.class).hasMessageContaining("does not remember");
+
+        reportAndSurvey();
+        start();
+        assertThat(markVouchesForData()).isFalse();
+    }
+
+    @Test
+    void afterARebootTheOperatorCanSayThatTheRecoveryStands() throws IOException {
+        reportAndSurvey();
+        recover().done();
+        start();
+        reboot();
+        Path guard = files.voteMarkFile(WHOLE).resolveSibling("ordering-3.guard");
+        assertThatThrownBy(this::start).hasMessageContaining("delete " + guard);
+
+        Files.delete(guard);
+
+        start();
+        assertThat(markVouchesForData()).isTrue();
+    }
+
+    @Test
+    void onceTheOrdererHasRunNeitherAReportWithoutItsMarkNorARebootAffectsIt() throws IOException {
+        recoverAndSwapInOlderData();
+        VoteMarkFile mark = files.voteMark(network.genesis().network(), WHOLE);
+        var voted = new Stamp(7, 1);
+        mark.write(voted);
+
+        reportWithoutMark();
+
+        assertThat(mark.read()).isEqualTo(voted);
+        putRecoveredDataBack();
+        reboot();
+        start();
+    }
+
+    /** Makes the checks that precede a start. */
+    private void start() {
+        var _ = ProductionNode.machine(files.identity(), NodeConfig.read(network.configFile(WHOLE)));
+    }
+
+    private void reboot() throws IOException {
+        String notes = "granary-vote-mark-" + network.genesis().network() + "-*";
+        try (var remembered = Files.newDirectoryStream(Path.of("/dev/shm"), notes)) {
+            for (Path note : remembered) {
+                Files.delete(note);
+            }
+        }
     }
 
     private void recoverAndSwapInOlderData() throws IOException {
@@ -172,10 +250,14 @@ class InterruptedRecoveryTest {
     }
 
     private void reportWithoutMark() throws IOException {
+        withoutMark(this::reportAndSurvey);
+    }
+
+    private void withoutMark(Runnable commands) throws IOException {
         Path folder = files.voteMarkFile(WHOLE).resolveSibling("");
         Path unmounted = Files.move(folder, folder.resolveSibling("unmounted"));
         Files.createDirectory(folder);
-        reportAndSurvey();
+        commands.run();
         Folders.delete(folder);
         Files.move(unmounted, folder);
     }

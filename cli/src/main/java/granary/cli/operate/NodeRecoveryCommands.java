@@ -218,18 +218,30 @@ final class NodeRecoveryCommands {
 
         /**
          * The node then starts as one that has lost data. Its operator can still vouch for it until that start. The mark
-         * and the data are each changed, since either may be the only one of the two that is in its place. Returns whether there was a recovery.
+         * and the data are each changed, since either may be the only one of the two that is in its place. If neither is,
+         * a write of the mark that stands in makes the absent one old. Returns whether there was a recovery.
          */
         boolean abandonRecovery() {
-            boolean inMark = read(disk -> JointRecovery.isArmed(disk, stampInMark()));
+            boolean inMark = read(this::abandonInMark);
             boolean inData = read(JointRecovery::isArmed);
-            if (inMark) {
-                writeMark(JointRecovery.freshStamp(new SecureRandom()));
-            }
             if (inData) {
                 new StoppedNode(genesis, node, files.dataDir()).amend(JointRecovery.disarming(new SecureRandom()));
             }
             return inMark || inData;
+        }
+
+        /** The open disk keeps the node from starting between the look at the mark and the write. */
+        private boolean abandonInMark(Disk disk) {
+            Stamp marked = stampInMark();
+            if (JointRecovery.isArmed(disk, marked)) {
+                writeMark(JointRecovery.freshStamp(new SecureRandom()));
+                return true;
+            }
+            boolean elsewhere = files.voteMark(genesis.network(), node).machineRemembersRecovery();
+            if (elsewhere) {
+                writeMark(marked);
+            }
+            return elsewhere;
         }
 
         boolean wasCutShort(JointRecovery.Report reported, Plan.FenceThrough plan) {
@@ -266,9 +278,11 @@ final class NodeRecoveryCommands {
         void fence(JointRecovery.Report reported, Plan.FenceThrough plan) {
             Stamp fresh = JointRecovery.stampAfter(reported.marked(), plan);
             new StoppedNode(genesis, node, files.dataDir()).amend(JointRecovery.writes(genesis, node, plan, fresh));
+            var note = new RecoveryNote(files, node);
             if (plan.parentView().isPresent()) {
-                new RecoveryNote(files, node).write();
+                note.write();
             }
+            note.writeGuard();
             writeMark(fresh);
         }
 

@@ -81,7 +81,9 @@ public final class ProductionNode {
         return switch (identity.self().layer()) {
             case ORDERING -> {
                 VoteMarkFile mark = config.files().voteMark(identity.genesis().network(), identity.self());
-                new RecoveryNote(config.files(), identity.self()).requireInData();
+                var note = new RecoveryNote(config.files(), identity.self());
+                note.requireInData();
+                note.requireRecoveryRemembered(mark);
                 yield (host, disk) -> new OrderingNode(identity, host, mark.beside(disk, host.workers()));
             }
             case STORAGE -> {

@@ -4,7 +4,9 @@ import granary.protocol.genesis.NodeId;
 import granary.runtime.NodeFiles;
 import granary.runtime.SetupException;
 import granary.runtime.disk.DataFolder;
+import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.Folders;
+import granary.runtime.disk.VoteMarkFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -18,6 +20,7 @@ import java.util.UUID;
  * that the recovery gave up, and the node would serve it to followers as soon as it started.
  *
  * <p>The note is a random name, which is written both into the data folder and beside the vote mark, where no backup reaches.
+ * A second file there, the guard, keeps the orderer from carrying out a recovery that may have been cancelled.
  */
 public record RecoveryNote(NodeFiles files, NodeId orderer) {
     /** The data gains the new name first and keeps the present one, so it fits the note wherever this is cut short. */
@@ -47,6 +50,29 @@ public record RecoveryNote(NodeFiles files, NodeId orderer) {
         writeDurably(inData(), name);
     }
 
+    /** Call this before the mark gets a recovery's stamp. */
+    public void writeGuard() {
+        writeDurably(guard(), "While this file is here, only the machine that ran 'node recover' carries it out.\n");
+    }
+
+    /**
+     * A report that finds neither the recovered data nor its mark cancels the recovery only in the machine's memory. Once
+     * that is gone, only the operator knows whether there was one, and says that there was none by deleting the guard.
+     */
+    public void requireRecoveryRemembered(VoteMarkFile mark) {
+        try {
+            if (!Files.notExists(guard()) && mark.holdsForgottenRecovery()) {
+                throw new SetupException(
+                        ("this machine does not remember the 'node recover' of %s, as after a reboot, and"
+                                        + " cannot tell whether it was cancelled. If you have run 'node report' since, on any copy, or the"
+                                        + " operators have begun again, run 'node report' now. Only if that recovery still stands, delete %s")
+                                .formatted(orderer, guard()));
+            }
+        } catch (DiskFailedException e) {
+            throw new SetupException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
     private static String textOf(Path file) {
         try {
             return Files.readString(file, StandardCharsets.ISO_8859_1);
@@ -72,6 +98,11 @@ public record RecoveryNote(NodeFiles files, NodeId orderer) {
     private Path besideMark() {
         Path mark = files.voteMarkFile(orderer);
         return mark.resolveSibling(mark.getFileName() + ".recovered");
+    }
+
+    private Path guard() {
+        Path mark = files.voteMarkFile(orderer);
+        return mark.resolveSibling(mark.getFileName() + ".guard");
     }
 
     private Path inData() {

@@ -35,9 +35,6 @@ import java.util.random.RandomGenerator;
  * <p>With f or fewer whole, a {@link FinalitySurvey} of the other layers must take the place of the first rule.
  */
 public final class JointRecovery {
-    /** Is set in the incarnation of a recovery's stamp, so that the disk and the mark each show a recovery alone. */
-    private static final long RECOVERY_BIT = 1;
-
     private JointRecovery() {}
 
     /**
@@ -145,12 +142,14 @@ public final class JointRecovery {
      */
     public static boolean isArmed(Disk disk, Stamp marked) {
         return awaitsStart(marked)
-                && (isOfRecovery(marked) || isArmed(disk) || StampRange.on(disk).admits(marked));
+                && (marked.isOfRecovery()
+                        || isArmed(disk)
+                        || StampRange.on(disk).admits(marked));
     }
 
     /** Whether the disk has a recovery's stamp. The mark that vouches for it may be elsewhere just now. */
     public static boolean isArmed(Disk disk) {
-        return isOfRecovery(StampRange.on(disk).latest());
+        return StampRange.on(disk).latest().isOfRecovery();
     }
 
     /** Returns the writes after which no mark vouches for the disk. */
@@ -159,13 +158,9 @@ public final class JointRecovery {
         return new StampRange(unmarked, unmarked).putIn(new Writes());
     }
 
-    private static boolean isOfRecovery(Stamp stamp) {
-        return awaitsStart(stamp) && (stamp.incarnation() & RECOVERY_BIT) != 0;
-    }
-
     /** Returns a stamp that no disk admits yet. Its count is zero, which that of a running orderer never is. */
     public static Stamp freshStamp(RandomGenerator random) {
-        return new Stamp(random.nextLong() & ~RECOVERY_BIT, 0);
+        return new Stamp(random.nextLong() & ~Stamp.RECOVERY_BIT, 0);
     }
 
     /** Whether the disk has taken the plan's writes and has not been used since, while the mark is still as reported. */
@@ -181,7 +176,7 @@ public final class JointRecovery {
                 .put(marked)
                 .i64(plan.view())
                 .i64(plan.parentView().orElse(-1));
-        return new Stamp(HashDomain.LEAF.hash(origin.toArray()).word0() | RECOVERY_BIT, 0);
+        return new Stamp(HashDomain.LEAF.hash(origin.toArray()).word0() | Stamp.RECOVERY_BIT, 0);
     }
 
     /**

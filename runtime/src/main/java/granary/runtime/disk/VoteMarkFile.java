@@ -126,6 +126,18 @@ public final class VoteMarkFile {
         return replacement;
     }
 
+    /** Whether the last stamp that this machine knows of is a joint recovery's, wherever that mark is now. */
+    public boolean machineRemembersRecovery() {
+        return memory.recallsRecovery();
+    }
+
+    /** Whether the mark has a joint recovery's stamp of which the machine knows nothing, as after a reboot. */
+    public boolean holdsForgottenRecovery() {
+        long remembered = memory.recall();
+        Content content = readFile();
+        return content != null && content.stamp.isOfRecovery() && content.serial > remembered;
+    }
+
     /** The memory is read first, since a running node may write both meanwhile. */
     private @Nullable Content readUnlessOld() {
         long remembered = memory.recall();
@@ -177,7 +189,7 @@ public final class VoteMarkFile {
         } catch (IOException e) {
             throw new DiskFailedException("cannot write the vote mark " + path + ": " + e, e);
         }
-        memory.note(content.serial);
+        memory.note(content.serial, content.stamp.isOfRecovery());
     }
 
     /** A task of an incarnation that has ended must not put an older stamp over its successor's. */
