@@ -82,7 +82,7 @@ A third reader attacked the survey. Tests showed three holes: [recovered orderer
 - A survey file fits only the same reports. While those still describe the disks, a node can learn only of blocks that they cover, so an older survey for them is as good as a new one.
 - `LastFinalRequest` costs a look at the links while any orderer is linked, and otherwise one hash and one read.
 - A member that saw a final block without a seal has no receipt for it, and nodes take blocks only from orderers. Its `audit` may have replayed a block that is later given up.
-- An abandoned recovery deletes the record of a loss, so the command no longer refuses an untrue `--never-restored` for that disk.
+- An abandoned recovery deletes the record of a loss, so the command no longer refused an untrue `--never-restored` for that disk. That is [fixed](B590-vouching-after-an-abandoned-recovery.md).
 - Both open cases hold for what the nodes keep today. Neither is a proof against keeping more, as their last sentences say.
 
 A tester on real processes then showed that step 6 was wrong as first written: [a named block could be passed over](B510-named-block-passed-over.md). Two more holes came from the same tester:

@@ -21,7 +21,7 @@ since that is the very step by which a recovery goes on.
 
 ## Cost
 
-A `node report` between `node recover` and the start means that everybody begins again, unless a quorum goes on without that orderer. An orderer that is started after a cancelled recovery records a loss. It was meant not to be vouched for after that, but in three runs `--never-restored` accepted it, so that rests on the operator's word. No format changed.
+A `node report` between `node recover` and the start means that everybody begins again, unless a quorum goes on without that orderer. In three runs `--never-restored` accepted a restored orderer after a cancelled recovery, which is [B590](B590-vouching-after-an-abandoned-recovery.md). No format changed.
 
 ## Tests
 

@@ -119,6 +119,43 @@ class InterruptedRecoveryTest {
         assertThat(markVouchesForData()).isTrue();
     }
 
+    @ParameterizedTest(name = "the loss is shown by the mark: {0}, and the recovery is cut short once: {1}")
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void anAbandonedRecoveryDoesNotLetAnOperatorVouchForDataThatShowedALoss(boolean byMark, boolean cutShort)
+            throws IOException {
+        if (byMark) {
+            files.voteMark(network.genesis().network(), WHOLE).write(new Stamp(7, 1));
+        } else {
+            granary.offline("node fence ordering:3 --config %s", network.configFile(WHOLE))
+                    .done();
+        }
+        vouch().wasBadInput("cannot vouch");
+        reportAndSurvey();
+        if (cutShort) {
+            Path inTheWay = Files.createDirectory(files.dataDir().resolve("recovered.partial"));
+            recover().wasBadInput("cannot", "recovered");
+            Files.delete(inTheWay);
+        }
+        recover().done();
+        assertThat(markVouchesForData()).isTrue();
+
+        vouch().wasBadInput("cannot vouch");
+
+        reportAndSurvey();
+        recover().done();
+        assertThat(markVouchesForData()).isTrue();
+        vouch().wasBadInput("cannot vouch");
+    }
+
+    @Test
+    void anOperatorCanFirstVouchForALostMarkAfterAnAbandonedRecovery() throws IOException {
+        Files.delete(files.voteMarkFile(WHOLE));
+        reportAndSurvey();
+        recover().done();
+
+        vouch().done();
+    }
+
     @Test
     void aReportCancelsTheRecoveryWhileTheMarkIsNotMountedAndARebootDoesNotUndoThat() throws IOException {
         reportAndSurvey();
@@ -286,6 +323,11 @@ class InterruptedRecoveryTest {
                 new FinalitySurvey(answers),
                 Instant.now(),
                 granary.dir().resolve("survey.json"));
+    }
+
+    private Terminal.Ended vouch() {
+        return granary.offline(
+                "node report --never-restored --config %s --out ~/vouched.json", network.configFile(WHOLE));
     }
 
     private Terminal.Ended recover() {

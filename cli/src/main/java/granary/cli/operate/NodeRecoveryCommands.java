@@ -217,7 +217,7 @@ final class NodeRecoveryCommands {
         }
 
         /**
-         * The node then starts as one that has lost data. Its operator can still vouch for it until that start. The mark
+         * The node then starts as one that has lost data. Its operator can still vouch for it, unless it showed a loss before. The mark
          * and the data are each changed, since either may be the only one of the two that is in its place. If neither is,
          * a write of the mark that stands in makes the absent one old. Returns whether there was a recovery.
          */
@@ -225,7 +225,8 @@ final class NodeRecoveryCommands {
             boolean inMark = read(this::abandonInMark);
             boolean inData = read(JointRecovery::isArmed);
             if (inData) {
-                new StoppedNode(genesis, node, files.dataDir()).amend(JointRecovery.disarming(new SecureRandom()));
+                new StoppedNode(genesis, node, files.dataDir())
+                        .amend(read(disk -> JointRecovery.disarming(disk, new SecureRandom())));
             }
             return inMark || inData;
         }
@@ -276,7 +277,7 @@ final class NodeRecoveryCommands {
          * note follows the plan's writes, so that no copy of the data has the note without them.
          */
         void fence(JointRecovery.Report reported, Plan.FenceThrough plan) {
-            Stamp fresh = JointRecovery.stampAfter(reported.marked(), plan);
+            Stamp fresh = read(disk -> JointRecovery.stampAfter(genesis, disk, reported, plan));
             new StoppedNode(genesis, node, files.dataDir()).amend(JointRecovery.writes(genesis, node, plan, fresh));
             var note = new RecoveryNote(files, node);
             if (plan.parentView().isPresent()) {

@@ -35,6 +35,9 @@ import java.util.random.RandomGenerator;
  * <p>With f or fewer whole, a {@link FinalitySurvey} of the other layers must take the place of the first rule.
  */
 public final class JointRecovery {
+    /** Is set in a recovery's stamp if the data or the mark showed a loss, so that cancelling it can record that again. */
+    private static final long LOSS_BIT = 2;
+
     private JointRecovery() {}
 
     /**
@@ -152,10 +155,15 @@ public final class JointRecovery {
         return StampRange.on(disk).latest().isOfRecovery();
     }
 
-    /** Returns the writes after which no mark vouches for the disk. */
-    public static Writes disarming(RandomGenerator random) {
+    /** Returns the writes after which no mark vouches for the disk, nor can an operator who could not before the recovery. */
+    public static Writes disarming(Disk disk, RandomGenerator random) {
         Stamp unmarked = freshStamp(random);
-        return new StampRange(unmarked, unmarked).putIn(new Writes());
+        Writes writes = new StampRange(unmarked, unmarked).putIn(new Writes());
+        return hidesLoss(disk) ? OrderingTable.LOSS.putNumber(writes, 1) : writes;
+    }
+
+    private static boolean hidesLoss(Disk disk) {
+        return isArmed(disk) && (StampRange.on(disk).latest().incarnation() & LOSS_BIT) != 0;
     }
 
     /** Returns a stamp that no disk admits yet. Its count is zero, which that of a running orderer never is. */
@@ -166,17 +174,26 @@ public final class JointRecovery {
     /** Whether the disk has taken the plan's writes and has not been used since, while the mark is still as reported. */
     public static boolean wasCutShort(Disk disk, Stamp marked, Report reported, Plan.FenceThrough plan) {
         return marked.equals(reported.marked())
-                && StampRange.on(disk).latest().equals(stampAfter(marked, plan))
+                && StampRange.on(disk).latest().equals(stampAfter(marked, plan, hidesLoss(disk)))
                 && OrderingTable.LOSS.number(disk) == 0;
     }
 
-    /** Returns a fresh stamp that depends only on the plan and on the mark that it replaces, so a second try finds it. */
-    public static Stamp stampAfter(Stamp marked, Plan.FenceThrough plan) {
+    /** Returns a fresh stamp for the orderer's recovery. A second try after one that was cut short gets the same. */
+    public static Stamp stampAfter(Genesis genesis, Disk disk, Report reported, Plan.FenceThrough plan) {
+        if (wasCutShort(disk, reported.marked(), reported, plan)) {
+            return StampRange.on(disk).latest();
+        }
+        Report atBest = Report.of(genesis, reported.node(), disk, reported.marked(), true);
+        return stampAfter(reported.marked(), plan, hidesLoss(disk) || !(atBest.whole() || atBest.vouched()));
+    }
+
+    private static Stamp stampAfter(Stamp marked, Plan.FenceThrough plan, boolean afterLoss) {
         LayoutWriter origin = new LayoutWriter()
                 .put(marked)
                 .i64(plan.view())
                 .i64(plan.parentView().orElse(-1));
-        return new Stamp(HashDomain.LEAF.hash(origin.toArray()).word0() | Stamp.RECOVERY_BIT, 0);
+        long incarnation = HashDomain.LEAF.hash(origin.toArray()).word0() | Stamp.RECOVERY_BIT;
+        return new Stamp(afterLoss ? incarnation | LOSS_BIT : incarnation & ~LOSS_BIT, 0);
     }
 
     /**
