@@ -1,4 +1,4 @@
-# B551: an honest executor was convicted for a block that a recovery gave up (open for a storage node's old disk)
+# B551: an honest executor was convicted for a block that a recovery gave up
 
 Found by a tester of the recovery's fixes, on real processes.
 
@@ -17,17 +17,21 @@ An executor keeps its peers' attestations for up to 1,024 heights ahead of its o
 
 An executor that answers a survey forgets the attestations above the last block that it has seen final. Every executor must answer, and every named block stands, so no attestation of a given-up block is left with any of them.
 
-**What stays open.** The storage node is not fixed. It does not become `ready`, and an empty disk cures it. The manual now says never to put back another disk than the one that answered.
-A cure would have the node notice a finalized block that contradicts its own, and follow the chain anew. That was not tried, for lack of time.
+A storage node that has followed no block since its start checks a segment that does not extend its last block. If the segment is final, has another parent and is later in time, the node's own block was given up.
+It then follows the chain again from the start, as when a piece has vanished, and deletes no piece. It also drops its repairs, since nobody may have a given-up batch any more, and waits out its old promises again.
+A given-up block is older than its successors, so showing it again rewinds nobody, and a node that has moved never changes chains.
 
 ## Cost
 
 While an executor has no link to any orderer, any member can make it forget attestations of blocks that it has not seen. It asks again for those that it needs for a seal, but may miss a false root among them.
 
+A storage node keeps the pieces of given-up blocks for good. If more than a third of the orderers fork the chain, one that restarts on the older branch now follows the later one, where it used to stall.
+One that owes 4,096 pieces that nobody has follows no block, so it does not notice, and still needs an empty disk.
+
 ## Tests
 
 `AttestationTest.anAttestationAboveTheBlockNamedInASurveyConvictsNobody` fails without the fix. The tester's script was run again on real processes, and there was no evidence against anybody.
-`GivenUpBlockTest.aNodeFollowsTheChainFromItsOldDisk` is expected to fail, and its control passes.
+`GivenUpBlockTest.aNodeFollowsTheChainFromItsOldDisk` was expected to fail, and passes unchanged. Two more tests there cover a repair of a given-up batch, and an older chain that must not be followed.
 
 ## Attempts to break it
 

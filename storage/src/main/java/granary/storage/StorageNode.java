@@ -94,7 +94,7 @@ public final class StorageNode implements NodeMachine {
         List<SignedHeader> fromLastIncarnation = pieceStore.unordered();
         readiness.start(() -> {
             acknowledger.onDurable(fromLastIncarnation);
-            retention.start();
+            retention.start(repairer::abandonAll);
             repairer.repairMore();
             scrubber.start();
         });

@@ -88,6 +88,13 @@ public final class PieceRepairer {
         }
     }
 
+    /** The queues have been cleared, so the repairs that are under way must come to nothing. */
+    public void abandonAll() {
+        repairs.keySet().forEach(fetcher::cancel);
+        repairs.clear();
+        bytesInRepair = 0;
+    }
+
     /** Starts repairs in waves, so that each peer gets many requests in one write, and answers them in one. */
     public void repairMore() {
         gapPace.onNewGaps(missing.gaps().added() - gapsCounted);
@@ -191,6 +198,9 @@ public final class PieceRepairer {
         }
 
         private void keep(Rebuilt rebuilt) {
+            if (!equals(repairs.get(batch.id()))) {
+                return;
+            }
             if (rebuilt.evidence() != null) {
                 host.monitor().blame(rebuilt.evidence().value().accused().asPeer(), Fault.BAD_CODING);
                 evidenceStore.keep(rebuilt.evidence());
@@ -201,8 +211,9 @@ public final class PieceRepairer {
 
         private void finish(Writes writes) {
             backlog.remove(item, writes, () -> {
-                repairs.remove(batch.id());
-                bytesInRepair -= batch.header().length();
+                if (repairs.remove(batch.id(), this)) {
+                    bytesInRepair -= batch.header().length();
+                }
                 repaired.run();
                 repairMore();
             });

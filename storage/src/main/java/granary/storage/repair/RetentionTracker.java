@@ -57,7 +57,11 @@ public final class RetentionTracker {
                 identity.verifier(), host, ChainFollower.Pace.RELAXED, pieceStore.followed(), this::onSegment);
     }
 
-    public void start() {
+    /** Starts to follow. The callback is told if the repair queues have been emptied. */
+    public void start(Runnable abandonRepairs) {
+        if (pieceStore.followed().height() > 0) {
+            follower.ifStartWasGivenUp(() -> leaveGivenUpChain(abandonRepairs));
+        }
         follower.start();
         reviewUntilAtTip();
     }
@@ -83,7 +87,23 @@ public final class RetentionTracker {
 
     /** Follows the chain again from its start, as after a loss of the disk, but keeps every piece that is here. */
     public void findAbsentPieces() {
+        followAgain(new Writes());
+    }
+
+    /**
+     * Nobody may still have the batches of the blocks that were given up, so the repairs go too. Following the chain again
+     * finds those that are still needed.
+     */
+    private void leaveGivenUpChain(Runnable abandonRepairs) {
         var writes = new Writes();
+        missing.owed().clear(writes);
+        missing.gaps().clear(writes);
+        abandonRepairs.run();
+        onAbsence();
+        followAgain(writes);
+    }
+
+    private void followAgain(Writes writes) {
         readiness.recordLoss(writes);
         readiness.onRewind();
         pieceStore.rewind(writes);

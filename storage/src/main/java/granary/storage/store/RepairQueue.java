@@ -83,6 +83,14 @@ public final class RepairQueue {
         });
     }
 
+    /** Removes every item, even those that have been taken. Their numbers are not used again before a restart. */
+    public void clear(Writes writes) {
+        page.clear();
+        open.clear();
+        nextToRead = nextToAdd;
+        writes.deleteRange(table.first(), table.end());
+    }
+
     private byte[] key(long number) {
         return table.key(out -> out.i64(number));
     }

@@ -2,9 +2,11 @@ package granary.storage.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.Store;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNode;
-import granary.testkit.KnownBug;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -13,7 +15,6 @@ class GivenUpBlockTest {
     /** Two runs of one network stand for the chain that was given up and the one that took its place. */
     @ParameterizedTest(name = "its last block was given up: {0}")
     @ValueSource(booleans = {false, true})
-    @KnownBug(value = "B551", failsWith = "follows the chain", controls = 1)
     void aNodeFollowsTheChainFromItsOldDisk(boolean givenUp) {
         var before = new StorageLayer(StorageLayer.SMALL);
         if (givenUp) {
@@ -32,5 +33,48 @@ class GivenUpBlockTest {
         assertThat(after.world.reaches(() -> node.height() > height, 30_000))
                 .as("follows the chain")
                 .isTrue();
+    }
+
+    @Test
+    void itStopsRepairingABatchThatWasGivenUpAndGetsThoseOfTheNewChain() {
+        var before = new StorageLayer(StorageLayer.SMALL);
+        SimNode lacking = before.node(3);
+        before.world
+                .links()
+                .drop(message -> message.to().equals(lacking)
+                        && (message.carries(Store.class) || message.carries(Pieces.class)));
+        before.order(0);
+        before.await(() -> lacking.monitor().metric("pieces_missing") > 0);
+        before.world.runFor(1_000);
+        lacking.disk().writeBack();
+        var after = new StorageLayer(StorageLayer.SMALL);
+        after.world.runFor(20_000);
+        Certified ordered = after.order(0);
+        SimNode node = after.node(3);
+
+        node.rollBack(lacking.disk().copy());
+
+        assertThat(after.world.reaches(node::isReady, 30_000)).isTrue();
+        assertThat(node.monitor().metric("pieces_missing")).isZero();
+        assertThat(after.servesOwnPiece(node, ordered.header())).isTrue();
+    }
+
+    /** Here it is the orderers that show the chain that was given up. */
+    @Test
+    void anOlderChainDoesNotMakeItLeaveItsOwn() {
+        var later = new StorageLayer(StorageLayer.SMALL);
+        later.chain.setRunning(false);
+        later.world.runFor(5_000);
+        later.chain.setRunning(true);
+        later.world.runFor(5_000);
+        later.node(3).disk().writeBack();
+        var older = new StorageLayer(StorageLayer.SMALL);
+        older.world.runFor(20_000);
+        SimNode node = older.node(3);
+
+        node.rollBack(later.node(3).disk().copy());
+        older.world.runFor(10_000);
+
+        assertThat(node.height()).isEqualTo(later.node(3).height());
     }
 }
