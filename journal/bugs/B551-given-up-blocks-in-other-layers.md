@@ -32,6 +32,7 @@ One that owes 4,096 pieces that nobody has follows no block, so it does not noti
 
 `AttestationTest.anAttestationAboveTheBlockNamedInASurveyConvictsNobody` fails without the fix. The tester's script was run again on real processes, and there was no evidence against anybody.
 `GivenUpBlockTest.aNodeFollowsTheChainFromItsOldDisk` was expected to fail, and passes unchanged. Two more tests there cover a repair of a given-up batch, and an older chain that must not be followed.
+On real processes, the storage node followed the new chain from its old disk, and became `ready`.
 
 ## Attempts to break it
 

@@ -37,7 +37,9 @@ No layout changed, and earlier builds read the new notes. An earlier build's rec
 In `InterruptedRecoveryTest`, `aReportCancelsTheRecoveryWhileTheMarkIsNotMountedAndARebootDoesNotUndoThat` and `aReportOnOtherDataCancelsTheRecovery` fail without the first fix.
 `aReportOnOtherDataCancelsTheRecoveryEvenWhileTheMarkIsNotMounted` was expected to fail, and passes unchanged. Four more tests there cover a refused `node recover` in between, reboots, the operator's word, and an orderer that has run.
 The tester's script was run again on real processes, with either half away. The three waited, no second chain was made, and beside the fourth they took its blocks. As in B550, the next survey refused, so both runs end in a halt.
+With both away it forked and lost the transfer before the second fix, and ended like those two after it. With the machine's notes deleted as well, the three refused to start until they had reported anew.
 
 ## Attempts to break it
 
-None yet by another person.
+None yet by another person. A reader suspected that `node report` takes no lock. It is refused beside a running node, on real processes, since each read holds the data folder's lock.
+The cancelling write of the mark came between two reads, and is now made under that lock.

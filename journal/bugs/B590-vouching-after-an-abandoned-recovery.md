@@ -24,6 +24,7 @@ No layout changed. In an earlier build's stamp the bit is random, so cancelling 
 ## Tests
 
 `InterruptedRecoveryTest.anAbandonedRecoveryDoesNotLetAnOperatorVouchForDataThatShowedALoss` fails without the fix. Two other tests there still vouch for data that was whole, or had lost only its mark.
+The tester's script was run again on real processes, and the command refuses.
 
 ## Attempts to break it
 
