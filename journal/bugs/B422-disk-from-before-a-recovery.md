@@ -16,7 +16,7 @@ A final block proves itself, so an orderer serves it before it has checked its d
 `node recover --survey` writes a random name into the data folder, and beside the vote mark (`RecoveryNote`). An orderer does not start on a database without that name, and `node report` does not read one.
 A folder with no database is given the name.
 
-The note does not outlive `mark/`, and is read only when the process starts. On a new machine, the manual's rule to destroy such disks is still all there is, like the rule that nobody lies.
+The note does not outlive `mark/`. At first it was [read only when the process started](B620-an-old-disk-under-a-running-orderer.md). On a new machine, the manual's rule to destroy such disks is still all there is, like the rule that nobody lies.
 
 ## Cost
 

@@ -16,9 +16,14 @@ import granary.ordering.vote.StampRange;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OperatorMessage.LastFinal;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Host;
+import granary.protocol.port.NodeMachine;
 import granary.protocol.port.VoteMark.Stamp;
 import granary.runtime.NodeFiles;
+import granary.runtime.NodeHost;
 import granary.runtime.SetupException;
+import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.Folders;
 import granary.runtime.disk.ReadOnlyDisk;
 import granary.runtime.disk.VoteMarkFile;
@@ -30,6 +35,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -256,6 +264,40 @@ class InterruptedRecoveryTest {
         putRecoveredDataBack();
         reboot();
         start();
+    }
+
+    @Test
+    void aRunningOrdererDoesNotTakeUpDataFromBeforeTheRecoveryButResumesOnItsOwn() throws Exception {
+        recoverAndSwapInOlderData();
+        Path old = Files.move(files.dataDir(), files.dataDir().resolveSibling("old"));
+        Files.move(files.dataDir().resolveSibling("aside"), files.dataDir());
+        var orderer = ProductionNode.machine(files.identity(), NodeConfig.read(network.configFile(WHOLE)));
+        var attempts = new LinkedBlockingQueue<String>();
+        BiFunction<Host, Disk, NodeMachine> watched = (host, disk) -> {
+            try {
+                NodeMachine machine = orderer.apply(host, disk);
+                attempts.add("runs");
+                return machine;
+            } catch (DiskFailedException e) {
+                attempts.add(String.valueOf(e.getMessage()));
+                throw e;
+            }
+        };
+
+        try (var _ = NodeHost.start(files.identity(), files.dataDir(), watched, e -> attempts.add("ends: " + e))) {
+            assertThat(attempts.poll(1, TimeUnit.MINUTES)).isEqualTo("runs");
+            Path own = Files.move(files.dataDir(), files.dataDir().resolveSibling("own"));
+            Files.move(old, files.dataDir());
+            assertThat(attempts.poll(1, TimeUnit.MINUTES)).contains("is from before the last 'node recover'");
+
+            Files.move(files.dataDir(), old);
+            Files.move(own, files.dataDir());
+            String next = attempts.poll(1, TimeUnit.MINUTES);
+            while (next != null && next.contains("is from before")) {
+                next = attempts.poll(1, TimeUnit.MINUTES);
+            }
+            assertThat(next).isEqualTo("runs");
+        }
     }
 
     /** Makes the checks that precede a start. */

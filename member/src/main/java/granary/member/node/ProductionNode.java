@@ -82,9 +82,11 @@ public final class ProductionNode {
             case ORDERING -> {
                 VoteMarkFile mark = config.files().voteMark(identity.genesis().network(), identity.self());
                 var note = new RecoveryNote(config.files(), identity.self());
-                note.requireInData();
-                note.requireRecoveryRemembered(mark);
-                yield (host, disk) -> new OrderingNode(identity, host, mark.beside(disk, host.workers()));
+                note.requireFitToStart(mark);
+                yield (host, disk) -> {
+                    note.requireFitToResume(mark);
+                    return new OrderingNode(identity, host, mark.beside(disk, host.workers()));
+                };
             }
             case STORAGE -> {
                 var unused = new AtomicBoolean(isStartedByMakerOfKey());

@@ -30,6 +30,20 @@ public record RecoveryNote(NodeFiles files, NodeId orderer) {
         writeDurably(besideMark(), name);
     }
 
+    void requireFitToStart(VoteMarkFile mark) {
+        requireInData();
+        requireRecoveryRemembered(mark);
+    }
+
+    /** A folder that is mounted under the running orderer must pass the same checks. It halts until one does. */
+    void requireFitToResume(VoteMarkFile mark) {
+        try {
+            requireFitToStart(mark);
+        } catch (SetupException e) {
+            throw new DiskFailedException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
     /** Refuses data that lacks the note. A folder without a database is given the note, since it will be filled anew. */
     public void requireInData() {
         if (Files.notExists(besideMark())) {
@@ -59,7 +73,7 @@ public record RecoveryNote(NodeFiles files, NodeId orderer) {
      * A report that finds neither the recovered data nor its mark cancels the recovery only in the machine's memory. Once
      * that is gone, only the operator knows whether there was one, and says that there was none by deleting the guard.
      */
-    public void requireRecoveryRemembered(VoteMarkFile mark) {
+    private void requireRecoveryRemembered(VoteMarkFile mark) {
         try {
             if (!Files.notExists(guard()) && mark.holdsForgottenRecovery()) {
                 throw new SetupException(
