@@ -929,3 +929,10 @@ as it must if the folder has lost its journal. Each test's ids now begin with it
 
 `CurrentLogTest.aCutWhileAWriteIsSyncedIsNoticed` wrote text in place of records, which the fix of [B579](bugs/B579-a-cut-inside-a-write.md) rightly takes for a broken log. It now has a real store write them.
 It still cuts 16 bytes, and into the write before, and has more cases. It demands that the first look notices, where the second one used to be enough.
+
+## Ids that all of a member's journals of keys can find
+
+Format 4 is now the journal's own, so `JournalTest.aJournalOfAnUnknownFormatIsRefusedAndKept` tries 2, 3 and 5 where it tried 2 and 4.
+
+The case of `GatewayTest.aJournalThatComesBackAfterANewOneWasMadeIsRefused` that was expected to fail asked for a refusal that nothing on the machine can justify. [B555](bugs/B555-an-earlier-journal-of-keys-comes-back.md) is now met in the recovery,
+so `RestoredJournalsIT` asserts that the key is paid once, in steps that were added to one of its tests. A new test that is expected to fail shows what is left.

@@ -148,7 +148,7 @@ abstract class GatewayFixture {
                 Base64.getDecoder().decode(answer.get("proof").stringValue()), read);
     }
 
-    private static GatewayCaller callerFor(JsonNode status) {
+    static GatewayCaller callerFor(JsonNode status) {
         return new GatewayCaller(
                 status.get("gateway").stringValue(),
                 Path.of(status.get("gateway_token_file").stringValue()));

@@ -10,6 +10,7 @@ import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.ExitCode;
 import granary.client.journal.PaymentJournal;
 import granary.client.journal.TaggedIds;
+import granary.localnet.LocalGateway;
 import granary.localnet.LocalNetwork;
 import granary.localnet.NetworkPlan;
 import granary.protocol.codec.Bytes;
@@ -156,8 +157,8 @@ class RestoredJournalsIT extends GatewayFixture {
     }
 
     @Test
-    void onACopyOfTheJournalsAloneWhatTheyHaveIsServedAtOnceAndTheRestIsRecovered(@TempDir Path copy)
-            throws IOException {
+    void onACopyOfTheJournalsAloneWhatTheyHaveIsServedAtOnceAndTheRestIsRecovered(
+            @TempDir Path copy, @TempDir Path spare) throws IOException {
         List<String> journals = List.of("gateway/journal/db", "gateway/files/db", "payments/journal");
         String file = paying("third", 34, List.of(new Payment("A", 35, "10"))).replace("USD", "XXX");
         write("monday.csv", "36,37,1");
@@ -170,6 +171,7 @@ class RestoredJournalsIT extends GatewayFixture {
         payFile(file);
         assertThat(statuses(payFile(byIban(from32("paid"))))).isEqualTo("ACSC ACSC");
         terminal.run("pay ~/tuesday.csv").done();
+        List<String> elsewhere = payWithANewJournal(spare, transfer(110, 111, "5"), "stood-in", "equal");
 
         restore(journals, copy);
 
@@ -185,6 +187,19 @@ class RestoredJournalsIT extends GatewayFixture {
         Files.delete(network.dir().resolve("payments/" + monday + ".run"));
         terminal.run("pay ~/monday.csv").done();
         assertThat(gains(31, 35, 37, 38)).containsExactly(11L, 10L, 1L, 200L);
+
+        // For one key in 4,096, two journals make the same ids. The retry then gets the first outcome.
+        Reply retry = sign(TRANSFERS, "stood-in", transfer(110, 111, "5"));
+        assertThat(gains(111)).as("what another journal had paid").containsExactly(10L);
+        assertThat(retry.text()).contains(elsewhere.getFirst());
+        if (retry.status() != 200) {
+            retry.problem("key-used-elsewhere");
+        }
+        Reply equal = sign(TRANSFERS, "equal", transfer(112, 113, "5"));
+        if (!equal.text().contains("key-forgotten")) {
+            equal.ok();
+            assertThat(gains(113)).as("another payer under an equal key").containsExactly(5L);
+        }
 
         Files.writeString(ibans, IBAN + ",33");
         assertThat(statuses(payFile(byIban(from32("moved")))))
@@ -434,6 +449,23 @@ class RestoredJournalsIT extends GatewayFixture {
                     Bytes.EMPTY);
             journal.signOnce(
                     run + "/0", new byte[0], () -> List.of(Transaction.signAlone(ledger.genesis(), body, key)));
+        }
+    }
+
+    /** Returns the ids of the payments, which a gateway makes from another folder of the same member. */
+    private List<String> payWithANewJournal(Path spare, String transfer, String... keys) throws IOException {
+        for (String part : List.of("genesis.json", "plan.json", "secret", "accounts.bin")) {
+            copy(network.dir().resolve(part), spare.resolve(part));
+        }
+        Files.createSymbolicLink(spare.resolve("nodes"), network.dir().resolve("nodes"));
+        granary(spare, "gateway", "new-journal");
+        try (GatewayCaller caller = callerFor(granary(spare, "gateway", "start"))) {
+            return Stream.of(keys)
+                    .map(key -> caller.signed(TRANSFERS + WAIT, key, transfer).join())
+                    .map(reply -> reply.ok().get("id").asString())
+                    .toList();
+        } finally {
+            new LocalGateway(spare).kill();
         }
     }
 

@@ -200,7 +200,7 @@ class JournalTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 4})
+    @ValueSource(ints = {2, 3, 5})
     void aJournalOfAnUnknownFormatIsRefusedAndKept(int format) {
         try (PaymentJournal journal = open(dir)) {
             journal.signOnce("key", REQUEST, this::sign);
@@ -212,7 +212,7 @@ class JournalTest {
                 .hasCauseInstanceOf(UnreadableDataException.class)
                 .hasMessageContaining("in format " + format);
 
-        overwrite("v", new LayoutWriter().i32(3).toArray());
+        overwrite("v", new LayoutWriter().i32(4).toArray());
         try (PaymentJournal journal = open(dir)) {
             assertThat(journal.signed("key")).isPresent();
         }

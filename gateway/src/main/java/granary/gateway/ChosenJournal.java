@@ -24,7 +24,7 @@ import java.util.Optional;
 
 /**
  * Remembers which journal of keys last signed in a gateway's folder. Each has a secret of its own, so one that comes back
- * after another has signed could not find what that one has paid. The choice is kept where a restore of the gateway's data
+ * after another has signed could not give the outcomes of that one's keys. The choice is kept where a restore of the gateway's data
  * leaves it alone, and in the machine's memory. If they differ, the later one counts.
  *
  * @param folder that of the revoked tokens
@@ -73,8 +73,8 @@ record ChosenJournal(Path folder, Hash network, MachineMemory machine) {
                     .journal();
             if (chosen != NONE && chosen != own) {
                 throw new SetupException(
-                        ("another journal has signed here since the one in %s, which cannot find what that one paid. So a"
-                                        + " retry could pay twice. Restore any copy of the later journal, or follow"
+                        ("another journal has signed here since the one in %s, which lacks that one's keys and their"
+                                        + " outcomes. Restore any copy of the later journal, or follow"
                                         + " 'A lost journal' in docs/gateway.md")
                                 .formatted(place));
             }

@@ -7,6 +7,7 @@ import granary.client.journal.JournalAccess;
 import granary.client.journal.JournalRecovery;
 import granary.client.journal.MemberFeeds;
 import granary.client.journal.PaymentJournal;
+import granary.client.journal.TaggedIds;
 import granary.gateway.access.AccessLog;
 import granary.gateway.access.DiskReserve;
 import granary.gateway.api.AboutRoutes;
@@ -96,7 +97,7 @@ public final class Gateway implements AutoCloseable {
                 credentials.genesis(),
                 MemberFeeds.of(client),
                 JournalAccess.of(journal),
-                journal.secretIds(),
+                TaggedIds.ofMember(credentials.genesis(), credentials.clientKey(), "keys"),
                 InstantSource.system());
         files = FileJournalFolder.of(
                 config.fileJournal(), config.neverPaid(), credentials.genesis(), credentials.clientKey(), client);

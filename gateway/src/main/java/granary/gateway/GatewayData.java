@@ -25,7 +25,7 @@ record GatewayData(PaymentJournal journal, Authenticator authenticator) {
 
     /**
      * A folder with no journal may have gone back to before its first, whose secret is then gone, so that no recovery
-     * could find what it paid. A journal is therefore created only on the operator's word.
+     * could tell what it paid from another gateway's payments. A journal is therefore created only on the operator's word.
      */
     static GatewayData open(GatewayConfig config, Genesis genesis) {
         return open(config, genesis, config.neverPaid().vouchesFor(NeverPaidFile.Use.JOURNAL_OF_KEYS));

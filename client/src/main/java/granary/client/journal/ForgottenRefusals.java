@@ -43,7 +43,11 @@ public final class ForgottenRefusals {
 
     /** Returns the transactions that were listed with the refusals because their ids asked for it, and have settled. */
     public List<TransactionKey> settled(long fingerprint) {
-        return listedBetween(fingerprint, fingerprint + 1).stream()
+        return settledBetween(fingerprint, fingerprint + 1);
+    }
+
+    List<TransactionKey> settledBetween(long lowest, long end) {
+        return listedBetween(lowest, end).stream()
                 .filter(result -> result.outcome() == Outcome.SETTLED)
                 .map(Result::key)
                 .toList();

@@ -12,6 +12,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Keeps what a journal knows of its own memory: the gap in which it may have forgotten something, and the transactions
@@ -67,6 +68,14 @@ public final class JournalMemory {
     public List<TransactionKey> everForgotten(long fingerprint) {
         return recalledBetween(fingerprint, fingerprint + 1).stream()
                 .map(ForgottenTransaction::key)
+                .toList();
+    }
+
+    /** Returns all that was found to have settled, with or without an entry, from {@code lowest} until just before {@code end}. */
+    public List<TransactionKey> settledBetween(long lowest, long end) {
+        return Stream.concat(
+                        recalledBetween(lowest, end).stream().map(ForgottenTransaction::key),
+                        refusals().settledBetween(lowest, end).stream())
                 .toList();
     }
 

@@ -15,7 +15,7 @@ enum JournalTable {
     ANCHOR('b'),
     /** By the caller's key: whatever the caller wrote. */
     NOTE('o'),
-    /** The secret that the ids of this journal's idempotency keys are made with. */
+    /** The secret that tells this journal, and the ids of its idempotency keys, from the member's others. */
     SALT('t'),
     /** Names one of the {@link JournalMarks}. */
     MARK('m'),

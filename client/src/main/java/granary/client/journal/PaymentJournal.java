@@ -44,7 +44,7 @@ import java.util.function.Supplier;
  */
 public final class PaymentJournal implements AutoCloseable {
     /** Raise this number with any change that the last release would misread. */
-    private static final int FORMAT = 3;
+    private static final int FORMAT = 4;
 
     private final JournalDisk disk;
     private final JournalMarks marks;

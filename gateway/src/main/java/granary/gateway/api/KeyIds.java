@@ -27,8 +27,14 @@ import java.util.stream.Stream;
  * Makes the ids for an idempotency key that the journal does not have. If the ledger has shown that the journal has
  * only forgotten the key, they are the ids that it had. A retry then makes the same transactions again, and gets their
  * outcomes.
+ *
+ * <p>A key's fingerprint is the same in all of a member's journals, but for its last bits. So a journal also finds what
+ * another has paid under the key, and can tell that from its own. The other may have stood in for it, or may serve other
+ * callers, so the request is neither paid nor reported as paid.
  */
 final class KeyIds {
+    private static final long JOURNAL_BITS = (1 << 12) - 1;
+
     private final GatewayServices services;
     private final ApiCall call;
     private final TaggedIds ids;
@@ -39,7 +45,9 @@ final class KeyIds {
         this.services = services;
         this.call = call;
         ids = services.recovery().ids();
-        fingerprint = ids.fingerprint(call.idempotencyKey());
+        String key = call.idempotencyKey();
+        fingerprint = (ids.fingerprint(key) & ~JOURNAL_BITS)
+                | (services.journal().secretIds().fingerprint(key) & JOURNAL_BITS);
     }
 
     /** The first call may wait for the journal's recovery, so a request's mistakes should be found before it. */
@@ -80,8 +88,25 @@ final class KeyIds {
                     throw paidAs(paid.id());
                 }
             }
+        } else if (refused().isEmpty()) {
+            requireUnpaidElsewhere(signed);
         }
         return signed;
+    }
+
+    /** What another payer has paid under an equal key was another request. */
+    private void requireUnpaidElsewhere(List<Transaction> signed) {
+        Set<Long> payers = signed.stream().map(each -> each.key().origin()).collect(Collectors.toSet());
+        long lowest = fingerprint & ~JOURNAL_BITS;
+        for (TransactionKey paid : services.journal().memory().settledBetween(lowest, lowest + JOURNAL_BITS + 1)) {
+            if (payers.contains(paid.origin())) {
+                throw Problem.KEY_USED_ELSEWHERE.because(
+                        ("transaction %s of account %d settled under this key, through another journal of this member."
+                                        + " Find it in the feed. If it is this payment, do not pay it again. If it is"
+                                        + " another caller's, use a new key")
+                                .formatted(paid.id(), paid.origin()));
+            }
+        }
     }
 
     /** Returns what has settled under the key: first what made entries, from the earliest. */
