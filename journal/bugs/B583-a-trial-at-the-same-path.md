@@ -4,7 +4,7 @@ Found by a tester of the last fixes, on real processes.
 
 ## How it showed
 
-**Open.** A trial folder paid once while the real gateway ran elsewhere. The real folder then took the trial's path on that machine, and was refused until a reboot. Nothing was paid twice.
+A trial folder paid once while the real gateway ran elsewhere. The real folder then took the trial's path on that machine, and was refused until a reboot. Nothing was paid twice.
 
 ## Cause
 
@@ -12,12 +12,13 @@ The choice of [B575](B575-the-gateway-refuses-its-own-journal.md) is dated by a 
 
 ## Fix
 
-None has been tried. The refusal is on the safe side, since the real journal cannot find what the trial paid. A start in the old place before the move renews the choice.
+Each signing dates the choice anew, if the file still names this journal. The file is written in place and is not synced, and a failure is ignored, since an older date can only bring a refusal.
+If the trial did sign last, the real journal is still refused there, and the message is then true. Since [B555](B555-an-earlier-journal-of-keys-comes-back.md) a recovery finds what a trial has paid, though only above the journal's own floor.
 
 ## Cost
 
-None.
+Each new key reads 24 bytes of a file, and at most one in a millisecond writes them. The effect on speed was not measured.
 
 ## Tests
 
-`GatewayTest.aFolderThatSignedLastMayTakeThePathOfATrial` is expected to fail.
+`GatewayTest.aFolderThatSignedLastMayTakeThePathOfATrial` failed before the fix. `aJournalThatStillSignsDoesNotTakeBackALaterChoice` guards the condition.

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -91,6 +92,20 @@ record ChosenJournal(Path folder, Hash network, MachineMemory machine) {
                 throw new DiskFailedException("cannot write " + file() + ": " + e, e);
             }
         });
+        journal.beforeEachSigning(() -> renew(own));
+    }
+
+    /** Dates the choice by this signing, unless another has been made. It is not synced: an older date only loses to more notes. */
+    private void renew(long journal) {
+        try {
+            Choice last = LayoutReader.decode(Files.readAllBytes(file()), Choice::read);
+            long now = System.currentTimeMillis();
+            if (last.journal() == journal && last.madeMillis() < now) {
+                Files.write(file(), new Choice(journal, now).encode(), StandardOpenOption.WRITE);
+            }
+        } catch (IOException | MalformedException _) {
+            // The next start judges the file as it is.
+        }
     }
 
     /** Returns the names of the notes in the machine's memory. */

@@ -54,6 +54,7 @@ public final class PaymentJournal implements AutoCloseable {
     private final AtomicLong durableFloor = new AtomicLong();
     private final Object firstSigning = new Object();
     private Runnable beforeFirstSigning = () -> {};
+    private Runnable beforeEachSigning = () -> {};
     private long writtenFloor;
 
     private record JournalEntry(Hash request, List<Transaction> transactions) implements Encodable {
@@ -194,6 +195,13 @@ public final class PaymentJournal implements AutoCloseable {
         }
     }
 
+    /** Has {@link #signOnce} take this step whenever it is about to store something, after the one above and never two at once. */
+    public void beforeEachSigning(Runnable step) {
+        synchronized (firstSigning) {
+            beforeEachSigning = step;
+        }
+    }
+
     public Optional<List<Transaction>> signed(String key) {
         return find(key).map(JournalEntry::transactions);
     }
@@ -300,6 +308,7 @@ public final class PaymentJournal implements AutoCloseable {
         synchronized (firstSigning) {
             beforeFirstSigning.run();
             beforeFirstSigning = () -> {};
+            beforeEachSigning.run();
         }
         memory.syncSigned(new Writes().put(place(JournalTable.SIGNED, key), entry.encode()));
         return entry;
