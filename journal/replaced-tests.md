@@ -936,3 +936,5 @@ Format 4 is now the journal's own, so `JournalTest.aJournalOfAnUnknownFormatIsRe
 
 The case of `GatewayTest.aJournalThatComesBackAfterANewOneWasMadeIsRefused` that was expected to fail asked for a refusal that nothing on the machine can justify. [B555](bugs/B555-an-earlier-journal-of-keys-comes-back.md) is now met in the recovery,
 so `RestoredJournalsIT` asserts that the key is paid once, in steps that were added to one of its tests. A new test that is expected to fail shows what is left.
+
+`LinksFixture.bareTls` and the fault runs' strangers name the link's revision, as every peer must since [B595](bugs/B595-an-earlier-build-connects.md). No assertion has changed.

@@ -16,7 +16,7 @@ Journals are now in format 3, so neither build opens the other's. Nodes' disks a
 
 ## Cost
 
-A network of an earlier build must be founded again. No release has those builds. The links' version is the same, so nothing stops an earlier gateway, with a journal of its own, from paying on a new ledger. Do not mix them.
+A network of an earlier build must be founded again. No release has those builds. An earlier gateway with a journal of its own could still pay on a new ledger, until [B595](B595-an-earlier-build-connects.md).
 
 ## Tests
 

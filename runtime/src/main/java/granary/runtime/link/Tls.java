@@ -32,6 +32,9 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 final class Tls {
     private static final long HANDSHAKE_MILLIS = 20_000;
 
+    /** Raise this to keep out earlier builds that speak the same protocol, as when a payer's ids change their layout. */
+    private static final int REVISION = 1;
+
     private final Map<NodeId, SslContext> dialing = new HashMap<>();
     private final LinkKey own;
     private final KeyManagerFactory keys;
@@ -43,7 +46,7 @@ final class Tls {
     Tls(Genesis genesis, Signer signer, Executor handshakes) {
         this.handshakes = handshakes;
         pinned = new PinnedKeys(genesis);
-        protocol = "granary/" + Genesis.PROTOCOL_VERSION + "/" + genesis.network();
+        protocol = protocolOf(genesis);
         try {
             own = LinkKey.vouchedForBy(signer, genesis.network());
             keys = managerOf(own);
@@ -51,6 +54,10 @@ final class Tls {
             throw new IllegalStateException("this Java cannot make a key for TLS", e);
         }
         listening = finish(SslContextBuilder.forServer(keys), pinned);
+    }
+
+    static String protocolOf(Genesis genesis) {
+        return "granary/" + Genesis.PROTOCOL_VERSION + "." + REVISION + "/" + genesis.network();
     }
 
     /** All contexts share this. Given the bare key, Netty would encrypt it into a new key store for each, in 9 ms. */
@@ -89,7 +96,7 @@ final class Tls {
     /** Returns the peer that the finished handshake authenticated. */
     Peer peerOf(SslHandler handler) throws SSLPeerUnverifiedException, CertificateException {
         if (!protocol.equals(handler.applicationProtocol())) {
-            throw new SSLPeerUnverifiedException("it did not name this network");
+            throw new SSLPeerUnverifiedException("it did not name this network, or is of another build");
         }
         return pinned.ownerOf(handler.engine().getSession().getPeerCertificates());
     }

@@ -50,6 +50,19 @@ class LinkCredentialTest extends LinksFixture {
                 .containsExactly(true, false);
     }
 
+    @Test
+    void aBuildWithEarlierLayoutsOfIdsIsNotEvenChallenged() throws Exception {
+        net.start(STORE).nextIncarnation();
+        int first;
+        try (SSLSocket socket = bareTls(linkKeyOf(MEMBER), "granary/2/" + net.genesis.network())) {
+            first = socket.getInputStream().read();
+        } catch (IOException _) {
+            first = -1;
+        }
+
+        assertThat(first).as("the first byte of a challenge").isEqualTo(-1);
+    }
+
     /** The thief once had the member's key sign a certificate, and a proof, for a TLS key of its own. */
     @Test
     void whatWasSignedTwoDaysAgoOpensNoLink() throws Exception {

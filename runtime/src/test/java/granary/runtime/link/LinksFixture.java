@@ -4,7 +4,6 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signer;
-import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.runtime.Loopback;
@@ -69,6 +68,10 @@ abstract class LinksFixture {
     }
 
     SSLSocket bareTls(LinkKey key) throws Exception {
+        return bareTls(key, Tls.protocolOf(net.genesis));
+    }
+
+    SSLSocket bareTls(LinkKey key, String protocol) throws Exception {
         var built = SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
                 .keyManager(key.secret(), key.certificate())
@@ -77,8 +80,7 @@ abstract class LinksFixture {
         SSLContext context = ((JdkSslContext) built).context();
         var socket = (SSLSocket) context.getSocketFactory().createSocket(net.socketTo(STORE), null, 0, true);
         SSLParameters parameters = socket.getSSLParameters();
-        parameters.setApplicationProtocols(
-                new String[] {"granary/" + Genesis.PROTOCOL_VERSION + "/" + net.genesis.network()});
+        parameters.setApplicationProtocols(new String[] {protocol});
         socket.setSSLParameters(parameters);
         socket.startHandshake();
         return socket;
