@@ -37,3 +37,8 @@ A fresh key gets the error by chance once in 69 billion, for each key of its pay
 `GatewayTest.aJournalThatComesBackAfterANewOneWasMadeIsRefused`, which failed without the first fix.
 In `RestoredJournalsIT.onACopyOfTheJournalsAloneWhatTheyHaveIsServedAtOnceAndTheRestIsRecovered` a new journal in another folder pays a key. Without the second fix its retry paid again.
 `GatewayTest.aJournalRecoversInFullAfterOneInAnotherFolderStoodInForIt` shows what is left, and is expected to fail.
+
+## Attempts to break it
+
+By the author of the second fix, on real processes. The testers' scripts paid once in all their cases. With the new journal in another folder the retry got `key-used-elsewhere`.
+So it did after a restore of the whole folder, with the machine's notes of the choice deleted in place of a reboot. A copy of the later journal still gave the first outcome.

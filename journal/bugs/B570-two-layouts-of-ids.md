@@ -20,4 +20,4 @@ A network of an earlier build must be founded again. No release has those builds
 
 ## Tests
 
-`JournalTest.aJournalOfAnUnknownFormatIsRefusedAndKept` now has format 2. The tester's script was not run again, since it needs both builds on one journal.
+`JournalTest.aJournalOfAnUnknownFormatIsRefusedAndKept` now has format 2. It fails if the format is set back. In the tester's script each build now refuses the other's journal.

@@ -24,4 +24,4 @@ The check of a forgotten file makes one query for each payment. One that is not 
 
 ## Attempts to break it
 
-By its author's reading only. The tester's script was not run again.
+Another developer ran the tester's script again, and the check said that the payment was settled.

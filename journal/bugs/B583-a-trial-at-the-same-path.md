@@ -22,3 +22,4 @@ Each new key reads 24 bytes of a file, and at most one in a millisecond writes t
 ## Tests
 
 `GatewayTest.aFolderThatSignedLastMayTakeThePathOfATrial` failed before the fix. `aJournalThatStillSignsDoesNotTakeBackALaterChoice` guards the condition.
+In the tester's script the gateway now starts.

@@ -16,8 +16,8 @@ The name that both ends of a link must agree on now has a revision too, `granary
 
 ## Cost
 
-Nodes and clients of earlier builds cannot connect to this one's, so all must be upgraded together. Such a client only reports that nobody answers. No release has those builds.
+Nodes and clients of earlier builds cannot connect to this one's, so all must be upgraded together. Such a client reports that the nodes did not name its network. No release has those builds.
 
 ## Tests
 
-`LinkCredentialTest.aBuildWithEarlierLayoutsOfIdsIsNotEvenChallenged`. It failed without the fix.
+`LinkCredentialTest.aBuildWithEarlierLayoutsOfIdsIsNotEvenChallenged`. It failed without the fix. On real processes, `3051ce88` now gets no link to a new ledger.
