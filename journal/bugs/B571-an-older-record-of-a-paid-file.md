@@ -30,4 +30,4 @@ After a restore or a reboot, a file of which nothing reached the ledger gets 503
 
 ## Attempts to break it
 
-By its author's reading only. The tester's script was not run again.
+Another developer ran the tester's script again, its last steps by hand. After the second recovery the file was `ACSC`, and had paid once.
