@@ -1,6 +1,6 @@
 # B565: on a slow network, two bulks keep a gateway from signing anything
 
-Found by a tester of earlier fixes, on real processes. This bug is fixed for a slow ledger, and open for a gateway that alone is far away.
+Found by a tester of earlier fixes, on real processes.
 
 ## How it showed
 
@@ -21,18 +21,23 @@ The proxy that delayed the links had no part in it. The simulator shows the same
 
 While the client's seals show that blocks are slow, eight reads of one record share a place. `find` reads a range only if some account is still to be asked for.
 
-The client's own round trips do not widen the window, because they are just as long on a narrow link, which more reads would swamp. So a gateway that is seconds away from a quick ledger still has 64 places.
-To tell the two links apart, it would have to measure queueing, and that was not tried.
+The client's own round trips do not widen the window, because they are just as long on a narrow link, which more reads would swamp.
+But a narrow link keeps bringing replies, and a far one pauses. So if small reads hold all places, and fewer than 16 replies come in 1.5 s, the queued small reads are each sent to one executor, up to 512 in all.
+They keep their turn in the queue, and are not hedged before it comes. A read whose turn has come stays with that executor only while that one is replying.
 
 ## Cost
 
 There is none while blocks are quick. While they are slow, which lying leaders can feign, a client may have 512 small reads open, a quarter of what an executor keeps for a member.
 A client needs up to three seals to notice, which took 50 s. More than 512 payers at once, or a bulk of more than 256, still take several round trips, and need a longer `wait`. Only answers are lost, and none is wrong.
 
+Asking ahead costs at most one more request for a read, but its reply delays others on a link that is both narrow and far or stalling. The simulator ran 26 links, each with 1,260 reads in a minute and a wait of 10 s.
+Two, which were overloaded already, became clearly worse: from 191 reads answered to 71, at 33 replies a second with stalls of 2 s, and from 693 to 581, at 100 a second with 3 s for a round trip. None that had answered all reads lost one.
+At 7 s for a round trip, 361 became 1,100 or more, or 822 if the link was narrow too. A lying executor can prevent the asking ahead by sending replies all the time, and the client then has 64 places, as before.
+
 ## Tests
 
 `QueuedReadsTest.thePayersOfTwoBulksAndOfOneTransferAreReadTogetherOnASlowNetwork` and `AccountFinderTest.noRangeIsReadOnceEveryAccountHasBeenAskedFor` failed before the fix.
-`QueuedReadsTest.theyAreReadTogetherWhenOnlyTheClientIsFarAway` is expected to fail.
+`QueuedReadsTest.theyAreReadTogetherWhenOnlyTheClientIsFarAway` failed without the asking ahead. `HedgedReadsTest.readsThatWereAskedAheadOfASilentExecutorLoseNoTime` bounds its requests.
 
 ## Attempts to break it
 

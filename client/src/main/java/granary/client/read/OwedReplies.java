@@ -75,6 +75,11 @@ final class OwedReplies {
         return owedBy(executor).requests.containsKey(request);
     }
 
+    /** Whether the executor owes this reply, and has just sent another. */
+    boolean isAnswering(NodeId executor, long request) {
+        return owes(executor, request) && owedBy(executor).repliedMillis > clock.steadyMillis() - SILENT_MILLIS;
+    }
+
     /** Whether the executor has replied to others since this request, and then fallen silent. It has probably dropped it. */
     boolean hasLeftOut(NodeId executor, long request) {
         Owed owed = owedBy(executor);

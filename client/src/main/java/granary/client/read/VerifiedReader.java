@@ -14,6 +14,7 @@ import granary.protocol.state.Seal;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -41,6 +42,15 @@ public final class VerifiedReader {
      * this many reads of one record then share a place.
      */
     private static final int SMALL_READS_PER_PLACE = 8;
+
+    /**
+     * Replies are slow on a narrow link too, but there they keep coming. If hardly any come for this long, the link is
+     * far or stalled, and not full. Small reads are then asked once from the queue, and keep their turn in it.
+     */
+    private static final long QUIET_MILLIS = 1500;
+
+    /** A link that carries fewer small replies than this in that time could not serve a client anyway. */
+    private static final int QUIET_REPLIES = 16;
 
     /** An executor is late with a read after this long, and a millisecond more for every few leaves. */
     private static final long LATE_MILLIS = 200;
@@ -83,6 +93,10 @@ public final class VerifiedReader {
                     && query.fits(query.replyType().cast(reply));
         }
 
+        boolean isSmall() {
+            return query.leaves() == 1;
+        }
+
         long lateMillis() {
             return LATE_MILLIS + query.leaves() / LEAVES_PER_MILLI;
         }
@@ -98,6 +112,12 @@ public final class VerifiedReader {
     private final OwedReplies owed;
     private final SequencedSet<Open<?, ?>> queued = new LinkedHashSet<>();
     private final SortedMap<Long, Open<?, ?>> asked = new TreeMap<>();
+
+    /** The queued reads that have been sent to one executor. They are not hedged until they have a place. */
+    private final SortedMap<Long, Open<?, ?>> askedAhead = new TreeMap<>();
+
+    private boolean awaitsQuiet;
+    private long replies;
     private long nextRequest;
     private long passedOverMillis = LedgerClock.NEVER;
 
@@ -126,6 +146,7 @@ public final class VerifiedReader {
         read.deadline = host.clock().after(timeoutMillis, () -> finish(read, Optional.empty()));
         queued.add(read);
         askQueued();
+        awaitQuiet();
     }
 
     public boolean isIdle() {
@@ -136,7 +157,8 @@ public final class VerifiedReader {
         if (!owed.replied(executor, reply.request(), reply.records().leaves().size())) {
             host.network().unwanted(executor);
         }
-        Open<?, ?> read = asked.get(reply.request());
+        replies++;
+        Open<?, ?> read = asked.getOrDefault(reply.request(), askedAhead.get(reply.request()));
         if (read != null && read.awaited.remove(executor)) {
             take(read, executor, reply);
         }
@@ -176,22 +198,60 @@ public final class VerifiedReader {
     private void askQueued() {
         while (!queued.isEmpty() && placesTaken() < MAX_ASKED_AT_ONCE) {
             Open<?, ?> read = queued.removeFirst();
+            askedAhead.remove(read.request);
             asked.put(read.request, read);
             reviewPreferred(read);
-            for (NodeId first : executors.first(1)) {
-                send(read, first);
+            for (NodeId first : firstFor(read)) {
+                if (owed.owes(first, read.request)) {
+                    read.asked.add(first);
+                } else {
+                    send(read, first);
+                }
                 read.late = host.clock().after(read.lateMillis(), () -> passOver(first));
             }
             hedgeLater(read);
         }
     }
 
+    /** A read that was asked ahead stays with that executor while its replies are coming, or a narrow link would carry both. */
+    private List<NodeId> firstFor(Open<?, ?> read) {
+        List<NodeId> ahead = read.awaited.stream()
+                .filter(executor -> peerHealth.isUsable(executor) && owed.isAnswering(executor, read.request))
+                .toList();
+        return ahead.isEmpty() ? executors.first(1) : ahead;
+    }
+
+    private void awaitQuiet() {
+        if (awaitsQuiet || queued.isEmpty()) {
+            return;
+        }
+        awaitsQuiet = true;
+        long repliesBefore = replies;
+        host.clock().after(QUIET_MILLIS, () -> {
+            awaitsQuiet = false;
+            // A range is long, and may have filled the link all this time.
+            if (replies - repliesBefore < QUIET_REPLIES
+                    && asked.values().stream().allMatch(Open::isSmall)) {
+                executors.first(1).forEach(this::askAhead);
+            }
+            awaitQuiet();
+        });
+    }
+
+    private void askAhead(NodeId executor) {
+        for (Open<?, ?> read : queued) {
+            if (asked.size() + askedAhead.size() >= MAX_ASKED_AT_ONCE * SMALL_READS_PER_PLACE) {
+                return;
+            }
+            if (read.isSmall() && askedAhead.putIfAbsent(read.request, read) == null) {
+                transmit(read, executor);
+            }
+        }
+    }
+
     private long placesTaken() {
-        long sharing = ledger.isSlow()
-                ? asked.values().stream()
-                        .filter(read -> read.query.leaves() == 1)
-                        .count()
-                : 0;
+        long sharing =
+                ledger.isSlow() ? asked.values().stream().filter(Open::isSmall).count() : 0;
         return asked.size() - sharing + sharing / SMALL_READS_PER_PLACE;
     }
 
@@ -261,6 +321,10 @@ public final class VerifiedReader {
 
     private void send(Open<?, ?> read, NodeId executor) {
         read.asked.add(executor);
+        transmit(read, executor);
+    }
+
+    private void transmit(Open<?, ?> read, NodeId executor) {
         read.awaited.add(executor);
         owed.asked(executor, read.request, read.query.leaves());
         host.network().send(executor, read.message());
@@ -283,13 +347,13 @@ public final class VerifiedReader {
                 executor,
                 reply.seal(),
                 read.query.bytes(reply),
-                () -> asked.containsKey(read.request),
+                () -> isUnderWay(read),
                 seal -> read.query.check(verifier, seal, reply),
                 (seal, proven) -> conclude(read, executor, seal, proven));
     }
 
     private <T> void conclude(Open<?, T> read, NodeId executor, Seal seal, Optional<T> proven) {
-        if (!asked.containsKey(read.request)) {
+        if (!isUnderWay(read)) {
             return;
         }
         if (proven.isEmpty()) {
@@ -300,11 +364,16 @@ public final class VerifiedReader {
         finish(read, proven);
     }
 
+    private boolean isUnderWay(Open<?, ?> read) {
+        return asked.containsKey(read.request) || askedAhead.containsKey(read.request);
+    }
+
     private <T> void finish(Open<?, T> read, Optional<T> answer) {
         read.deadline.cancel();
         read.late.cancel();
         read.hedge.cancel();
         queued.remove(read);
+        askedAhead.remove(read.request);
         asked.remove(read.request);
         askQueued();
         read.answer.accept(answer);

@@ -72,6 +72,31 @@ class HedgedReadsTest {
         assertThat(requests()).isEqualTo(8 + 12);
     }
 
+    @Test
+    void readsThatWereAskedAheadOfASilentExecutorLoseNoTime() {
+        order.forEach(executor -> stage.executorLags(executor, 3_600_000));
+        for (int read = 0; read < 600; read++) {
+            stage.client.run(() -> stage.client
+                    .machine()
+                    .read(LeafRange.of(1), 30_000, answer -> answer.ifPresent(_ -> waitsMillis.add(0L))));
+        }
+        stage.world.runFor(4000);
+        assertThat(requests()).as("64 reads with everybody, and 448 with one").isBetween(64 * 13 + 448, 64 * 13 + 500);
+        List<NodeId> silent = order.stream()
+                .filter(executor ->
+                        stage.scripted(executor).received(Read.class).size() > 448)
+                .toList();
+
+        order.stream().filter(executor -> !silent.contains(executor)).forEach(executor -> {
+            stage.executorLags(executor, 0);
+            stage.client.run(() -> stage.client.machine().connected(executor));
+        });
+        stage.world.runFor(1000);
+
+        assertThat(silent).hasSize(1);
+        assertThat(waitsMillis).hasSize(600);
+    }
+
     private void readTwentyEvery(long millis, int times) {
         for (int time = 0; time < times; time++) {
             long askedMillis = stage.world.elapsedMillis();

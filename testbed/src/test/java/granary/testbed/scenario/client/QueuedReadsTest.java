@@ -9,7 +9,6 @@ import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
-import granary.testkit.KnownBug;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +33,6 @@ class QueuedReadsTest {
     }
 
     @Test
-    @KnownBug(value = "B565", failsWith = "reads that were answered")
     void theyAreReadTogetherWhenOnlyTheClientIsFarAway() {
         world.links().delay(envelope -> envelope.message() instanceof ClientMessage ? DELAY_MILLIS : 0);
 
