@@ -12,6 +12,8 @@ import granary.protocol.verify.Verifier;
 import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.VoteMarkFile;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 
 /**
@@ -40,6 +42,23 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir) {
 
     public VoteMarkFile voteMark(Hash network, NodeId orderer) {
         return new VoteMarkFile(voteMarkOutsideData(orderer), network, orderer, KeyFile.read(keyFile));
+    }
+
+    /**
+     * Refuses to start where the mark is missing and cannot be made. Waiting would not do: the systemd unit lets a node
+     * write only to a folder that was there before its process began.
+     */
+    public void requireFolderForVoteMark(NodeId orderer) {
+        Path mark = voteMarkFile(orderer).toAbsolutePath();
+        Path folder = mark.resolveSibling("");
+        Path nearest = Files.notExists(folder, LinkOption.NOFOLLOW_LINKS) ? folder.resolveSibling("") : folder;
+        if (Files.notExists(mark, LinkOption.NOFOLLOW_LINKS)
+                && Files.isDirectory(nearest)
+                && !Files.isWritable(nearest)) {
+            throw new SetupException("the vote mark " + mark + " is missing, and this node may not write to " + nearest
+                    + ". Put the true 'mark' folder back if it was only left behind, but never a copy. Otherwise make an"
+                    + " empty one that the node's user owns, and the orderer will take a fence");
+        }
     }
 
     /** Refuses a mark inside the data folder, where a restore would take it back together with the data. */

@@ -334,6 +334,37 @@ class VoteMarkFileTest {
         assertThatThrownBy(this::mark).isInstanceOf(SetupException.class).hasMessageContaining("inside the data");
     }
 
+    /** Not even root may write to the key's folder here. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void missingFolderThatCannotBeMadeIsRefused() {
+        var files = new NodeFiles(home.resolve("genesis.json"), Path.of("/proc/sys/node.key"), home.resolve("data"));
+
+        assertThatThrownBy(() -> files.requireFolderForVoteMark(ORDERER))
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining("/proc/sys/mark/ordering-2 is missing");
+    }
+
+    /** Under the unit, a folder that is made while the node starts is read-only. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void folderInWhichNoMarkCanBeMadeIsRefused() throws IOException {
+        Files.createSymbolicLink(home.resolve("mark"), Path.of("/proc/sys"));
+
+        assertThatThrownBy(() -> files().requireFolderForVoteMark(ORDERER))
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining("may not write to " + home.resolve("mark"));
+    }
+
+    @Test
+    void missingFolderThatCanBeMadeIsNoObstacle() {
+        files().requireFolderForVoteMark(ORDERER);
+
+        mark().write(STAMP);
+
+        assertThat(mark().read()).isEqualTo(STAMP);
+    }
+
     private List<Path> notes() throws IOException {
         try (Stream<Path> notes = Files.list(SHARED_MEMORY)) {
             return notes.filter(note -> note.toString().contains(network.toString())

@@ -81,6 +81,7 @@ public final class ProductionNode {
         return switch (identity.self().layer()) {
             case ORDERING -> {
                 VoteMarkFile mark = config.files().voteMark(identity.genesis().network(), identity.self());
+                config.files().requireFolderForVoteMark(identity.self());
                 var note = new RecoveryNote(config.files(), identity.self());
                 note.requireFitToStart(mark);
                 yield (host, disk) -> {
