@@ -42,3 +42,4 @@ At 7 s for a round trip, 361 became 1,100 or more, or 822 if the link was narrow
 ## Attempts to break it
 
 By the fix's author only. In one run of the original case, no try got `unanswered` after the first 52 s, and single transfers and bulks were settled. A narrow link to a slow ledger was not tried.
+With 3.5 s on the gateway's links alone, nothing was answered from 30 s to 106 s without the asking ahead. With it, both bulks and the single transfers were answered about every 15 s. The original case still passed.
