@@ -21,4 +21,4 @@ An audit whose next batch is lost gives up later, once those that it asked for a
 
 ## Tests
 
-`PatientFetchTest` failed without the second rule. `ReplayOnASlowLinkTest` now also bounds the time for which the replay reports no batch. The use of that figure by `Audit` is shown only by the tester's script.
+`PatientFetchTest` failed without the second rule. `ReplayOnASlowLinkTest` now also bounds the time for which the replay reports no batch. It fails if no batch is counted. The use of that figure by `Audit` is shown only by the tester's script, which at 10 Mbit/s ended with 3 without it, and with 0 with it.
