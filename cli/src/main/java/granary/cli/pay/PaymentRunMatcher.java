@@ -149,6 +149,7 @@ final class PaymentRunMatcher {
         }
         Likeness nearest = nearestLast.getLast();
         if (nearest.same()) {
+            requireNoForgottenRival(nearest.name());
             return nearest.name();
         }
         throw new SetupException("""
@@ -159,6 +160,24 @@ final class PaymentRunMatcher {
                         nearest.name(),
                         SafeText.of(nearest.source()),
                         nearest.name()));
+    }
+
+    /** Another copy of the journal, which did not know this run, may have paid the same file under a name of its own. */
+    private void requireNoForgottenRival(String name) {
+        Set<Payment> asked = Set.copyOf(payments);
+        Optional<String> rival = forgotten.stream()
+                .flatMap(runs -> runs.names().stream()
+                        .filter(other -> runs.fingerprintOf(other) != runs.fingerprintOf(name))
+                        .filter(other -> runs.paymentsOf(other).stream().anyMatch(asked::contains)))
+                .map(this::filedAs)
+                .findFirst();
+        if (rival.isPresent()) {
+            throw new SetupException("""
+                    this file is that of the run %s, but the ledger shows that the run %s, which this journal had forgotten, \
+                    has made some of the same payments. Nothing more was signed.
+                    If that was this file too, add --run %s: what it paid is not paid again.
+                    Only if both runs are to be paid, add --run %s.""".formatted(name, rival.get(), rival.get(), name));
+        }
     }
 
     /** Writes the run's manifest to disk. It must be called before anything is signed. */

@@ -105,6 +105,24 @@ class MixedRestoreTest {
     }
 
     @Test
+    void aRunIsNotResumedUnaskedIfAnotherCopyOfTheJournalHasPaidAnyOfItsFile() {
+        matcher(FIRST, SECOND).note("first-try", false);
+        forget("unrelated", THIRD);
+        assertThat(matcher(FIRST, SECOND).recognise()).isEqualTo("first-try");
+        settled.clear();
+
+        forget("stand-in", FIRST);
+        String advice = "add --run " + recoveredName() + ":";
+        assertThatThrownBy(matcher(FIRST, SECOND)::recognise).hasMessageContaining(advice);
+        assertThat(tally(recoveredName(), FIRST, SECOND).unsigned()).isEqualTo(rows(SECOND));
+
+        forget("stand-in", SECOND);
+        assertThatThrownBy(matcher(FIRST, SECOND)::recognise).hasMessageContaining(advice);
+        matcher(FIRST, SECOND).note(recoveredName(), true);
+        assertThatThrownBy(matcher(FIRST, SECOND)::recognise).hasMessageContaining(advice);
+    }
+
+    @Test
     void aForgottenPaymentWhosePayerHasLeftTheFileIsAStray() {
         forget("march", FIRST);
         forget("march", SECOND);
