@@ -938,3 +938,8 @@ The case of `GatewayTest.aJournalThatComesBackAfterANewOneWasMadeIsRefused` that
 so `RestoredJournalsIT` asserts that the key is paid once, in steps that were added to one of its tests. A new test that is expected to fail shows what is left.
 
 `LinksFixture.bareTls` and the fault runs' strangers name the link's revision, as every peer must since [B595](bugs/B595-an-earlier-build-connects.md). No assertion has changed.
+
+## Answers that name a lane's earlier batches
+
+Since [B569](bugs/B569-turns-to-be-signed-alone.md), a holder's answer to `SignAlone` also names the lane's earlier batches. The scripted holders of that bug's test in `CertificateRoomTest` now do so too, and
+`HoldingTest` shows that real ones do. Its load, timing and limit are the same. `DelayJumpTest` lost its mark, and gained four cases. Nobody else has checked the scripted holders yet.

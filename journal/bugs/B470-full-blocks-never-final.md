@@ -38,7 +38,7 @@ A lying leader can bring that about in every lap, with a large block of its own.
 
 ## Tests
 
-`LargeBlocksTest` has a case for each rule, which fails without it, and one that shows that nothing is cut while blocks become final.
+`LargeBlocksTest` has a case for each rule, which fails without it, and one that shows that nothing is cut while blocks become final. Three more fail if three large blocks may come in a row, if the lap is shorter, or if a block counts as late before it has a notarized child.
 
 ## Attempts to break it
 

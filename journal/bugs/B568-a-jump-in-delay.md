@@ -1,6 +1,6 @@
 # B568: the chain stops for over 30 s after a jump in delay
 
-Found by a tester of the bound's fixes, on real processes. This bug is open.
+Found by a tester of the bound's fixes, on real processes.
 
 ## How it showed
 
@@ -22,16 +22,25 @@ An idle chain's blocks are notarized late, so each failure has two suspects, and
 
 ## Fix
 
-There is none yet. Echoes could be sent after the first failed turn.
+When a view is notarized after its deadline, or is still open 2δ after it, an orderer times how soon more than f peers answer an echo (`EchoRounds`). One of those is honest, and f honest others are no quicker.
+While that time exceeds the deadline that the turns give, the deadline is 15/8 of it, and one round follows another. The first quick round ends that. Rounds begin at least 3δ apart.
+
+With 31 idle orderers the longest gap is now 1.8 s at 200 ms, 7 s at 1 s, and 25 s at 3.9 s. With thirteen at 3.5 s it is 22 s.
 
 ## Cost
 
-None.
+No message or format changed. A lying leader can make each orderer send a round of echoes for each view that it spoils. A delay that most links do not have still takes the old way.
+If the round after a slow one is lost, the long deadline stays until the first turn that ends ten seconds later, or is overdue.
 
 ## Tests
 
-`DelayJumpTest` is expected to fail with thirteen idle orderers and 3.5 s. Its control has 200 ms.
+`DelayJumpTest` has these cases. The one with thirteen orderers and 3.5 s was seen to fail before the fix. Two more cases have liars that send no echoes, and a view that cannot end.
 
 ## Attempts to break it
 
-There is no fix to attack.
+A second developer read it. It changes only when a node gives up on a view, and no rule of voting. Liars alone cannot stretch the deadline: the honest peers end a round within 2δ without them, and only one over 3δ counts.
+A view that could not end began a new round at every step, so rounds now have a pause between them.
+
+Liars that answer at once, with one honest peer that is near, can keep a round short, and so bring back the old gap.
+
+On real processes, with four orderers and 3.1 s on every link, a transfer was saved, and so was one after the delay had ended. The gap between blocks was not measured there.

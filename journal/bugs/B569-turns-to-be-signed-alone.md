@@ -1,6 +1,6 @@
 # B569: dear junk uses up an honest lane's turns to be signed alone
 
-Found by a tester of the bound's fixes, in the simulator, with scripted holders that enforce no quotas. A developer then repeated it with forty real holders, and an honest batch waited 4.6 s. This bug is open.
+Found by a tester of the bound's fixes, in the simulator, with scripted holders that enforce no quotas. A developer then repeated it with forty real holders, and an honest batch waited 4.6 s.
 
 ## How it showed
 
@@ -14,16 +14,29 @@ It took 0.2 s with fourteen such lanes, and 0.5 s without the scattered junk.
 
 ## Fix
 
-There is none yet. Whether real holders' quotas allow the attack has not been checked.
+In its lane's turn, an orderer asks about the newest dear batch. A holder's answer also names up to fifteen batches of that lane which it acknowledged before, and still holds. So a lane waits for one turn however often it cuts,
+and its batches share the signatures. Batches that are still dear after such a turn go before newer ones. There are no more questions than before, and a holder still signs only once more for each piece.
+
+With forty real holders, the longest wait of fifteen batches, sent five a second, fell from 4.6 s to 0.7 s. With scripted holders it is also 0.7 s at twenty a second, which is what two processes can cut.
 
 ## Cost
 
-None.
+- No format changed. An orderer of an earlier build would ignore an answer that names several batches, but [it cannot connect](B595-an-earlier-build-connects.md).
+- Each answer may be up to sixteen times as long, and an orderer prices twice as many batches of a lane with a backlog. That was not measured on real processes.
+- A turn among 45 lanes can still take 0.56 s, for which the bound's sum has no term.
 
 ## Tests
 
-`CertificateRoomTest.aRunOfDearBatchesIsOrderedWithinTheBoundWhileEveryLaneWantsTurns` is expected to fail.
+`CertificateRoomTest.aRunOfDearBatchesIsOrderedWithinTheBoundWhileEveryLaneWantsTurns` has scripted holders, and `ScatteredJunkTest.theyAreWhileEveryLaneWantsTurnsToBeSignedAlone` has real ones. Both fail without the fix.
+`CertificateRoomTest.soIsARunOfTwoProcesses` fails if an answer names only eight batches. `HoldingTest` shows which batches an answer names.
 
 ## Attempts to break it
 
-There is no fix to attack.
+A second developer read a first version, in which the orderer named up to eight batches in a turn, and replaced it:
+
+- It broke the limit on questions in `endlessDearBatchesDrawFewQuestionsAndDoNotKeepAnHonestLaneFromItsTurn`. That limit matters: a lane that sent a turn's batches to some holders one by one
+  would draw eight answers for one turn, and so use up the holder's rate for an honest orderer. This was read from the code, and not run.
+- Lying orderers could draw a new signature with every question, by naming other sets.
+- Eight batches a turn are too few for two processes. Their wait passed the bound after three seconds, and kept growing.
+
+Only its author has attacked the present version. Junk at alternate halves of the holders left the wait at 0.7 s. Lying shared lanes were not tried, nor two processes whose batches reach the holders in different orders.

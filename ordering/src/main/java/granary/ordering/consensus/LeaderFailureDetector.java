@@ -8,6 +8,7 @@ import granary.ordering.view.ViewState;
 import granary.ordering.vote.VoteCollector;
 import granary.protocol.chain.Vote;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.message.OrderingMessage.Echo;
 import granary.protocol.port.Host;
 import java.util.OptionalLong;
 
@@ -81,6 +82,23 @@ final class LeaderFailureDetector {
     /** Whether every honest orderer gets this view's finalization without being shown it. */
     boolean isFinalForAll(long view) {
         return view == 0 || voteCollector.hasAllFinalized(view);
+    }
+
+    /** Has the links timed once a view has outlasted both its deadline and the votes to nullify it. */
+    void watch(ViewState viewState) {
+        if (viewState.dueMillis != ViewState.NEVER
+                && timer.hasCome(viewState.dueMillis + deadline.longestTurnMillis())) {
+            deadline.onOverdueTurn();
+        }
+    }
+
+    /** Returns whether the deadline has changed. */
+    boolean onEcho(NodeId peer, Echo echo) {
+        boolean changed = deadline.onEcho(peer, echo);
+        if (changed) {
+            host.monitor().gauge("view_deadline_millis", deadline.millis());
+        }
+        return changed;
     }
 
     /** Adapts the deadline when the view gets its first certificate. */

@@ -67,7 +67,7 @@ public final class AcknowledgementPool {
         final Hash id;
         final List<Part> parts = new ArrayList<>(1);
 
-        /** By holder, the later acknowledgements that name this batch alone. See {@link DearBatches}. */
+        /** By holder, the later acknowledgements that name only a few batches of this lane. See {@link DearBatches}. */
         final Map<Integer, Part> loneParts = new TreeMap<>();
 
         final long namedMillis;
@@ -152,11 +152,16 @@ public final class AcknowledgementPool {
         }
         var part = new Part(
                 named.stream().map(entry -> entry.id).toList(), acknowledgement.holder(), acknowledgement.signature());
+        boolean isOfOneLane = named.size() <= StorageMessage.SignAlone.MAX_OF_LANE
+                && named.stream()
+                        .allMatch(entry -> entry.header()
+                                .disperser()
+                                .equals(named.getFirst().header().disperser()));
         boolean news = false;
         var doubtful = new ArrayList<Entry>();
         for (Entry entry : named) {
             if (entry.holders.get(part.holder())) {
-                if (named.size() == 1) {
+                if (isOfOneLane) {
                     entry.loneParts.putIfAbsent(part.holder(), part);
                 }
             } else if (takesPlace(entry, part.holder())) {

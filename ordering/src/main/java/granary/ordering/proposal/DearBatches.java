@@ -10,12 +10,10 @@ import granary.protocol.limit.TokenBucket;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.SignAlone;
 import granary.protocol.port.Host;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,14 +29,14 @@ import java.util.TreeMap;
  *
  * <p>Every orderer asks for itself, so what liars show to the others makes no difference to its blocks. Liars can make any
  * number of batches dear, and each question brings an answer from every holder. So the questions have a fixed rate, which
- * the lanes share in turns.
+ * the lanes share in turns. An answer also names the lane's earlier batches, so one turn serves a lane however often it cuts.
  */
 final class DearBatches {
     /** A batch is dear if its price is over the certificate divided by this. A lane that has been quiet can pay that at once. */
     private static final int DEAR_DIVISOR = 8;
 
     /** Only so many of each lane's oldest batches are priced, which bounds the work that a backlog of junk can cause. */
-    private static final int PRICED_PER_LANE = 8;
+    private static final int PRICED_PER_LANE = SignAlone.MAX_OF_LANE;
 
     /** What is known of a batch's price, and who has been asked about it. It lasts for a receipt deadline. */
     private static final class Review {
@@ -48,6 +46,9 @@ final class DearBatches {
         int pricedParts;
         boolean isDear;
         boolean hasHadTurn;
+
+        /** Whether a later batch of its lane has had a turn, whose answers should have named this one. */
+        boolean wasPassed;
 
         Review(AcknowledgementPool.Entry entry, long sinceMillis) {
             this.entry = entry;
@@ -98,8 +99,9 @@ final class DearBatches {
         for (AcknowledgementPool.Entry entry : waiting) {
             if (seenOfLane.merge(entry.header().disperser(), 1, Integer::sum) <= PRICED_PER_LANE) {
                 Review review = reviews.computeIfAbsent(entry, _ -> new Review(entry, nowMillis));
-                if (review.pricedParts != entry.parts.size()) {
-                    review.pricedParts = entry.parts.size();
+                int parts = entry.parts.size() + entry.loneParts.size();
+                if (review.pricedParts != parts) {
+                    review.pricedParts = parts;
                     review.isDear = unshared.bytesFor(entry.signed) > dearBytes;
                 }
                 if (review.isDear) {
@@ -112,16 +114,15 @@ final class DearBatches {
 
     /** The lane whose last turn is longest ago goes next. One turn covers the holders that acknowledge the batch later. */
     private void giveTurns(List<Review> dear, long nowMillis) {
-        var byLane = new LinkedHashMap<Principal, Deque<Review>>();
+        var byLane = new LinkedHashMap<Principal, List<Review>>();
         dear.stream()
-                .filter(review -> !review.hasHadTurn && !holdersToAsk(review).isEmpty())
-                .forEach(review -> byLane.computeIfAbsent(review.entry.header().disperser(), _ -> new ArrayDeque<>())
+                .filter(review -> !review.hasHadTurn && mayGetCheaper(review.entry))
+                .forEach(review -> byLane.computeIfAbsent(review.entry.header().disperser(), _ -> new ArrayList<>())
                         .add(review));
         while (!byLane.isEmpty() && rate.waitMillis(nowMillis) == 0) {
             Principal lane =
                     Collections.min(byLane.keySet(), Comparator.comparing(each -> lastTurns.getOrDefault(each, 0L)));
-            Review review = Objects.requireNonNull(byLane.get(lane)).remove();
-            byLane.values().removeIf(Deque::isEmpty);
+            Review review = chooseAmong(Objects.requireNonNull(byLane.remove(lane)));
             review.hasHadTurn = true;
             review.sinceMillis = nowMillis;
             lastTurns.put(lane, ++turns);
@@ -129,11 +130,26 @@ final class DearBatches {
         }
     }
 
+    /** The newest batch stands for all. Those that are still dear after that go first, so newer ones cannot starve them. */
+    private static Review chooseAmong(List<Review> ofLane) {
+        List<Review> passed = ofLane.stream().filter(review -> review.wasPassed).toList();
+        if (!passed.isEmpty()) {
+            return passed.getLast();
+        }
+        ofLane.forEach(review -> review.wasPassed = true);
+        return ofLane.getLast();
+    }
+
+    private static boolean mayGetCheaper(AcknowledgementPool.Entry entry) {
+        return entry.parts.stream()
+                .anyMatch(part -> part.ids().size() > 1 && !entry.loneParts.containsKey(part.holder()));
+    }
+
+    /** A holder that named this batch alone is asked too, since it may have named the earlier ones among junk. */
     private static List<Integer> holdersToAsk(Review review) {
         return review.entry.parts.stream()
-                .filter(part -> part.ids().size() > 1)
                 .map(Part::holder)
-                .filter(holder -> !review.asked.get(holder) && !review.entry.loneParts.containsKey(holder))
+                .filter(holder -> !review.asked.get(holder))
                 .toList();
     }
 

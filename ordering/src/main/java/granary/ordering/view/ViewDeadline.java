@@ -2,12 +2,17 @@ package granary.ordering.view;
 
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.message.OrderingMessage.Echo;
+import granary.protocol.port.Host;
 import java.util.Arrays;
+import java.util.OptionalLong;
 
 /**
  * The adaptive view timeout: how long a leader has from when its block is due until the block is notarized. It has the
  * value in genesis unless honest nodes have proved too slow for that ({@link StretchGrounds}). It then
  * follows the time that honest leaders take. While no block is notarized there is no such time, and it doubles.
+ *
+ * <p>That takes more than f turns, which is long if each takes seconds. Until then it follows {@link EchoRounds}.
  */
 public final class ViewDeadline {
     /** This allows for three messages of four seconds each, and the same margin as at any other pace. */
@@ -29,16 +34,25 @@ public final class ViewDeadline {
     private final int faults;
     private final long[] lastTurnMillis;
     private final StretchGrounds grounds;
+    private final EchoRounds rounds;
     private long millis;
+
+    /** What the deadline would be by the leaders' turns alone. */
+    private long byTurnsMillis;
+
+    /** The time of the last round of echoes, if it exceeded that. Otherwise this is zero. */
+    private long slowRoundMillis;
 
     /** Any notarization ends the run, however late it is. Otherwise f stalling leaders could prolong a run of slow turns. */
     private int unnotarizedInARow;
 
-    public ViewDeadline(Genesis genesis, DelayProbe probe) {
+    public ViewDeadline(Genesis genesis, NodeId self, Host host, DelayProbe probe) {
         leastMillis = genesis.timing().viewDeadlineMillis();
         faults = genesis.ordering().faults();
         lastTurnMillis = new long[genesis.ordering().size()];
         grounds = new StretchGrounds(genesis, probe);
+        rounds = new EchoRounds(genesis, self, host);
+        byTurnsMillis = leastMillis;
         millis = leastMillis;
     }
 
@@ -63,7 +77,36 @@ public final class ViewDeadline {
             long guessMillis = Math.min(2 * millis, MAX_GUESSED_TURN_MILLIS);
             Arrays.setAll(lastTurnMillis, index -> Math.max(lastTurnMillis[index], guessMillis));
         }
+        if ((missed && notarized) || slowRoundMillis > 0) {
+            rounds.beginUnlessOpen();
+        }
         adapt();
+    }
+
+    /** Returns how long after its block is due a view has ended, whoever leads it, unless honest messages are late. */
+    public long longestTurnMillis() {
+        return millis + 2 * leastMillis / 3;
+    }
+
+    public void onOverdueTurn() {
+        rounds.beginUnlessOpen();
+    }
+
+    /**
+     * Returns whether the deadline has changed. A slow round is followed by another at once, so the deadline falls as soon
+     * as the links are quick again.
+     */
+    public boolean onEcho(NodeId peer, Echo echo) {
+        OptionalLong round = rounds.onEcho(peer, echo);
+        long beforeMillis = millis;
+        if (round.isPresent()) {
+            slowRoundMillis = round.getAsLong() > byTurnsMillis ? round.getAsLong() : 0;
+            if (slowRoundMillis > 0) {
+                rounds.beginUnlessOpen();
+            }
+            adapt();
+        }
+        return millis != beforeMillis;
     }
 
     /** Records how long a leader needed whose view had already ended when its block was notarized. */
@@ -94,6 +137,12 @@ public final class ViewDeadline {
     private void adapt() {
         long[] rising = Arrays.stream(lastTurnMillis).sorted().toArray();
         long honestMillis = grounds.hold() ? rising[rising.length - 1 - faults] : 0;
-        millis = Math.clamp(honestMillis + honestMillis / 4, leastMillis, MAX_MILLIS);
+        byTurnsMillis = withMargin(honestMillis);
+        // A round is two messages, and a turn is allowed three.
+        millis = Math.max(byTurnsMillis, withMargin(3 * slowRoundMillis / 2));
+    }
+
+    private long withMargin(long turnMillis) {
+        return Math.clamp(turnMillis + turnMillis / 4, leastMillis, MAX_MILLIS);
     }
 }

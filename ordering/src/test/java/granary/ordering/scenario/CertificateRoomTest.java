@@ -13,7 +13,6 @@ import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
-import granary.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -162,7 +161,6 @@ class CertificateRoomTest {
 
     /** Every other lane keeps batches dear, and the honest lane has a dear one of its own in every second tick. */
     @Test
-    @KnownBug(value = "B569", failsWith = "the longest wait of the honest lane")
     void aRunOfDearBatchesIsOrderedWithinTheBoundWhileEveryLaneWantsTurns() {
         var honest = new ArrayList<SignedHeader>();
         IntStream.range(0, FIRST_LIAR).forEach(holder -> signAloneIfAsked(holder, honest));
@@ -182,6 +180,25 @@ class CertificateRoomTest {
                 .isLessThan(BOUND_MILLIS);
     }
 
+    /** The lane cuts twice in a tick. */
+    @Test
+    void soIsARunOfTwoProcesses() {
+        var honest = new ArrayList<SignedHeader>();
+        IntStream.range(0, FIRST_LIAR).forEach(holder -> signAloneIfAsked(holder, honest));
+        cluster.every(100, () -> lyingLanes(14).forEach(lane -> cluster.offer(cluster.batches.next(lane, 16))));
+        cluster.every(400, () -> lyingLanes(MEMBERS - 1).forEach(this::offerOneThatStaysDear));
+        cluster.world.runFor(1000);
+
+        for (int i = 0; i < 60; i++) {
+            SignedHeader batch = cluster.offer(cluster.batches.next(HONEST, 50), List.of());
+            honest.add(batch);
+            IntStream.range(0, FIRST_LIAR).forEach(holder -> tell(orderers, holder, withJunk(List.of(batch), 14)));
+            cluster.world.runFor(50);
+        }
+
+        assertThat(honest.stream().map(cluster::awaitOrdered)).allMatch(waitMillis -> waitMillis < BOUND_MILLIS);
+    }
+
     private void offerOneThatStaysDear(MemberId lane) {
         List<SignedHeader> dear = List.of(cluster.batches.next(lane, 16));
         IntStream.range(0, 20).forEach(holder -> tell(orderers, holder, dear));
@@ -194,7 +211,12 @@ class CertificateRoomTest {
                         SignAlone.class,
                         (orderer, request) -> batches.stream()
                                 .filter(batch -> request.batches().contains(batch.header()))
-                                .forEach(batch -> tell(List.of((NodeId) orderer), holder, List.of(batch))));
+                                .forEach(batch -> tell(List.of((NodeId) orderer), holder, lastUpTo(batch, batches))));
+    }
+
+    private static List<SignedHeader> lastUpTo(SignedHeader last, List<SignedHeader> batches) {
+        int end = batches.indexOf(last) + 1;
+        return List.copyOf(batches.subList(Math.max(0, end - SignAlone.MAX_OF_LANE), end));
     }
 
     private void signAloneIfAsked(int holder, SignedHeader batch) {

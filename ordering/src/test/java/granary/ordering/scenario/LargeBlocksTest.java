@@ -16,6 +16,8 @@ import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
 import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +64,65 @@ class LargeBlocksTest {
         assertThat(cluster.chain().stream().skip(before))
                 .hasSizeGreaterThan(5)
                 .allMatch(block -> block.bytes() > LARGE_BYTES);
+    }
+
+    @Test
+    void everyThirdBlockIsSmallWhileLargeOnesAreLate() {
+        makeLargeBlocksLate();
+        startLoad();
+
+        cluster.world.runFor(1500);
+
+        assertThat(sizesFrom(0)).doesNotContainPattern("[LF]{3}").containsPattern("[LF]{2}s[LF]{2}s");
+    }
+
+    /** The late block's child is built before anybody can know that it was late. */
+    @Test
+    void exactlyOneLapOfBlocksIsCutAfterALateOne() {
+        startFullLoad();
+        cluster.world.runFor(300);
+        long lateView = cluster.view() + 1;
+        cluster.world
+                .links()
+                .drop(envelope -> envelope.message() instanceof Cast(var vote)
+                        && vote.statement().choice() == Vote.Choice.FINALIZE
+                        && vote.statement().view() == lateView);
+
+        cluster.world.runUntil(() -> cluster.view() > lateView + 11);
+
+        assertThat(sizesFrom(lateView))
+                .startsWith("FF" + "L".repeat(cluster.orderers().size()) + "F");
+    }
+
+    /** No block is final yet when the next view begins. */
+    @Test
+    void fullBlocksStayFullWhileEachIsFinalBeforeItsChildIsNotarized() {
+        cluster.world.links().delay(envelope -> envelope.from() == envelope.to() ? 0 : 45);
+        startFullLoad();
+        cluster.world.runFor(400);
+        long fromView = cluster.view();
+
+        cluster.world.runFor(800);
+
+        assertThat(sizesFrom(fromView)).matches("F{5,}");
+    }
+
+    /** A letter for each final block from this view on: small, large or full. */
+    private String sizesFrom(long view) {
+        return cluster.chain().stream()
+                .filter(block -> block.header().view() >= view)
+                .map(block -> block.bytes() > FULL_BYTES ? "F" : block.bytes() > LARGE_BYTES ? "L" : "s")
+                .collect(Collectors.joining());
+    }
+
+    /** The lanes take turns, so that none floods. */
+    private void startFullLoad() {
+        var offered = new AtomicInteger();
+        cluster.every(
+                100,
+                () -> IntStream.range(0, 13)
+                        .forEach(_ ->
+                                cluster.offer(cluster.batches.next(new MemberId(offered.getAndIncrement() % 45), 16))));
     }
 
     /**

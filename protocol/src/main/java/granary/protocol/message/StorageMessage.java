@@ -56,13 +56,16 @@ public sealed interface StorageMessage extends Message {
     record Acknowledged(Acknowledgement acknowledgement) implements StorageMessage {}
 
     /**
-     * An orderer asks a storage node to acknowledge each of these batches by itself, because the acknowledgements that it
-     * has name too much else. The node answers with an {@link Acknowledged} for each that it has
-     * acknowledged and still holds.
+     * An orderer asks a storage node to acknowledge each of these batches apart from other lanes', because the
+     * acknowledgements that it has name too much else. The node answers with an {@link Acknowledged} for each that it has
+     * acknowledged and still holds. That also names the last batches of the same lane that it acknowledged before.
      */
     record SignAlone(List<BatchHeader> batches) implements StorageMessage {
         /** An orderer asks for at most this many batches a tick. Their signatures fill half of a certificate. */
         private static final int PER_TICK = 8;
+
+        /** An answer names at most this many batches. Two processes cut fewer while every lane has a turn. */
+        public static final int MAX_OF_LANE = 16;
 
         /** It may save up for this many. */
         public static final int BURST = MAX_OFFERED;

@@ -5,6 +5,7 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Principal;
 import granary.protocol.limit.TokenBucket;
 import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.message.StorageMessage.SignAlone;
@@ -13,16 +14,21 @@ import granary.protocol.port.NodeIdentity;
 import granary.storage.store.BatchKey;
 import granary.storage.store.PieceStore;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Acknowledges a batch by itself, for an orderer that asks. A holder cannot tell which batches of its tick were sent to it
+ * Acknowledges a batch apart from other lanes', for an orderer that asks. A holder cannot tell which batches of its tick were sent to it
  * alone, to make the others' certificates large, but an orderer can. It only repeats a promise that the {@link Acknowledger}
  * has made since this start, and only while that could make it again.
  *
- * <p>A batch is signed for once, only the orderer that asks is answered, and each orderer has a rate of its own. So a lying
+ * <p>The answer also names the lane's batches just before that one. The orderer has no say in which, so it cannot draw new
+ * signatures by asking for other sets, or spoil the others' answer by asking early.
+ *
+ * <p>A batch has one answer, only the orderer that asks is answered, and each orderer has a rate of its own. So a lying
  * orderer costs this node little, and the other orderers nothing.
  */
 public final class LoneAcknowledgements {
@@ -46,8 +52,8 @@ public final class LoneAcknowledgements {
     private final StorageReadiness readiness;
     private final List<TokenBucket> rateByOrderer;
 
-    /** The lanes' quotas of unordered batches bound these. */
-    private final Map<BatchKey, Promise> promises = new HashMap<>();
+    /** The lanes' quotas of unordered batches bound these. Each lane's are in the order in which they were made. */
+    private final Map<Principal, Map<BatchKey, Promise>> promisesByLane = new HashMap<>();
 
     public LoneAcknowledgements(NodeIdentity identity, Host host, PieceStore pieceStore, StorageReadiness readiness) {
         this.identity = identity;
@@ -62,7 +68,9 @@ public final class LoneAcknowledgements {
     }
 
     void onAcknowledged(BatchKey key, SignedHeader signed) {
-        promises.putIfAbsent(key, new Promise(signed));
+        promisesByLane
+                .computeIfAbsent(signed.header().disperser(), _ -> new LinkedHashMap<>())
+                .putIfAbsent(key, new Promise(signed));
     }
 
     /** What cannot be answered now is dropped, since an honest orderer asks again. */
@@ -77,26 +85,39 @@ public final class LoneAcknowledgements {
             }
             rate.spend(1, nowMillis);
             BatchKey key = BatchKey.of(header);
-            Promise promise = promises.get(key);
+            Map<BatchKey, Promise> ofLane = promisesByLane.getOrDefault(header.disperser(), Map.of());
+            Promise promise = ofLane.get(key);
             if (promise != null && pieceStore.isHeld(key)) {
-                host.network().send(orderer, signOnce(promise));
+                host.network().send(orderer, signOnce(promise, ofLane));
             }
         }
     }
 
     /** Forgets the batches that the chain has ordered or passed. */
     public void forgetSettled() {
-        promises.keySet().removeIf(key -> !pieceStore.isHeld(key));
+        promisesByLane.values().forEach(ofLane -> ofLane.keySet().removeIf(key -> !pieceStore.isHeld(key)));
     }
 
-    private Acknowledged signOnce(Promise promise) {
+    private Acknowledged signOnce(Promise promise, Map<BatchKey, Promise> ofLane) {
         if (promise.alone == null) {
-            Signature signature = identity.sign(
-                    Acknowledgement.held(List.of(promise.signed.header().id())));
+            List<SignedHeader> batches = lastHeldUpTo(promise, ofLane);
+            Signature signature = identity.sign(Acknowledgement.held(
+                    batches.stream().map(signed -> signed.header().id()).toList()));
             host.monitor().count("acknowledgements_signed_alone", 1);
             promise.alone = new Acknowledged(
-                    new Acknowledgement(List.of(promise.signed), identity.self().index(), signature));
+                    new Acknowledgement(batches, identity.self().index(), signature));
         }
         return promise.alone;
+    }
+
+    private List<SignedHeader> lastHeldUpTo(Promise last, Map<BatchKey, Promise> ofLane) {
+        List<SignedHeader> earlier = ofLane.entrySet().stream()
+                .takeWhile(entry -> !entry.getValue().equals(last))
+                .filter(entry -> pieceStore.isHeld(entry.getKey()))
+                .map(entry -> entry.getValue().signed)
+                .toList();
+        return Stream.concat(earlier.stream(), Stream.of(last.signed))
+                .skip(Math.max(0, earlier.size() + 1 - SignAlone.MAX_OF_LANE))
+                .toList();
     }
 }

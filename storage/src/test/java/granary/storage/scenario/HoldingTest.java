@@ -296,6 +296,29 @@ class HoldingTest {
                 .containsExactly(List.of(batch.signedHeader()));
     }
 
+    @Test
+    void anAnswerAlsoNamesTheLanesLastBatchesAndNoOtherLanes() {
+        var ofLane = new ArrayList<SignedHeader>();
+        for (int i = 0; i < SignAlone.MAX_OF_LANE + 2; i++) {
+            HandCut cut = HandCut.in(layer, new MemberId(3));
+            cut.sendTo(List.of(holder));
+            HandCut.in(layer, new MemberId(2)).sendTo(List.of(holder));
+            ofLane.add(cut.signedHeader());
+            layer.world.runFor(200);
+        }
+        ScriptedMachine orderer = layer.chain.orderers().getLast();
+        orderer.forgetReceived();
+
+        orderer.send(
+                holder.id(),
+                new SignAlone(List.of(ofLane.get(SignAlone.MAX_OF_LANE).header())));
+        layer.world.runFor(50);
+
+        assertThat(orderer.received(Acknowledged.class))
+                .extracting(answer -> answer.acknowledgement().batches())
+                .containsOnlyOnce(ofLane.subList(1, SignAlone.MAX_OF_LANE + 1));
+    }
+
     /** For each time that the holder sends its signature for one of these, whether the piece would outlast a power cut. */
     private List<Boolean> watchSignatures(List<HandCut> cuts) {
         var durableWhenSigned = new ArrayList<Boolean>();

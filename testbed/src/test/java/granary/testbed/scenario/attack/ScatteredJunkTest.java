@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,10 +48,14 @@ class ScatteredJunkTest {
     private static final int SCATTERERS = 14;
     private static final int PADDING = 2;
     private static final int BATCHES = 15;
+    private static final int CROWDED_TICKS = 12;
     private static final int TICK_MILLIS = 100;
 
     /** What the bound allows from the cut to the final block when no leader is faulty, which is 2T + 5δ. */
     private static final long LIMIT_MILLIS = 450;
+
+    /** The bound on the wait in a member's own lane before execution, with no faulty leader. */
+    private static final long OWN_LANE_MILLIS = 1000;
 
     private final SimWorld world = new SimWorld(
             1, new TestGenesis(new NetworkSize(7, 60, 4), Timing.STANDARD, Capacity.standard(MEMBERS, 60)));
@@ -74,7 +79,7 @@ class ScatteredJunkTest {
     void honestBatchesAreOrderedWithinTheBound(int sharers) {
         startLedger();
         for (int tick = -10; tick < 2 * BATCHES + 10 && (tick < 2 * BATCHES || !allAreOrdered()); tick++) {
-            IntStream.rangeClosed(1, FILLERS).forEach(this::fill);
+            IntStream.rangeClosed(1, FILLERS).forEach(lane -> fill(lane, PADDING));
             if (tick >= 0 && tick < 2 * BATCHES && tick % 2 == 0) {
                 cutMillis.put(disperse(HONEST, 0, FIRST_LIAR).header().id(), world.elapsedMillis());
                 int firstSharer = FILLERS + 1 + SCATTERERS;
@@ -87,6 +92,27 @@ class ScatteredJunkTest {
         assertThat(allAreOrdered()).as("whether the honest batches are ordered").isTrue();
         assertThat(cutMillis.keySet().stream().map(batch -> orderedMillis.get(batch) - cutMillis.get(batch)))
                 .allMatch(waitMillis -> waitMillis <= LIMIT_MILLIS);
+    }
+
+    /** In the ticks between, every other lane has batches that need the lying holders, and so stay dear. */
+    @Test
+    void theyAreWhileEveryLaneWantsTurnsToBeSignedAlone() {
+        startLedger();
+        for (int tick = -10; tick < CROWDED_TICKS + 20 && (tick < CROWDED_TICKS || !allAreOrdered()); tick++) {
+            IntStream.rangeClosed(1, FILLERS).forEach(lane -> fill(lane, PADDING));
+            if (tick % 2 != 0) {
+                int half = Math.floorMod(tick, 4) / 2;
+                IntStream.range(1, MEMBERS).filter(lane -> lane % 2 == half).forEach(lane -> fill(lane, 3 * PADDING));
+            } else if (tick >= 0 && tick < CROWDED_TICKS) {
+                cutMillis.put(disperse(HONEST, 0, FIRST_LIAR).header().id(), world.elapsedMillis());
+                IntStream.rangeClosed(FILLERS + 1, FILLERS + SCATTERERS).forEach(this::scatter);
+            }
+            world.runFor(TICK_MILLIS);
+        }
+
+        assertThat(allAreOrdered()).as("whether the honest batches are ordered").isTrue();
+        assertThat(cutMillis.keySet().stream().map(batch -> orderedMillis.get(batch) - cutMillis.get(batch)))
+                .allMatch(waitMillis -> waitMillis <= OWN_LANE_MILLIS);
     }
 
     private boolean allAreOrdered() {
@@ -123,12 +149,12 @@ class ScatteredJunkTest {
         IntStream.range(0, FIRST_LIAR).forEach(holder -> disperse(lane, holder, holder + 1));
     }
 
-    private void fill(int lane) {
+    private void fill(int lane, int padding) {
         SignedHeader thin = disperse(lane, 0, FIRST_LIAR / 2);
         for (int holder = FIRST_LIAR; holder < 60; holder++) {
             List<SignedHeader> named = Stream.concat(
                             Stream.of(thin),
-                            Stream.generate(() -> cut(MEMBERS - 1, -60_000)).limit(PADDING))
+                            Stream.generate(() -> cut(MEMBERS - 1, -60_000)).limit(padding))
                     .toList();
             var signature = world.keys()
                     .identity(NodeId.storage(holder))
