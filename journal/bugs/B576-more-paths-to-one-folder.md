@@ -26,4 +26,4 @@ Both failed with only the real path. In the tester's script the gateway now refu
 
 ## Attempts to break it
 
-By reading only: `cd LINK/sub; pay --dir ..` still misses the link. That has not been reproduced.
+`cd LINK/sub; pay --dir ..` still missed the link. That is [B600](B600-a-folder-above-the-working-one.md).

@@ -20,4 +20,19 @@ class JournalPlaceTest {
                 .as("with a stale PWD")
                 .containsExactly(disk);
     }
+
+    @Test
+    void aFolderAboveTheWorkingOneIsKnownByTheLinkToo(@TempDir Path home) throws IOException {
+        Path working = Files.createDirectories(home.toRealPath().resolve("disk/sub"));
+        Path disk = working.getParent();
+        Path link = Files.createSymbolicLink(disk.resolveSibling("bank"), disk);
+        Path inner = Files.createSymbolicLink(disk.resolveSibling("outbox"), working);
+
+        assertThat(JournalPlace.pathsTo(Path.of(".."), working, link.resolve("sub")))
+                .containsExactly(disk, link);
+        assertThat(JournalPlace.pathsTo(Path.of(".."), working, inner))
+                .as("by a link to the working folder itself")
+                .containsExactly(disk, inner.resolve(".."));
+        assertThat(JournalPlace.pathsTo(Path.of(".."), working, working)).containsExactly(disk);
+    }
 }

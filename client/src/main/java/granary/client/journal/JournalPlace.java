@@ -29,14 +29,22 @@ public record JournalPlace(Path dir, String purpose) {
     /** The process knows its {@code working} folder only by its real path. The shell knows how it was {@code entered}. */
     public static Set<Path> pathsTo(Path folder, Path working, Path entered) throws IOException {
         Path given = working.resolve(folder).normalize();
-        var paths = new LinkedHashSet<>(List.of(working.resolve(folder).toRealPath(), given));
-        if (given.startsWith(working)
-                && entered.isAbsolute()
-                && Files.exists(entered)
-                && Files.isSameFile(entered, working)) {
-            paths.add(entered.resolve(working.relativize(given)).normalize());
+        Path real = working.resolve(folder).toRealPath();
+        var paths = new LinkedHashSet<>(List.of(real, given));
+        if (entered.isAbsolute() && leadsTo(entered, working)) {
+            if (given.startsWith(working)) {
+                paths.add(entered.resolve(working.relativize(given)).normalize());
+            } else if (!folder.isAbsolute()) {
+                // After a link, ".." leads to the parent of its target, so the shorter path may name another folder.
+                Path whole = entered.resolve(folder);
+                paths.add(leadsTo(whole.normalize(), real) ? whole.normalize() : whole);
+            }
         }
         return paths;
+    }
+
+    private static boolean leadsTo(Path path, Path folder) throws IOException {
+        return Files.exists(path) && Files.isSameFile(path, folder);
     }
 
     /**
