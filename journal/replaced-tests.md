@@ -943,3 +943,9 @@ so `RestoredJournalsIT` asserts that the key is paid once, in steps that were ad
 
 Since [B569](bugs/B569-turns-to-be-signed-alone.md), a holder's answer to `SignAlone` also names the lane's earlier batches. The scripted holders of that bug's test in `CertificateRoomTest` now do so too, and
 `HoldingTest` shows that real ones do. Its load, timing and limit are the same. `DelayJumpTest` lost its mark, and gained four cases. Nobody else has checked the scripted holders yet.
+
+## A run with neither file nor manifest
+
+`MixedRestoreTest.aRunWithNeitherFileNorManifestIsInDoubtBeforeTheJournalIsOpened` was expected to fail for [B511](bugs/B511-nothing-sent-for-a-lost-run.md), and called a method that the fix removes.
+`ExitCodeTest.aMistypedRetryIsInDoubtThoughItsFileAndItsManifestAreGone` runs the command itself, with and without `--run`, and asserts its exit code.
+The shared set-up of `RestoredJournalsIT.WhenAnotherCopyHasPaid` has three more files, for [B601](bugs/B601-an-old-rejection-in-a-pending-file.md) and [B556](bugs/B556-one-run-name-in-two-folders.md). No earlier assertion has changed.

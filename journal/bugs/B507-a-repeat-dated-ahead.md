@@ -20,7 +20,7 @@ The debtor's account is read for such payments too.
 
 ## Tests
 
-`BankFilesIT.aPaymentIsTheSameOneThoughItsRepeatIsDatedAhead`.
+`BankFilesIT.aPaymentIsTheSameOneThoughItsRepeatIsDatedAhead`. It fails without the fix, and the tester's script now gets `AM05`.
 
 ## Attempts to break it
 

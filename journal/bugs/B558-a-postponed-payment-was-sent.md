@@ -21,4 +21,4 @@ None.
 ## Tests
 
 `BankFilesIT.aFileThatPutsOffAPendingPaymentDoesNotSendIt`.
-It failed without the fix. The tester's script was not run again.
+It failed without the fix. In the tester's script the money now stays where it is.

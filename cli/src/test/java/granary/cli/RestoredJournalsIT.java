@@ -358,7 +358,12 @@ class RestoredJournalsIT extends GatewayFixture {
     @TestInstance(TestInstance.Lifecycle.PER_CLASS)
     class WhenAnotherCopyHasPaid {
         private static final String DEBTOR = "DE02100100100006820101";
+        private static final String CREDITOR = "GB82WEST12345698765432";
 
+        private final String partly = file("partly", 110, new Payment("sound", 111, "1"), new Payment("iban", 112, "2"))
+                .replace("<Othr><Id>112</Id></Othr>", "<IBAN>" + CREDITOR + "</IBAN>");
+        private final String ours = file("shared", 114, new Payment("ours", 115, "1"));
+        private final String theirs = file("shared", 116, new Payment("theirs", 115, "2"));
         private final String declined = file("declined", 100, new Payment("declined", 101, "1"))
                 .replace("<Othr><Id>101</Id></Othr>", "<IBAN>" + IBAN + "</IBAN>");
         private final String unsent = file("unsent", 102, new Payment("unsent", 101, "2"));
@@ -369,6 +374,7 @@ class RestoredJournalsIT extends GatewayFixture {
         private String twins;
         private String twinsAtFirst;
         private List<String> duringRecovery;
+        private String partlyDuringRecovery;
 
         @BeforeAll
         @Timeout(600)
@@ -376,10 +382,14 @@ class RestoredJournalsIT extends GatewayFixture {
             kept = new FileSender(network.dir(), keptDir);
             assertThat(kept.pay(declined)).isEqualTo("RJCT RJCT AC03");
             kept.signLongAgoAndSendNothing(unsent);
-            Files.writeString(otherDir.resolve("ibans.csv"), IBAN + ",101\n" + DEBTOR + ",106");
+            kept.signLongAgoAndSendNothing(partly);
+            Files.write(otherDir.resolve("ibans.csv"), List.of(IBAN + ",101", DEBTOR + ",106", CREDITOR + ",112"));
             try (var other = new FileSender(network.dir(), otherDir)) {
                 assertThat(List.of(other.pay(declined), other.pay(unsent))).containsOnly("ACSC ACSC");
                 assertThat(other.pay(forgotten)).isEqualTo("PART ACSC RJCT AM04");
+                assertThat(other.pay(partly)).isEqualTo("ACSC ACSC ACSC");
+                // Each has made its one look at the ledger, so neither sees the other's file.
+                assertThat(List.of(kept.pay(ours), other.pay(theirs))).containsOnly("ACSC ACSC");
                 List<String> names = other.endToEndIdsWithOneFingerprint(DEBTOR, 106);
                 twins = file("twins", 106, new Payment(names.get(0), 107, "1"), new Payment(names.get(1), 107, "2"))
                         .replace("<Othr><Id>106</Id></Othr>", "<IBAN>" + DEBTOR + "</IBAN>");
@@ -387,6 +397,7 @@ class RestoredJournalsIT extends GatewayFixture {
             }
             Files.copy(otherDir.resolve("ibans.csv"), keptDir.resolve("ibans.csv"));
             kept.passForACopy();
+            partlyDuringRecovery = kept.check(partly);
             duringRecovery = List.of(kept.pay(declined), kept.pay(unsent), kept.pay(unsent));
             repeat(() -> kept.check(forgotten), answer -> answer.contains(RESTORED));
         }
@@ -403,6 +414,26 @@ class RestoredJournalsIT extends GatewayFixture {
                     .containsOnly("ACSC ACSC");
             assertThat(duringRecovery).allMatch(answer -> answer.contains(RESTORED) || answer.equals("ACSC ACSC"));
             assertThat(gains(101)).containsExactly(3L);
+        }
+
+        @Test
+        void aPendingFileRejectsNoPaymentOnAnOlderRecord() {
+            assertThat(partlyDuringRecovery).as("a file that is partly pending").contains(RESTORED);
+            assertThat(List.of(kept.check(partly), kept.pay(partly))).containsOnly("ACSC ACSC ACSC");
+            assertThat(gains(111, 112)).containsExactly(1L, 2L);
+        }
+
+        @Test
+        void aMessageIdOfTwoFoldersLeavesEachFileItsOutcomeAndPaysNoThird() {
+            assertThat(List.of(kept.pay(ours), kept.pay(theirs))).containsOnly("ACSC ACSC");
+            var third = new Payment("third", 115, "4");
+            assertThat(List.of(kept.pay(file("shared", 114, third)), kept.pay(file("forgotten", 114, third))))
+                    .containsOnly("RJCT DU01");
+            assertThat(gains(115)).containsExactly(3L);
+
+            assertThat(kept.pay(file("unshared", 114, third))).isEqualTo("ACSC ACSC");
+            assertThat(kept.pay(theirs.replace("shared", "repeated"))).isEqualTo("RJCT RJCT AM05");
+            assertThat(gains(115)).containsExactly(7L);
         }
 
         @Test

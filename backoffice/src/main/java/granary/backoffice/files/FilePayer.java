@@ -64,8 +64,7 @@ public record FilePayer(
     /** Decides the file unless that has been done, and sends whatever of it has no outcome yet. */
     public StatusReport pay(PaymentInitiation file) {
         return decisionOn(file)
-                .map(decided -> report(file, decided, this::send))
-                .filter(report -> !hasExpired(report) || decisionOn(file).isPresent())
+                .flatMap(decided -> reportIfItStands(file, decided, this::send))
                 .or(() -> defectOf(file).map(defect -> StatusReport.rejecting(file, defect)))
                 .orElseGet(() -> report(file, decide(file), this::send));
     }
@@ -76,14 +75,29 @@ public record FilePayer(
      */
     public StatusReport check(PaymentInitiation file) {
         return decisionOn(file)
-                .map(decided -> report(file, decided, this::onRecord))
+                .flatMap(decided -> reportIfItStands(file, decided, this::onRecord))
                 .or(() -> defectOf(file).map(defect -> StatusReport.rejecting(file, defect)))
                 .orElseGet(() -> foresee(file, checked(file)));
     }
 
-    /** An expiry that has only just been learnt can end the decision's standing in a journal that is recovering. */
-    private static boolean hasExpired(StatusReport report) {
-        return report.answers().stream().anyMatch(Answer.Expired.class::isInstance);
+    /**
+     * Unless some of this decision has reached the ledger, another copy of the journal may have paid what it rejects. So
+     * it rejects nothing during a recovery, and afterwards only if it still stands.
+     */
+    private Optional<StatusReport> reportIfItStands(
+            PaymentInitiation file, DecidedFile decided, Function<List<Transaction>, List<Answer>> answersTo) {
+        StatusReport report = report(file, decided, answersTo);
+        if (report.count(PaymentStatus.Rejected.class) == 0
+                || report.answers().stream().anyMatch(Answer.Saved.class::isInstance)) {
+            return Optional.of(report);
+        }
+        if (exclusively(record -> record.journal().memory().isRecovering())) {
+            journal.recovery().catchUp(timeLeft.get());
+        }
+        return exclusively(record -> {
+            record.journal().memory().requireRecovered();
+            return decisionIn(record, file).filter(decided::equals).map(_ -> report);
+        });
     }
 
     /** A file that contradicts itself is not stored, so it can be corrected under the same message id. */

@@ -92,9 +92,14 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
 
     @Override
     public boolean mayResume(Path dir) {
-        return isBankFile()
-                ? PaymentInitiationRun.mayHaveRecordIn(dir)
-                : payments().isLost() || PaymentRunMatcher.mayHaveRunOf(folder(), file, runName);
+        try {
+            return isBankFile()
+                    ? PaymentInitiationRun.mayHavePaidFrom(dir)
+                    : payments().mayHavePaid();
+        } catch (SetupException _) {
+            // Settings that cannot be read rule nothing out.
+            return true;
+        }
     }
 
     @Override

@@ -16,6 +16,7 @@ import granary.cli.terminal.AtomicFile;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.client.interbank.RouteFile;
+import granary.client.journal.NeverPaidFile;
 import granary.gateway.GatewayConfig;
 import granary.protocol.codec.MalformedException;
 import granary.runtime.SetupException;
@@ -45,15 +46,13 @@ final class PaymentInitiationRun {
         common = options.common;
     }
 
-    /** If the gateway's settings cannot be read, the record cannot be found, and so cannot be ruled out. */
-    static boolean mayHaveRecordIn(Path dir) {
-        try {
-            Path journal = GatewayConfig.of(dir).fileJournal();
-            return !Files.notExists(journal)
-                    || !Files.notExists(journal.resolveSibling(journal.getFileName() + ".lock"));
-        } catch (SetupException _) {
-            return true;
-        }
+    /** A folder with no journal may have gone back to before its first, unless it is known to be new. */
+    static boolean mayHavePaidFrom(Path dir) {
+        GatewayConfig folder = GatewayConfig.of(dir);
+        Path journal = folder.fileJournal();
+        return !Files.notExists(journal)
+                || !Files.notExists(journal.resolveSibling(journal.getFileName() + ".lock"))
+                || !folder.neverPaid().vouchesFor(NeverPaidFile.Use.JOURNAL_OF_FILES);
     }
 
     int call() throws IOException {

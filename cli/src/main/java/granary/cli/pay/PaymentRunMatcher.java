@@ -86,22 +86,6 @@ final class PaymentRunMatcher {
         return Files.isDirectory(folder) && !files(folder).isEmpty();
     }
 
-    /**
-     * Whether an earlier run may have sent these payments, as far as can be told without the journal or the rows. A file
-     * that does not exist can only be known by its run's name or by its path.
-     */
-    static boolean mayHaveRunOf(Path folder, Path file, @Nullable String name) {
-        try {
-            if (Files.notExists(folder)) {
-                return false;
-            }
-            var runs = new PaymentRunMatcher(folder, file, List.of());
-            return !Files.notExists(file) || (name == null ? runs.resemblesARun() : runs.has(name));
-        } catch (SetupException _) {
-            return true;
-        }
-    }
-
     boolean has(String name) {
         return NAME.matcher(name).matches()
                 && (isRecorded(filedAs(name))

@@ -31,8 +31,9 @@ public record PaymentsFolder(Path dir) {
         return dir.resolve("payments");
     }
 
-    boolean isLost() {
-        return hasHadAJournal() && Files.notExists(path());
+    /** Only the journal and the ledger can rule out a run, since a restore may have lost its manifest, or this whole folder. */
+    boolean mayHavePaid() {
+        return wasUsed() || !new NeverPaidFile(dir).vouchesFor(NeverPaidFile.Use.JOURNAL_OF_PAY);
     }
 
     private boolean hasHadAJournal() {

@@ -19,7 +19,6 @@ import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
-import granary.testkit.KnownBug;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -147,17 +146,6 @@ class MixedRestoreTest {
         assertThat(matcher(FIRST).has("march")).isTrue();
         assertThat(matcher().has("march")).isTrue();
         assertThat(matcher(FIRST).has("april")).isFalse();
-    }
-
-    /** A mistyped option ends the command before it opens the journal. */
-    @Test
-    @KnownBug(value = "B511", failsWith = "whether the run may have been sent")
-    void aRunWithNeitherFileNorManifestIsInDoubtBeforeTheJournalIsOpened() {
-        sign("march", 0, FIRST);
-
-        assertThat(PaymentRunMatcher.mayHaveRunOf(dir, dir.resolve("gone.csv"), "march"))
-                .as("whether the run may have been sent")
-                .isTrue();
     }
 
     private void sign(String run, int lot, Payment payment) {
