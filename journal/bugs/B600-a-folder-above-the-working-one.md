@@ -13,11 +13,11 @@ So did a link to `sub` itself.
 
 ## Fix
 
-Every relative folder is also known by the shell's path to it. A `..` is taken out of that path only if the shorter one leads to the same folder, so the new name is never that of another folder.
+Every folder is also known by the shell's path to it. A `..` is taken out of that path only if the shorter one leads to the same folder, so the new name is never that of another folder.
 
 ## Cost
 
-One more note in the machine's memory for such a folder. With no true `PWD`, a relative `--dir` is still known only by its real path.
+One more note in the machine's memory for each linked working folder from which a journal is opened. With no true `PWD`, a relative `--dir` is still known only by its real path.
 
 ## Tests
 
@@ -25,4 +25,4 @@ One more note in the machine's memory for such a folder. With no true `PWD`, a r
 
 ## Attempts to break it
 
-None yet by another person.
+A first fix looked only at relative paths. It passed its test and still paid twice on real processes, since a command makes `--dir` absolute first. The test now does so too. Nobody else has tried to break the fix.

@@ -21,6 +21,7 @@ class JournalPlaceTest {
                 .containsExactly(disk);
     }
 
+    /** A command has made its folder absolute by then. */
     @Test
     void aFolderAboveTheWorkingOneIsKnownByTheLinkToo(@TempDir Path home) throws IOException {
         Path working = Files.createDirectories(home.toRealPath().resolve("disk/sub"));
@@ -28,11 +29,10 @@ class JournalPlaceTest {
         Path link = Files.createSymbolicLink(disk.resolveSibling("bank"), disk);
         Path inner = Files.createSymbolicLink(disk.resolveSibling("outbox"), working);
 
-        assertThat(JournalPlace.pathsTo(Path.of(".."), working, link.resolve("sub")))
-                .containsExactly(disk, link);
-        assertThat(JournalPlace.pathsTo(Path.of(".."), working, inner))
+        assertThat(JournalPlace.pathsTo(disk, working, link.resolve("sub"))).containsExactly(disk, link);
+        assertThat(JournalPlace.pathsTo(disk, working, inner))
                 .as("by a link to the working folder itself")
                 .containsExactly(disk, inner.resolve(".."));
-        assertThat(JournalPlace.pathsTo(Path.of(".."), working, working)).containsExactly(disk);
+        assertThat(JournalPlace.pathsTo(disk, working, working)).containsExactly(disk);
     }
 }

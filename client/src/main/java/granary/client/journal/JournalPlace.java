@@ -32,13 +32,9 @@ public record JournalPlace(Path dir, String purpose) {
         Path real = working.resolve(folder).toRealPath();
         var paths = new LinkedHashSet<>(List.of(real, given));
         if (entered.isAbsolute() && leadsTo(entered, working)) {
-            if (given.startsWith(working)) {
-                paths.add(entered.resolve(working.relativize(given)).normalize());
-            } else if (!folder.isAbsolute()) {
-                // After a link, ".." leads to the parent of its target, so the shorter path may name another folder.
-                Path whole = entered.resolve(folder);
-                paths.add(leadsTo(whole.normalize(), real) ? whole.normalize() : whole);
-            }
+            // After a link, ".." leads to the parent of its target, so the shorter path may name another folder.
+            Path whole = entered.resolve(working.relativize(given));
+            paths.add(leadsTo(whole.normalize(), real) ? whole.normalize() : whole);
         }
         return paths;
     }
