@@ -948,4 +948,4 @@ Since [B569](bugs/B569-turns-to-be-signed-alone.md), a holder's answer to `SignA
 
 `MixedRestoreTest.aRunWithNeitherFileNorManifestIsInDoubtBeforeTheJournalIsOpened` was expected to fail for [B511](bugs/B511-nothing-sent-for-a-lost-run.md), and called a method that the fix removes.
 `ExitCodeTest.aMistypedRetryIsInDoubtThoughItsFileAndItsManifestAreGone` runs the command itself, with and without `--run`, and asserts its exit code.
-The shared set-up of `RestoredJournalsIT.WhenAnotherCopyHasPaid` has three more files, for [B601](bugs/B601-an-old-rejection-in-a-pending-file.md) and [B556](bugs/B556-one-run-name-in-two-folders.md). No earlier assertion has changed.
+The shared set-up of `RestoredJournalsIT.WhenAnotherCopyHasPaid` has five more files, for [B602](bugs/B602-one-msgid-in-one-second.md), [B601](bugs/B601-an-old-rejection-in-a-pending-file.md) and [B556](bugs/B556-one-run-name-in-two-folders.md). No earlier assertion has changed.

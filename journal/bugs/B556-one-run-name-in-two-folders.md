@@ -29,5 +29,4 @@ It failed without the fix, and the tester's script now pays both files.
 
 Another developer shared run names and `MsgId`s between two folders, on real processes. A different file was stopped or got `DU01`, and paid under another name. The same file got the first folder's outcome. Nothing was paid twice, and every answer was true.
 
-By reading only: let a second folder send a file with the first one's `MsgId`, all of its payments and more, within five minutes. It gets the first file's ids, so the further payments run, and are truly `ACSC`.
-If the first folder then loses its record, its file lacks a payment that was paid under that `MsgId`, and gets `DU01` although it has paid. That takes a `MsgId` and a payment in two folders, both of which the manual forbids.
+The new test then found a wrong answer, if two folders use one `MsgId` in the same second. That is [B602](B602-one-msgid-in-one-second.md).

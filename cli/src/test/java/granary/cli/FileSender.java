@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.BiFunction;
@@ -80,6 +81,10 @@ final class FileSender implements AutoCloseable {
         return answer(FilePayer::pay, file);
     }
 
+    String payAt(Instant time, String file) {
+        return answer(FilePayer::pay, file, Clock.fixed(time, ZoneOffset.UTC));
+    }
+
     String check(String file) {
         return answer(FilePayer::check, file);
     }
@@ -123,8 +128,12 @@ final class FileSender implements AutoCloseable {
     }
 
     private String answer(BiFunction<FilePayer, PaymentInitiation, StatusReport> request, String file) {
+        return answer(request, file, Clock.systemUTC());
+    }
+
+    private String answer(BiFunction<FilePayer, PaymentInitiation, StatusReport> request, String file, Clock clock) {
         try {
-            StatusReport report = request.apply(payer(Mandate.UNLIMITED, Clock.systemUTC()), read(file));
+            StatusReport report = request.apply(payer(Mandate.UNLIMITED, clock), read(file));
             return BankMessage.of(Pain002.write(report, System.currentTimeMillis()))
                     .statuses();
         } catch (TradeException obstacle) {

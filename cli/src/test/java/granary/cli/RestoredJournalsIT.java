@@ -21,6 +21,7 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.disk.Folders;
+import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -364,6 +365,7 @@ class RestoredJournalsIT extends GatewayFixture {
                 .replace("<Othr><Id>112</Id></Othr>", "<IBAN>" + CREDITOR + "</IBAN>");
         private final String ours = file("shared", 114, new Payment("ours", 115, "1"));
         private final String theirs = file("shared", 116, new Payment("theirs", 115, "2"));
+        private final String atOnce = file("at-once", 120, new Payment("at-once", 119, "2"));
         private final String declined = file("declined", 100, new Payment("declined", 101, "1"))
                 .replace("<Othr><Id>101</Id></Othr>", "<IBAN>" + IBAN + "</IBAN>");
         private final String unsent = file("unsent", 102, new Payment("unsent", 101, "2"));
@@ -385,11 +387,19 @@ class RestoredJournalsIT extends GatewayFixture {
             kept.signLongAgoAndSendNothing(partly);
             Files.write(otherDir.resolve("ibans.csv"), List.of(IBAN + ",101", DEBTOR + ",106", CREDITOR + ",112"));
             try (var other = new FileSender(network.dir(), otherDir)) {
+                // Each makes its one look at the ledger first, so neither sees the other's file. What the kept one
+                // signs comes before the rest, since it recovers only from its last signing on.
+                assertThat(other.check(theirs)).isEqualTo("ACTC ACTC");
+                Instant first = Instant.now();
+                assertThat(List.of(kept.payAt(first.minusSeconds(2), ours), other.payAt(first, theirs)))
+                        .containsOnly("ACSC ACSC");
+                Instant second = Instant.now();
+                String rival = file("at-once", 118, new Payment("rival", 119, "1"));
+                assertThat(List.of(kept.payAt(second, rival), other.payAt(second, atOnce)))
+                        .containsOnly("ACSC ACSC");
                 assertThat(List.of(other.pay(declined), other.pay(unsent))).containsOnly("ACSC ACSC");
                 assertThat(other.pay(forgotten)).isEqualTo("PART ACSC RJCT AM04");
                 assertThat(other.pay(partly)).isEqualTo("ACSC ACSC ACSC");
-                // Each has made its one look at the ledger, so neither sees the other's file.
-                assertThat(List.of(kept.pay(ours), other.pay(theirs))).containsOnly("ACSC ACSC");
                 List<String> names = other.endToEndIdsWithOneFingerprint(DEBTOR, 106);
                 twins = file("twins", 106, new Payment(names.get(0), 107, "1"), new Payment(names.get(1), 107, "2"))
                         .replace("<Othr><Id>106</Id></Othr>", "<IBAN>" + DEBTOR + "</IBAN>");
@@ -434,6 +444,12 @@ class RestoredJournalsIT extends GatewayFixture {
             assertThat(kept.pay(file("unshared", 114, third))).isEqualTo("ACSC ACSC");
             assertThat(kept.pay(theirs.replace("shared", "repeated"))).isEqualTo("RJCT RJCT AM05");
             assertThat(gains(115)).containsExactly(7L);
+        }
+
+        @Test
+        @KnownBug(value = "B602", failsWith = "a file that has paid")
+        void aForgottenFileKeepsItsOutcomeThoughAnotherFolderUsedItsMessageIdInTheSameSecond() {
+            assertThat(kept.pay(atOnce)).as("a file that has paid").isEqualTo("ACSC ACSC");
         }
 
         @Test
