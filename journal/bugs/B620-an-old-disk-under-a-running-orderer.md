@@ -25,4 +25,4 @@ Three small files are read for each incarnation.
 
 ## Attempts to break it
 
-None yet.
+In the tester's case, run again, the orderer halted and the storage node became `ready`. Another of the tester's cases showed a flaw in the first form of the fix: see [B622](B622-deleted-files-under-a-node.md).

@@ -33,7 +33,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -271,20 +273,9 @@ class InterruptedRecoveryTest {
         recoverAndSwapInOlderData();
         Path old = Files.move(files.dataDir(), files.dataDir().resolveSibling("old"));
         Files.move(files.dataDir().resolveSibling("aside"), files.dataDir());
-        var orderer = ProductionNode.machine(files.identity(), NodeConfig.read(network.configFile(WHOLE)));
         var attempts = new LinkedBlockingQueue<String>();
-        BiFunction<Host, Disk, NodeMachine> watched = (host, disk) -> {
-            try {
-                NodeMachine machine = orderer.apply(host, disk);
-                attempts.add("runs");
-                return machine;
-            } catch (DiskFailedException e) {
-                attempts.add(String.valueOf(e.getMessage()));
-                throw e;
-            }
-        };
 
-        try (var _ = NodeHost.start(files.identity(), files.dataDir(), watched, e -> attempts.add("ends: " + e))) {
+        try (var _ = runAndTell(attempts)) {
             assertThat(attempts.poll(1, TimeUnit.MINUTES)).isEqualTo("runs");
             Path own = Files.move(files.dataDir(), files.dataDir().resolveSibling("own"));
             Files.move(old, files.dataDir());
@@ -298,6 +289,45 @@ class InterruptedRecoveryTest {
             }
             assertThat(next).isEqualTo("runs");
         }
+    }
+
+    @Test
+    void anOrdererWhoseFilesAreDeletedUnderItGoesOnAndCanStartAgain() throws Exception {
+        reportAndSurvey();
+        recover().done();
+        var attempts = new LinkedBlockingQueue<String>();
+
+        try (var _ = runAndTell(attempts)) {
+            assertThat(attempts.poll(1, TimeUnit.MINUTES)).isEqualTo("runs");
+            Path deleted = Files.createDirectory(files.dataDir().resolveSibling("deleted"));
+            for (String name : List.of("recovered", "lock", "db")) {
+                Files.move(files.dataDir().resolve(name), deleted.resolve(name));
+            }
+
+            assertThat(attempts.poll(1, TimeUnit.MINUTES)).isEqualTo("runs");
+            assertThat(files.dataDir().resolve("lock")).exists();
+            Files.delete(files.dataDir().resolve("lock"));
+            assertThatThrownBy(() ->
+                            ReadOnlyDisk.open(files.dataDir().resolve("db")).close())
+                    .hasMessageContaining("a node is running");
+        }
+        start();
+    }
+
+    /** Runs the orderer, and tells for each incarnation whether it runs, or why not. */
+    private NodeHost runAndTell(Queue<String> attempts) {
+        var orderer = ProductionNode.machine(files.identity(), NodeConfig.read(network.configFile(WHOLE)));
+        BiFunction<Host, Disk, NodeMachine> watched = (host, disk) -> {
+            try {
+                NodeMachine machine = orderer.apply(host, disk);
+                attempts.add("runs");
+                return machine;
+            } catch (DiskFailedException e) {
+                attempts.add(String.valueOf(e.getMessage()));
+                throw e;
+            }
+        };
+        return NodeHost.start(files.identity(), files.dataDir(), watched, e -> attempts.add("ends: " + e));
     }
 
     /** Makes the checks that precede a start. */

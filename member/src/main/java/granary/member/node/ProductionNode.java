@@ -6,6 +6,7 @@ import granary.execution.HeapRequirement;
 import granary.ordering.OrderingNode;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.port.Disk;
+import granary.protocol.port.DiskHeader;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
@@ -85,7 +86,7 @@ public final class ProductionNode {
                 var note = new RecoveryNote(config.files(), identity.self());
                 note.requireFitToStart(mark);
                 yield (host, disk) -> {
-                    note.requireFitToResume(mark);
+                    note.requireFitToResume(mark, DiskHeader.isOn(disk, identity.genesis(), identity.self()));
                     return new OrderingNode(identity, host, mark.beside(disk, host.workers()));
                 };
             }

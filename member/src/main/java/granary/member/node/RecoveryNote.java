@@ -35,10 +35,15 @@ public record RecoveryNote(NodeFiles files, NodeId orderer) {
         requireRecoveryRemembered(mark);
     }
 
-    /** A folder that is mounted under the running orderer must pass the same checks. It halts until one does. */
-    void requireFitToResume(VoteMarkFile mark) {
+    /**
+     * A folder that is mounted or emptied under the running orderer must pass the same checks. It halts until one does.
+     *
+     * @param holdsData whether the open database has anything in it, since opening has made one by now
+     */
+    void requireFitToResume(VoteMarkFile mark, boolean holdsData) {
         try {
-            requireFitToStart(mark);
+            requireInData(holdsData);
+            requireRecoveryRemembered(mark);
         } catch (SetupException e) {
             throw new DiskFailedException(String.valueOf(e.getMessage()), e);
         }
@@ -46,6 +51,10 @@ public record RecoveryNote(NodeFiles files, NodeId orderer) {
 
     /** Refuses data that lacks the note. A folder without a database is given the note, since it will be filled anew. */
     public void requireInData() {
+        requireInData(DataFolder.holdsData(files.dataDir()));
+    }
+
+    private void requireInData(boolean holdsData) {
         if (Files.notExists(besideMark())) {
             return;
         }
@@ -53,7 +62,7 @@ public record RecoveryNote(NodeFiles files, NodeId orderer) {
         if (textOf(inData()).lines().anyMatch(name.strip()::equals)) {
             return;
         }
-        if (DataFolder.holdsData(files.dataDir())) {
+        if (holdsData) {
             throw new SetupException(
                     files.dataDir()
                             + " is from before the last 'node recover', and may hold blocks that were given up then. Use later data."

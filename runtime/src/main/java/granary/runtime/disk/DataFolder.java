@@ -86,9 +86,10 @@ public final class DataFolder implements AutoCloseable {
      */
     static @Nullable FileChannel share(Path realPath) throws IOException {
         if (Files.notExists(realPath.resolve(LOCK))) {
-            return null;
-        }
-        if (!HELD.contains(realPath)) {
+            if (!HELD.contains(realPath) && !isLocked(realPath.resolve(DATABASE_LOCK))) {
+                return null;
+            }
+        } else if (!HELD.contains(realPath)) {
             FileChannel file = FileChannel.open(realPath.resolve(LOCK), StandardOpenOption.READ);
             if (file.tryLock(0, Long.MAX_VALUE, true) != null) {
                 return file;
@@ -146,6 +147,7 @@ public final class DataFolder implements AutoCloseable {
             throw away();
         }
         if (locked != null && locked.folder().isInPlace()) {
+            replaceDeletedLock(locked);
             return false;
         }
         try {
@@ -234,6 +236,25 @@ public final class DataFolder implements AutoCloseable {
     @Override
     public String toString() {
         return path.toString();
+    }
+
+    /** The lock on a deleted file keeps nobody out. */
+    private void replaceDeletedLock(Locked held) {
+        Path lock = held.folder().path().resolve(LOCK);
+        if (!Files.notExists(lock)) {
+            return;
+        }
+        try {
+            held.lock().close();
+            var file = FileChannel.open(lock, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+            locked = new Locked(held.folder(), file);
+            if (file.tryLock() == null) {
+                release();
+                throw new DiskFailedException("the data folder " + path + " is in use by another process");
+            }
+        } catch (IOException e) {
+            throw new DiskFailedException("cannot use the data folder " + path + ": " + e, e);
+        }
     }
 
     private PinnedFolder pinned() {
