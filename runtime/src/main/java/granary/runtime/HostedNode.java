@@ -58,7 +58,6 @@ record HostedNode(
 
     @Override
     public long diskWaitMillis() {
-        GroupCommitDisk opened = disk.get();
-        return opened == null ? 0 : opened.waitMillis();
+        return dispatcher.diskWaitMillis();
     }
 }

@@ -14,6 +14,7 @@ import granary.protocol.port.NodeMachine;
 import granary.runtime.link.ConnectionHook;
 import granary.runtime.link.LinkListener;
 import granary.runtime.link.Links;
+import granary.runtime.metrics.ObservedNode;
 import granary.runtime.metrics.ObservedNode.Connections;
 import granary.runtime.monitor.MetricsRegistry;
 import granary.runtime.monitor.ProcessStats;
@@ -24,6 +25,7 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,7 @@ final class NodeDispatcher implements LinkListener {
 
     private final NodeId self;
     private final MetricsRegistry metrics;
+    private final LongSupplier diskWaitMillis;
     private final Links links;
     private final PeerStatusPoll peerPoll;
     private @Nullable RunningMachine running;
@@ -46,7 +49,13 @@ final class NodeDispatcher implements LinkListener {
     private record RunningMachine(Incarnation incarnation, NodeMachine machine) {}
 
     NodeDispatcher(
-            EventLoop loop, NodeIdentity identity, WorkerPools pools, ConnectionHook hook, MetricsRegistry metrics) {
+            EventLoop loop,
+            NodeIdentity identity,
+            WorkerPools pools,
+            ConnectionHook hook,
+            MetricsRegistry metrics,
+            LongSupplier diskWaitMillis) {
+        this.diskWaitMillis = diskWaitMillis;
         this.self = identity.self();
         this.metrics = metrics;
         links = new Links(loop, identity.genesis(), identity.signer(), pools.handshakes(), hook, metrics, this);
@@ -60,6 +69,11 @@ final class NodeDispatcher implements LinkListener {
     /** Any thread may call this method. */
     NodeStatus lastStatus() {
         return lastStatus;
+    }
+
+    /** Any thread may call this method. */
+    long diskWaitMillis() {
+        return diskWaitMillis.getAsLong();
     }
 
     Connections probe() {
@@ -127,13 +141,24 @@ final class NodeDispatcher implements LinkListener {
 
     private NodeStatus status() {
         tell(machine -> {
-            NodeStatus status = machine.status();
+            NodeStatus status = unlessDiskIsStuck(machine.status());
             if (status.state() != lastStatus.state()) {
                 LOG.info("{} is {} at height {}. {}", self, status.state(), status.height(), status.detail());
             }
             lastStatus = status;
         });
         return lastStatus;
+    }
+
+    /** The machine may still follow its peers in memory, but it signs nothing. */
+    private NodeStatus unlessDiskIsStuck(NodeStatus status) {
+        long millis = diskWaitMillis();
+        return millis < ObservedNode.STUCK_DISK_MILLIS
+                ? status
+                : new NodeStatus(
+                        NodeStatus.State.HALTED,
+                        status.height(),
+                        "its disk has been busy with one write for " + millis / 1000 + " s");
     }
 
     private void tell(Consumer<NodeMachine> event) {

@@ -89,7 +89,7 @@ public final class NodeHost implements AutoCloseable {
         this.factory = factory;
         this.onFailure = onFailure;
         pools = WorkerPools.forNode(identity.self().layer());
-        dispatcher = new NodeDispatcher(loop, identity, pools, hook, metrics);
+        dispatcher = new NodeDispatcher(loop, identity, pools, hook, metrics, this::diskWaitMillis);
     }
 
     /**
@@ -265,6 +265,11 @@ public final class NodeHost implements AutoCloseable {
                 onFailure.accept(cause);
             }
         }
+    }
+
+    private long diskWaitMillis() {
+        GroupCommitDisk opened = disk;
+        return opened == null ? 0 : opened.waitMillis();
     }
 
     private void haltAndRetry(String reason) {

@@ -26,10 +26,10 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
     private final Consumer<Throwable> failed;
     private final Monitor monitor;
     private final Queue<Request> queue = new ConcurrentLinkedQueue<>();
+    private final WriteTimer timer = new WriteTimer();
     private final Thread writer;
     private volatile boolean closed;
-    private volatile boolean writing;
-    private volatile long writeBeganNanos;
+    private volatile @Nullable WriteTimer beside;
 
     private record Request(Writes writes, boolean sync, Runnable callback) {}
 
@@ -72,9 +72,15 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
         return queue.size();
     }
 
-    /** Returns how long the write in progress has taken so far, or zero if there is none. */
+    /** Returns how long the write in progress has taken so far, here or beside this disk, or zero if there is none. */
     public long waitMillis() {
-        return writing ? Math.max(0, (System.nanoTime() - writeBeganNanos) / 1_000_000) : 0;
+        WriteTimer other = beside;
+        return Math.max(timer.waitMillis(), other == null ? 0 : other.waitMillis());
+    }
+
+    /** Counts the writes of a file on another disk, without which the node cannot work either. */
+    void alsoWaitFor(WriteTimer other) {
+        beside = other;
     }
 
     /** Drops what is still queued, as a crash would. */
@@ -97,7 +103,7 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
             while (!closed) {
                 long dueInNanos = checkedNanos + CHECK_FILES_MILLIS * 1_000_000 - System.nanoTime();
                 if (dueInNanos <= 0) {
-                    waitFor(store::checkFiles);
+                    timer.time(store::checkFiles);
                     checkedNanos = System.nanoTime();
                 }
                 List<Request> group = takeGroup();
@@ -130,17 +136,10 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
         return group;
     }
 
-    private void waitFor(Runnable call) {
-        writeBeganNanos = System.nanoTime();
-        writing = true;
-        call.run();
-        writing = false;
-    }
-
     private void commit(List<Request> group) {
         boolean sync = group.stream().anyMatch(Request::sync);
         long startNanos = System.nanoTime();
-        waitFor(() -> store.apply(group.stream().map(Request::writes).toList(), sync));
+        timer.time(() -> store.apply(group.stream().map(Request::writes).toList(), sync));
         group.forEach(request -> callbacks.execute(request.callback()));
         if (sync) {
             monitor.count("disk.syncs", 1);

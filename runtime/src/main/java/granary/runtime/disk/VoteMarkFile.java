@@ -50,6 +50,7 @@ public final class VoteMarkFile {
 
     private final Path path;
     private final RememberedMark memory;
+    private final WriteTimer timer = new WriteTimer();
     private @Nullable VoteMark current;
 
     public VoteMarkFile(Path path, Hash network, NodeId orderer, byte[] keySeed) {
@@ -77,6 +78,9 @@ public final class VoteMarkFile {
 
     /** Returns the disk of a new incarnation, with this mark beside it. */
     public Disk beside(Disk disk, Workers workers) {
+        if (disk instanceof GroupCommitDisk watched) {
+            watched.alsoWaitFor(timer);
+        }
         return new MarkedDisk(disk, open(workers));
     }
 
@@ -196,7 +200,7 @@ public final class VoteMarkFile {
     private synchronized boolean writeFor(Opened writer, Stamp stamp) {
         boolean isCurrent = writer.equals(current);
         if (isCurrent) {
-            write(stamp);
+            timer.time(() -> write(stamp));
         }
         return isCurrent;
     }

@@ -15,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
  * method blocks, and the futures complete only if its event loop is still responsive.
  */
 public interface ObservedNode {
+    /** A disk is stuck once one write has taken this long. */
+    long STUCK_DISK_MILLIS = 10_000;
+
     /** The node's links that are up, and the bytes in their send queues. */
     record Connections(Set<NodeId> nodes, int clients, long unsentBytes) {}
 

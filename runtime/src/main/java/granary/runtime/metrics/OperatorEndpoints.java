@@ -21,8 +21,6 @@ import java.util.concurrent.TimeUnit;
  * event loop.
  */
 final class OperatorEndpoints {
-    private static final long STUCK_DISK_MILLIS = 10_000;
-
     /** The metrics page is cached for this long, however often it is scraped. */
     private static final long FRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -95,7 +93,7 @@ final class OperatorEndpoints {
     private Optional<String> whyUnhealthy(boolean loopAnswered) {
         NodeId self = node.identity().self();
         long diskMillis = node.diskWaitMillis();
-        if (diskMillis >= STUCK_DISK_MILLIS) {
+        if (diskMillis >= ObservedNode.STUCK_DISK_MILLIS) {
             return Optional.of(
                     self + " is stuck: its disk has been busy with one write for " + diskMillis / 1000 + " s");
         }
