@@ -10,6 +10,7 @@ import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.ExitCode;
 import granary.client.journal.PaymentJournal;
 import granary.client.journal.TaggedIds;
+import granary.gateway.http.Json;
 import granary.localnet.LocalGateway;
 import granary.localnet.LocalNetwork;
 import granary.localnet.NetworkPlan;
@@ -29,6 +30,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -43,6 +45,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The gateway, the bank files and the commands on older copies of their journals, in a network with a short id window. */
 class RestoredJournalsIT extends GatewayFixture {
@@ -342,6 +345,59 @@ class RestoredJournalsIT extends GatewayFixture {
     }
 
     @Test
+    void whatHasPaidKeepsItsOutcomeThoughItsRouteIsSpentOrTheCopyHasAnEntryThatNeverRan(@TempDir Path copy)
+            throws IOException {
+        long payer = issue("USD@43", 2, 43, "100.00");
+        long out = issue("USD@44", 2, 44, "10.00");
+        long payee = open("USD@44", 6);
+        long in = gateway.get("/v1/members/2").ok().get("next_account").longValue();
+        gateway.operate("{'type': 'open-account', 'account': %d, 'asset': 'USD@43', 'keys': ['%s']}"
+                        .formatted(in, keyOf(out)))
+                .ok();
+        terminal.run("route add --in %d --out %d", in, out).done();
+        String file = paying("spent", payer, List.of(new Payment("S", payee, "4.00")));
+        String byRoute = transfer(payer, payee, "4.00");
+        String single = transfer(120, 121, "1");
+        String bulk = bulk(2, _ -> transfer(120, 121, "2"));
+        takeCopy(List.of("gateway"), copy);
+        assertThat(statuses(payFile(file))).isEqualTo("ACSC ACSC");
+        String routed = gist(sign(TRANSFERS, "spent", byRoute).ok());
+        String paid = gist(sign(TRANSFERS, "stale", single).ok());
+        String corrected = gist(sign(TRANSFERS, "stale-other", single).ok());
+        List<String> bulked = gists(sign(BULK, "stale-bulk", bulk));
+        gateway.operate("{'type': 'set-status', 'account': %d, 'status': 'frozen'}".formatted(in))
+                .ok();
+
+        process.kill();
+        Folders.delete(network.dir().resolve("gateway"));
+        copy(copy.resolve("gateway"), network.dir().resolve("gateway"));
+        signedLongAgoAndNeverSent(
+                Map.of("stale", single, "stale-other", transfer(120, 121, "9"), "stale-bulk", bulk, "unpaid", single));
+        killAndStartAgain();
+
+        assertSoftly(softly -> {
+            softly.check(() -> assertThat(gist(
+                            recovered(() -> sign(TRANSFERS, "stale", single)).ok()))
+                    .isEqualTo(paid));
+            softly.check(() -> assertThat(gist(
+                            recovered(() -> sign(TRANSFERS, "spent", byRoute)).ok()))
+                    .isEqualTo(routed));
+            softly.assertThat(statuses(recovered(() -> payFile(file)))).isEqualTo("ACSC ACSC");
+            softly.check(() ->
+                    assertThat(gist(sign(TRANSFERS, "stale", single).ok())).isEqualTo(paid));
+            softly.check(
+                    () -> assertThat(gist(sign(TRANSFERS, "stale-other", single).ok()))
+                            .isEqualTo(corrected));
+            softly.check(() -> assertThat(gists(sign(BULK, "stale-bulk", bulk))).isEqualTo(bulked));
+        });
+        sign(TRANSFERS, "stale", transfer(120, 121, "3")).problem("key-reused");
+        sign(TRANSFERS, "unpaid", single).problem("expired");
+        sign(TRANSFERS, "spent-anew", byRoute).problem("no-route");
+        assertThat(gains(121)).containsExactly(6L);
+        assertThat(gateway.balance(payee)).isEqualTo("8.00");
+    }
+
+    @Test
     void aFolderThatWasRestoredElsewhereReadsOnlyUnderASealFromAfterTheRestore(@TempDir Path elsewhere)
             throws IOException {
         Terminal restored = Terminal.ofMember(elsewhere.resolve("member"), network, 3);
@@ -496,6 +552,28 @@ class RestoredJournalsIT extends GatewayFixture {
                     Bytes.EMPTY);
             journal.signOnce(
                     run + "/0", new byte[0], () -> List.of(Transaction.signAlone(ledger.genesis(), body, key)));
+        }
+    }
+
+    /** Gives the gateway's journal the entries of a copy that was taken while these requests could not reach the ledger. */
+    private void signedLongAgoAndNeverSent(Map<String, String> requests) {
+        var random = new SplittableRandom(3);
+        Signer key = network.keys().account(120);
+        try (PaymentJournal journal =
+                PaymentJournal.open(network.dir().resolve("gateway/journal"), network.genesis())) {
+            requests.forEach((name, request) -> {
+                var body = new TransactionBody(
+                        TransactionBody.networkTag(network.genesis()),
+                        TransactionId.at(System.currentTimeMillis() - 60_000, random),
+                        120,
+                        List.of(key.publicKey()),
+                        List.of(new Operation.Transfer(120, 121, 1)),
+                        Bytes.EMPTY);
+                journal.signOnce(
+                        name,
+                        Json.canonical(JsonMapper.shared().readTree(request.replace('\'', '"'))),
+                        () -> List.of(Transaction.signAlone(network.genesis(), body, key)));
+            });
         }
     }
 

@@ -7,6 +7,7 @@ import granary.client.interbank.PaymentRouter;
 import granary.client.trade.TradeException;
 import granary.protocol.register.Account;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Routes a file's payments through a correspondent bank where the creditor holds another bank's money.
@@ -18,7 +19,7 @@ record FileRouting(PaymentRouter router, Map<Long, Account> creditors) {
      * Duplicates must have been rejected first, or a payment that was paid could be reported as too large for its
      * route.
      */
-    TransferCheck.Result route(TransferCheck.Result result) {
+    TransferCheck.Result route(TransferCheck.Result result, Predicate<TransferCheck.Result> ranBefore) {
         if (!(result instanceof Payable payable)) {
             return result;
         }
@@ -26,7 +27,11 @@ record FileRouting(PaymentRouter router, Map<Long, Account> creditors) {
         try {
             return creditor == null
                     ? payable
-                    : router.admit(payable.transfer(), payable.asset(), creditor.asset())
+                    : router.admit(
+                                    payable.transfer(),
+                                    payable.asset(),
+                                    creditor.asset(),
+                                    route -> ranBefore.test(payable.by(route)))
                             .map(payable::by)
                             .orElse(payable);
         } catch (TradeException obstacle) {

@@ -32,7 +32,8 @@ record Precedents(List<Result> checked, List<Result> unrepeated, FileBodies bodi
         if (repeat.isPresent() && !bodies.traces().usedId()) {
             return repeat.get();
         }
-        Result routed = routing.route(asked instanceof Unsignable unsignable ? unsignable.rejected() : asked);
+        Result routed = routing.route(
+                asked instanceof Unsignable unsignable ? unsignable.rejected() : asked, bodies::ranBefore);
         return bodies.ranBefore(routed) ? routed : repeat.orElse(routed);
     }
 }

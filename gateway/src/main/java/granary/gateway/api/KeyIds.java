@@ -10,9 +10,12 @@ import granary.gateway.http.ErrorMapper;
 import granary.gateway.http.Problem;
 import granary.gateway.http.ProblemException;
 import granary.gateway.http.RetryAdvice;
+import granary.protocol.crypto.Hash;
 import granary.protocol.state.RefusalPage;
+import granary.protocol.state.Result;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
 import java.util.Comparator;
@@ -20,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -40,6 +44,7 @@ final class KeyIds {
     private final TaggedIds ids;
     private final long fingerprint;
     private long timeMillis;
+    private Set<Hash> bodiesThatRan = Set.of();
 
     KeyIds(GatewayServices services, ApiCall call) {
         this.services = services;
@@ -59,6 +64,9 @@ final class KeyIds {
                     .or(this::refused)
                     .map(TransactionId::timeMillis)
                     .orElseGet(System::currentTimeMillis);
+            bodiesThatRan = Stream.concat(forgotten().stream(), refusals().map(Result::key))
+                    .map(TransactionKey::bodyHash)
+                    .collect(Collectors.toSet());
         }
         return ids.id(origin, timeMillis, fingerprint, place);
     }
@@ -68,6 +76,38 @@ final class KeyIds {
         TransactionId plain = at(0, origin);
         boolean makesNoEntry = operations.stream().allMatch(Operation.DefineAsset.class::isInstance);
         return makesNoEntry && !refused().equals(Optional.of(plain)) ? at(RefusalPage.LISTED_BITS, origin) : plain;
+    }
+
+    /** Whether the ledger has shown exactly this body, which has one of these ids, as settled or refused. */
+    boolean ranBefore(Supplier<TransactionBody> body) {
+        return !bodiesThatRan.isEmpty() && bodiesThatRan.contains(body.get().hash());
+    }
+
+    /**
+     * Whether another copy of the journal has paid under the key, and by none of the transactions that this copy has for
+     * it. Throws while a recovery may yet show that.
+     */
+    boolean hasPaidBeside(Supplier<List<Transaction>> filed) {
+        JournalMemory memory = services.journal().memory();
+        if (memory.isRecovering()) {
+            services.recovery().catchUp(call.timeLeft());
+            memory.requireRecovered();
+        }
+        Set<TransactionKey> paid = Set.copyOf(memory.settledBetween(fingerprint, fingerprint + 1));
+        return !paid.isEmpty() && filed.get().stream().map(Transaction::key).noneMatch(paid::contains);
+    }
+
+    /** Signs for a key that {@link #hasPaidBeside} its entry, and so must never get new ids. */
+    List<Transaction> signedAgain(Function<KeyIds, List<Transaction>> sign) {
+        List<Transaction> signed = signed(sign);
+        if (hasPaidBeside(() -> signed)) {
+            throw paidAs(services.journal()
+                    .memory()
+                    .settledBetween(fingerprint, fingerprint + 1)
+                    .getFirst()
+                    .id());
+        }
+        return signed;
     }
 
     /** Returns what {@code sign} makes, unless that is not what a forgotten key has paid. */
@@ -95,7 +135,7 @@ final class KeyIds {
     }
 
     /** What another payer has paid under an equal key was another request. */
-    private void requireUnpaidElsewhere(List<Transaction> signed) {
+    void requireUnpaidElsewhere(List<Transaction> signed) {
         Set<Long> payers = signed.stream().map(each -> each.key().origin()).collect(Collectors.toSet());
         long lowest = fingerprint & ~JOURNAL_BITS;
         for (TransactionKey paid : services.journal().memory().settledBetween(lowest, lowest + JOURNAL_BITS + 1)) {
@@ -123,8 +163,11 @@ final class KeyIds {
 
     /** Under this id a retry gets its refusal again, and any other request can only expire or conflict. */
     private Optional<TransactionId> refused() {
-        return ForgottenRefusals.idAmong(
-                services.journal().memory().refusals().between(fingerprint, fingerprint + 1).stream());
+        return ForgottenRefusals.idAmong(refusals());
+    }
+
+    private Stream<Result> refusals() {
+        return services.journal().memory().refusals().between(fingerprint, fingerprint + 1).stream();
     }
 
     private static Optional<TransactionId> first(List<TransactionKey> forgotten) {

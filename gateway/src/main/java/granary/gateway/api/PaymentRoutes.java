@@ -3,6 +3,7 @@ package granary.gateway.api;
 import granary.client.answer.Answer;
 import granary.client.interbank.PaymentRouter;
 import granary.client.interbank.RouteFile;
+import granary.client.journal.KeyReusedException;
 import granary.client.sign.Wallet;
 import granary.client.trade.Draft;
 import granary.client.trade.OperationJson;
@@ -36,6 +37,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -50,11 +52,22 @@ public final class PaymentRoutes implements RouteGroup {
     private static final int MAX_IN_BULK = 10_000;
     private static final int MAX_WITH_PROOFS = 1000;
 
+    /** It is added to a key whose first entry has given way. No caller's key has this character. */
+    private static final String SECOND_ENTRY = "\n";
+
     private final GatewayServices services;
     private final Wallet wallet;
     private final PayerReader payers;
     private final AssetScaleCache scales;
     private final RouteFile routeFile;
+
+    private record Sent(List<Transaction> signed, List<Answer> answers) {
+        /** Whether something has expired, and nothing is known to have run. */
+        boolean hasOnlyExpired() {
+            return answers.stream().anyMatch(Answer.Expired.class::isInstance)
+                    && answers.stream().noneMatch(Answer.Saved.class::isInstance);
+        }
+    }
 
     public PaymentRoutes(GatewayServices services, Wallet wallet, AssetScaleCache scales, RouteFile routeFile) {
         this.scales = scales;
@@ -72,7 +85,7 @@ public final class PaymentRoutes implements RouteGroup {
     }
 
     private void transfer(ApiCall call) {
-        report(call, signOnce(call, TransferOrder.FIELDS, (fields, ids) -> {
+        report(call, pay(call, TransferOrder.FIELDS, (fields, ids) -> {
             TransferOrder order = TransferOrder.read(fields, services.genesis(), call.grant());
             ChosenIds.requireNamedBy(call.idempotencyKey(), List.of(order.labels()));
             PayerReader.Payer payer = Objects.requireNonNull(
@@ -80,12 +93,12 @@ public final class PaymentRoutes implements RouteGroup {
             TransactionBody body =
                     order.body(payer, services.genesis(), new SpendingTotal(call.grant()), ids.at(0, order.from()));
             RequestRouting routing = routing(call, List.of(order), _ -> payer);
-            return routing.sign(call, List.of(routing.route(body)));
+            return routing.sign(call, List.of(routing.route(body, ids)));
         }));
     }
 
     private void operations(ApiCall call) {
-        report(call, signOnce(call, List.of("operations", "reference", "memo", "id"), (fields, ids) -> {
+        report(call, pay(call, List.of("operations", "reference", "memo", "id"), (fields, ids) -> {
             TransactionLabels labels = TransactionLabels.of(fields, services.genesis());
             ChosenIds.requireNamedBy(call.idempotencyKey(), List.of(labels));
             ProofBundle proofBundle = services.proofBundle(call);
@@ -102,11 +115,12 @@ public final class PaymentRoutes implements RouteGroup {
 
     private void bulk(ApiCall call) {
         boolean proofs = call.choice("proofs", "false", "true").equals("true");
-        List<Transaction> signed = signOnce(call, List.of("transfers"), (fields, ids) -> {
+        Sent sent = pay(call, List.of("transfers"), (fields, ids) -> {
             requireAtMost(proofs, fields.list("transfers").size());
             return signAll(call, fields.list("transfers"), ids);
         });
-        List<Answer> answers = send(call, signed);
+        List<Transaction> signed = sent.signed();
+        List<Answer> answers = sent.answers();
         // A retry may ask for proofs that the first try did not. If they are too many they are left out, because an
         // error would suggest that nothing was sent.
         boolean proven = proofs && signed.size() <= MAX_WITH_PROOFS;
@@ -151,7 +165,7 @@ public final class PaymentRoutes implements RouteGroup {
                 each(
                         orders,
                         order -> routing.route(
-                                order.body(payerOf.apply(order.from()), genesis, spending, next.next()))));
+                                order.body(payerOf.apply(order.from()), genesis, spending, next.next()), ids)));
     }
 
     private RequestRouting routing(
@@ -165,15 +179,40 @@ public final class PaymentRoutes implements RouteGroup {
         return new RequestRouting(router, payerOf, scales.assetsOf(payees, call::timeLeft));
     }
 
-    private List<Transaction> signOnce(
-            ApiCall call, List<String> known, BiFunction<RequestFields, KeyIds, List<Transaction>> sign) {
+    /**
+     * An entry of which nothing has run gives way if another copy of the journal has paid under its key. Both an expiry
+     * and a reused key would tell the caller to pay under a new one.
+     */
+    private Sent pay(ApiCall call, List<String> known, BiFunction<RequestFields, KeyIds, List<Transaction>> sign) {
         String key = call.idempotencyKey();
         RequestFields fields = call.body(known);
         call.holdWithBody(memoryFor(call, fields.json()));
+        Function<KeyIds, List<Transaction>> signing = ids -> sign.apply(fields, ids);
+        var ids = new KeyIds(services, call);
+        try {
+            Sent sent = send(call, signOnce(call, key, fields, () -> ids.signed(signing)));
+            if (!sent.hasOnlyExpired()) {
+                return sent;
+            } else if (!ids.hasPaidBeside(sent::signed)) {
+                ids.requireUnpaidElsewhere(sent.signed());
+                return sent;
+            }
+        } catch (KeyReusedException reused) {
+            if (!ids.hasPaidBeside(() -> services.journal().signed(key).orElseThrow())) {
+                throw reused;
+            }
+        }
+        return send(
+                call,
+                signOnce(call, key + SECOND_ENTRY, fields, () -> new KeyIds(services, call).signedAgain(signing)));
+    }
+
+    private List<Transaction> signOnce(
+            ApiCall call, String key, RequestFields fields, Supplier<List<Transaction>> sign) {
         // No body is valid for two routes, so the body alone tells one request from another.
         List<Transaction> filed = services.journal()
                 .signOnce(key, Json.canonical(fields.json()), call::timeLeft, () -> {
-                    List<Transaction> signed = new KeyIds(services, call).signed(ids -> sign.apply(fields, ids));
+                    List<Transaction> signed = sign.get();
                     call.logSignatures(signed.stream().map(Transaction::key).toList());
                     return signed;
                 });
@@ -192,15 +231,15 @@ public final class PaymentRoutes implements RouteGroup {
         return MemoryCosts.ofPayments(transfers, 2L * operations + (proven ? 3L * transfers : 0));
     }
 
-    private List<Answer> send(ApiCall call, List<Transaction> signed) {
+    private Sent send(ApiCall call, List<Transaction> signed) {
         call.beginSending();
         List<Answer> answers = services.journal().send(services.client(), signed, call.timeLeft());
         answers.forEach(call::count);
-        return answers;
+        return new Sent(signed, answers);
     }
 
-    private void report(ApiCall call, List<Transaction> signed) {
-        OutcomeJson.report(call, send(call, signed).getFirst(), signed.getFirst(), services.genesis());
+    private void report(ApiCall call, Sent sent) {
+        OutcomeJson.report(call, sent.answers().getFirst(), sent.signed().getFirst(), services.genesis());
     }
 
     private static void requireAtMost(boolean proofs, int transfers) {

@@ -19,11 +19,14 @@ import java.util.function.Function;
  */
 record RequestRouting(PaymentRouter router, Function<Long, PayerReader.Payer> payerOf, Map<Long, AssetId> payeeAssets) {
     /** A transfer that has no route is returned unchanged, and the ledger decides its outcome. */
-    TransactionBody route(TransactionBody direct) {
+    TransactionBody route(TransactionBody direct, KeyIds ids) {
         Operation.Transfer payment = Route.paymentIn(direct);
         return Optional.ofNullable(payeeAssets.get(payment.to()))
-                .flatMap(wanted ->
-                        router.admit(payment, payerOf.apply(payment.from()).asset(), wanted))
+                .flatMap(wanted -> router.admit(
+                        payment,
+                        payerOf.apply(payment.from()).asset(),
+                        wanted,
+                        route -> ids.ranBefore(() -> router.through(route, direct))))
                 .map(route -> router.through(route, direct))
                 .orElse(direct);
     }
