@@ -85,6 +85,7 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
             }
         } catch (IOException _) {
             // The reader has gone, which is how most streams end.
+            call.cutOff();
         }
     }
 

@@ -8,7 +8,6 @@ import granary.protocol.transaction.TransactionKey;
 import io.javalin.http.Context;
 import java.io.BufferedWriter;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
@@ -48,7 +47,7 @@ public final class ApiCall {
     private final long beganNanos;
     private long bodyLength;
 
-    /** An answer that is too long to be held whole. */
+    /** An answer that is too long to be held whole. It must be the same each time that it is written. */
     public interface Text {
         void writeTo(Writer out) throws IOException;
     }
@@ -228,14 +227,16 @@ public final class ApiCall {
 
     /** Writes the text as the caller reads it. */
     public void stream(String contentType, Text text) {
-        try {
-            OutputStream bytes = context.contentType(contentType).res().getOutputStream();
+        ResponseBody.stream(context.contentType(contentType), bytes -> {
             var out = new BufferedWriter(new OutputStreamWriter(bytes, StandardCharsets.UTF_8));
             text.writeTo(out);
             out.flush();
-        } catch (IOException _) {
-            // The caller has gone.
-        }
+        });
+    }
+
+    /** Closes the connection, so that the caller sees that its answer was not finished. */
+    public void cutOff() {
+        ResponseBody.cut(context);
     }
 
     public void answer(JsonNode json) {

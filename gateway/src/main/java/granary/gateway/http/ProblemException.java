@@ -49,6 +49,10 @@ public final class ProblemException extends RuntimeException {
 
     void answer(Context context) {
         RequestLogContext.find(context).ifPresent(notes -> notes.fail(type.code()));
+        if (context.res().isCommitted()) {
+            ResponseBody.cut(context);
+            return;
+        }
         if (type.retry() == RetryAdvice.SAME) {
             context.header("Retry-After", "1");
         }
@@ -56,5 +60,6 @@ public final class ProblemException extends RuntimeException {
             context.header("WWW-Authenticate", "Bearer");
         }
         context.status(type.status()).contentType("application/problem+json").result(Json.bytes(toJson()));
+        ResponseBody.deliver(context);
     }
 }

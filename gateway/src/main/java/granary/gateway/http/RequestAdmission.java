@@ -16,7 +16,6 @@ import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -105,7 +104,8 @@ public final class RequestAdmission {
                     log.request(caller, notes.line().put("result", "begun"));
                 }
                 action.serve(call);
-                deliver(context);
+                // While the request still holds its place, so that slow readers cannot pile up responses in memory.
+                ResponseBody.deliver(context);
             } finally {
                 shared.giveBack(caller.name());
                 connections.endServing(connection, caller);
@@ -125,6 +125,7 @@ public final class RequestAdmission {
             RequestLogContext notes = RequestLogContext.of(context, authenticator);
             notes.enter(RequestClass.PUBLIC);
             action.serve(new ApiCall(context, 0, nothing, List.of(), this, notes));
+            ResponseBody.deliver(context);
         };
     }
 
@@ -194,20 +195,5 @@ public final class RequestAdmission {
                 .getConnectionMetaData()
                 .getConnection()
                 .getEndPoint();
-    }
-
-    /**
-     * Writes the response while the request still holds its place, so that slow readers cannot pile up responses in
-     * memory.
-     */
-    private static void deliver(Context context) {
-        InputStream answer = context.resultInputStream();
-        try {
-            if (answer != null) {
-                answer.transferTo(context.res().getOutputStream());
-            }
-        } catch (IOException _) {
-            context.result(new byte[0]);
-        }
     }
 }
