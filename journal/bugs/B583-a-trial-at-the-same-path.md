@@ -17,7 +17,7 @@ If the trial did sign last, the real journal is still refused there, and the mes
 
 ## Cost
 
-Each new key reads 24 bytes of a file, and at most one in a millisecond writes them. The effect on speed was not measured.
+Each new key reads 32 bytes of a file, and at most one in a millisecond writes them. The effect on speed was not measured.
 
 ## Tests
 

@@ -33,61 +33,71 @@ import java.util.Optional;
 record ChosenJournal(Path folder, Hash network, MachineMemory machine) {
     private static final long NONE = 0;
 
-    private record Choice(long journal, long madeMillis) implements Encodable {
+    /** Stands for a signer whose choice was damaged, or for a successor that is yet to be made. */
+    private static final long UNKNOWN = -1;
+
+    /** The {@code successor} is a new journal that may take the place of the chosen one, and has not signed yet. */
+    private record Choice(long journal, long successor, long madeMillis) implements Encodable {
         static Choice read(LayoutReader in) {
-            var choice = new Choice(in.i64(), in.i64());
+            var choice = new Choice(in.i64(), in.i64(), in.i64());
             MalformedException.require(in.i64() == choice.checksum(), "the checksum does not match");
             return choice;
         }
 
         long checksum() {
-            return HashDomain.LEAF.hash(out -> out.i64(journal).i64(madeMillis)).word0();
+            return HashDomain.LEAF
+                    .hash(out -> out.i64(journal).i64(successor).i64(madeMillis))
+                    .word0();
         }
 
         @Override
         public void write(LayoutWriter out) {
-            out.i64(journal).i64(madeMillis).i64(checksum());
+            out.i64(journal).i64(successor).i64(madeMillis).i64(checksum());
         }
     }
 
-    /** Must come before a new journal is made, so that a kill in between leaves no choice of the old one. Returns whether there may have been one. */
-    boolean clear() {
+    /** Must come before a new journal is made, so that a kill in between does not have that one refused. */
+    void expectSuccessor() {
         try {
-            boolean wasChosen = latest().map(choice -> choice.journal() != NONE).orElse(true);
-            choose(NONE);
-            return wasChosen;
+            long chosen = latest().map(Choice::journal).orElse(UNKNOWN);
+            if (chosen != NONE) {
+                choose(chosen, UNKNOWN);
+            }
         } catch (IOException e) {
             throw unusable(e);
         }
     }
 
     /**
-     * Throws a {@link SetupException} if another journal has been chosen. This one is chosen at once if it has signed
-     * anywhere, or {@code replaces} one that has, and otherwise before it signs.
+     * Throws a {@link SetupException} if another journal has been chosen, unless this one is its successor. This one is
+     * chosen at once if it has signed anywhere, and otherwise before it signs.
      */
-    void require(PaymentJournal journal, Path place, boolean replaces) {
+    void require(PaymentJournal journal, Path place) {
         long own = journal.secretIds().fingerprint("journal") + 1;
         try {
-            long chosen = latest().orElseThrow(
+            Choice chosen = latest().orElseThrow(
                             () -> new SetupException(file() + " is damaged. Delete it if the journal in " + place
-                                    + " is the last that has signed here"))
-                    .journal();
-            if (chosen != NONE && chosen != own) {
+                                    + " is the last that has signed here"));
+            boolean hasSigned = journal.firstKeyFrom("").isPresent();
+            boolean isExpected = chosen.successor() == UNKNOWN && !hasSigned;
+            if (chosen.journal() != NONE && chosen.journal() != own && chosen.successor() != own && !isExpected) {
                 throw new SetupException(
                         ("another journal has signed here since the one in %s, which lacks that one's keys and their"
                                         + " outcomes. Restore any copy of the later journal, or follow"
                                         + " 'A lost journal' in docs/gateway.md")
                                 .formatted(place));
             }
-            if (replaces || journal.firstKeyFrom("").isPresent()) {
-                choose(own);
+            if (hasSigned || chosen.journal() == own) {
+                choose(own, NONE);
+            } else if (isExpected) {
+                choose(chosen.journal(), own);
             }
         } catch (IOException e) {
             throw unusable(e);
         }
         journal.beforeFirstSigning(() -> {
             try {
-                choose(own);
+                choose(own, NONE);
             } catch (IOException e) {
                 throw new DiskFailedException("cannot write " + file() + ": " + e, e);
             }
@@ -101,7 +111,7 @@ record ChosenJournal(Path folder, Hash network, MachineMemory machine) {
             Choice last = LayoutReader.decode(Files.readAllBytes(file()), Choice::read);
             long now = System.currentTimeMillis();
             if (last.journal() == journal && last.madeMillis() < now) {
-                Files.write(file(), new Choice(journal, now).encode(), StandardOpenOption.WRITE);
+                Files.write(file(), new Choice(journal, last.successor(), now).encode(), StandardOpenOption.WRITE);
             }
         } catch (IOException | MalformedException _) {
             // The next start judges the file as it is.
@@ -126,7 +136,7 @@ record ChosenJournal(Path folder, Hash network, MachineMemory machine) {
         try {
             choices.add(LayoutReader.decode(Files.readAllBytes(file()), Choice::read));
         } catch (NoSuchFileException _) {
-            choices.add(new Choice(NONE, 0));
+            choices.add(new Choice(NONE, NONE, 0));
         } catch (MalformedException _) {
             // A note is written after the file, so it can stand in for it.
         }
@@ -136,9 +146,10 @@ record ChosenJournal(Path folder, Hash network, MachineMemory machine) {
         return choices.stream().max(Comparator.comparingLong(Choice::madeMillis));
     }
 
-    private void choose(long journal) throws IOException {
+    private void choose(long journal, long successor) throws IOException {
         var choice = new Choice(
                 journal,
+                successor,
                 Math.max(
                         System.currentTimeMillis(),
                         latest().map(Choice::madeMillis).orElse(0L) + 1));

@@ -54,10 +54,12 @@ record GatewayData(PaymentJournal journal, Authenticator authenticator) {
         }
         makePrivateFolder(config.data());
         var chosen = new ChosenJournal(config.revocations(), genesis.network(), MachineMemory.LOCAL);
-        boolean replaces = !PaymentJournal.exists(config.journal()) && chosen.clear();
+        if (!PaymentJournal.exists(config.journal())) {
+            chosen.expectSuccessor();
+        }
         PaymentJournal journal = PaymentJournal.open(config.journal(), genesis);
         try {
-            chosen.require(journal, config.journal(), replaces);
+            chosen.require(journal, config.journal());
             spendWord(config);
             config.tokens().repeatForgottenRevocations();
             if (Files.notExists(config.tokenFile())) {
