@@ -939,6 +939,13 @@ so `RestoredJournalsIT` asserts that the key is paid once, in steps that were ad
 
 `LinksFixture.bareTls` and the fault runs' strangers name the link's revision, as every peer must since [B595](bugs/B595-an-earlier-build-connects.md). No assertion has changed.
 
+A second reader judged these:
+
+- `JournalTest` is **stricter**. It still tries a format on each side of its own, and now the one just before.
+- `LinksFixture.bareTls` is **as strict**. It names what a true peer names, and the tests that read a challenge or deliver a message through it show that no refusal comes from the name.
+- The replaced case of `GatewayTest` was **weaker**: nothing showed any more that its own earlier journal, which no choice keeps out, recovers before it signs. `anEarlierJournalThatNoChoiceKeepsOutRecoversInFull` now does, with the same steps.
+- The steps in `RestoredJournalsIT` were **too lenient**: they passed if every journal made the same ids. Since [B627](bugs/B627-two-journals-with-one-fingerprint.md) the retry must get an error, and at most one of the two keys `key-forgotten`. Its older assertions are unchanged.
+
 ## Answers that name a lane's earlier batches
 
 Since [B569](bugs/B569-turns-to-be-signed-alone.md), a holder's answer to `SignAlone` also names the lane's earlier batches. The scripted holders of that bug's test in `CertificateRoomTest` now do so too, and

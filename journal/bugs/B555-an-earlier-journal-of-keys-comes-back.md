@@ -22,14 +22,15 @@ A recovery, and the check at every start, thus find what any of them has paid. I
 It is not reported as paid, because the other journal may be a second gateway's, whose caller chose an equal key.
 
 **What is left.** An untouched folder in the same boot looks like a second gateway that is restarted. It gets only the check of [B85](B85-snapshot-of-a-payers-disk.md), which gives up after 5 s and misses what is under way.
-To close that, every start of every gateway would have to wait five minutes and need an indexer. A gateway that kept running meanwhile looks for nothing. And a key that the earlier journal has as expired stays so, whatever the later one paid.
+To close that, every start of every gateway would have to wait five minutes and need an indexer. A full recovery only after a long stop would put that cost on every gateway that was serviced, and miss a quick stand-in. A note of the member's last journal would put it on gateways that share a machine, and miss other machines. Neither was built.
+A gateway that kept running meanwhile looks for nothing. And a key that the earlier journal has as expired stays so, whatever the later one paid.
 
 ## Cost
 
 If only the earlier journal is left, the operator must follow the procedure for a lost one again.
 
 Journals are in format 4, since the ids have changed, and `key-used-elsewhere` is a new error. A journal stores what the member's other gateways paid while it was stopped.
-Two gateways that use one key for one payer may get that error. For one such key in 4,096 the other's payment passes for the journal's own, as if both callers had used one gateway.
+Two gateways that use one key for one payer may get that error. For one such key in 4,096 the fingerprints agree, which is [B627](B627-two-journals-with-one-fingerprint.md).
 A fresh key gets the error by chance once in 69 billion, for each key of its payer that a recovery or a check has stored.
 
 ## Tests

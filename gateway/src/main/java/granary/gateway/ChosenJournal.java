@@ -75,9 +75,8 @@ record ChosenJournal(Path folder, Hash network, MachineMemory machine) {
     void require(PaymentJournal journal, Path place) {
         long own = journal.secretIds().fingerprint("journal") + 1;
         try {
-            Choice chosen = latest().orElseThrow(
-                            () -> new SetupException(file() + " is damaged. Delete it if the journal in " + place
-                                    + " is the last that has signed here"));
+            Choice chosen = latest().orElseThrow(() -> new SetupException(file()
+                    + " is damaged. Delete it if the journal in " + place + " is the last that has signed here"));
             boolean hasSigned = journal.firstKeyFrom("").isPresent();
             boolean isExpected = chosen.successor() == UNKNOWN && !hasSigned;
             if (chosen.journal() != NONE && chosen.journal() != own && chosen.successor() != own && !isExpected) {

@@ -1,5 +1,7 @@
 package granary.gateway.api;
 
+import static granary.gateway.api.KeyMark.JOURNAL_BITS;
+
 import granary.client.journal.ForgottenRefusals;
 import granary.client.journal.ForgottenTransaction;
 import granary.client.journal.JournalMemory;
@@ -37,12 +39,11 @@ import java.util.stream.Stream;
  * callers, so the request is neither paid nor reported as paid.
  */
 final class KeyIds {
-    private static final long JOURNAL_BITS = (1 << 12) - 1;
-
     private final GatewayServices services;
     private final ApiCall call;
     private final TaggedIds ids;
     private final long fingerprint;
+    private final int firstSerial;
     private long timeMillis;
     private Set<Hash> bodiesThatRan = Set.of();
 
@@ -50,13 +51,17 @@ final class KeyIds {
         this.services = services;
         this.call = call;
         ids = services.recovery().ids();
-        String key = call.idempotencyKey();
-        fingerprint = (ids.fingerprint(key) & ~JOURNAL_BITS)
-                | (services.journal().secretIds().fingerprint(key) & JOURNAL_BITS);
+        KeyMark mark = KeyMark.of(call.idempotencyKey(), ids, services.journal().secretIds());
+        fingerprint = mark.fingerprint();
+        firstSerial = mark.firstSerial();
     }
 
     /** The first call may wait for the journal's recovery, so a request's mistakes should be found before it. */
     TransactionId at(int place, long origin) {
+        return withSerial(firstSerial + place, origin);
+    }
+
+    private TransactionId withSerial(int serial, long origin) {
         if (timeMillis == 0) {
             services.recovery().catchUp(call.timeLeft());
             services.journal().memory().requireRecovered();
@@ -68,14 +73,16 @@ final class KeyIds {
                     .map(TransactionKey::bodyHash)
                     .collect(Collectors.toSet());
         }
-        return ids.id(origin, timeMillis, fingerprint, place);
+        return ids.id(origin, timeMillis, fingerprint, serial);
     }
 
     /** Operations that make no entry get an id that asks to be listed, since no feed would show that they have settled. */
     TransactionId of(List<Operation> operations, long origin) {
         TransactionId plain = at(0, origin);
         boolean makesNoEntry = operations.stream().allMatch(Operation.DefineAsset.class::isInstance);
-        return makesNoEntry && !refused().equals(Optional.of(plain)) ? at(RefusalPage.LISTED_BITS, origin) : plain;
+        return makesNoEntry && !refused().equals(Optional.of(plain))
+                ? withSerial(RefusalPage.LISTED_BITS, origin)
+                : plain;
     }
 
     /** Whether the ledger has shown exactly this body, which has one of these ids, as settled or refused. */

@@ -49,7 +49,7 @@ import tools.jackson.databind.node.ObjectNode;
  * something that has changed since the first try.
  */
 public final class PaymentRoutes implements RouteGroup {
-    private static final int MAX_IN_BULK = 10_000;
+    static final int MAX_IN_BULK = 10_000;
     private static final int MAX_WITH_PROOFS = 1000;
 
     /** It is added to a key whose first entry has given way. No caller's key has this character. */
