@@ -945,6 +945,7 @@ A second reader judged these:
 - `LinksFixture.bareTls` is **as strict**. It names what a true peer names, and the tests that read a challenge or deliver a message through it show that no refusal comes from the name.
 - The replaced case of `GatewayTest` was **weaker**: nothing showed any more that its own earlier journal, which no choice keeps out, recovers before it signs. `anEarlierJournalThatNoChoiceKeepsOutRecoversInFull` now does, with the same steps.
 - The steps in `RestoredJournalsIT` were **too lenient**: they passed if every journal made the same ids. Since [B627](bugs/B627-two-journals-with-one-fingerprint.md) the retry must get an error, and at most one of the two keys `key-forgotten`. Its older assertions are unchanged.
+  The steps also paid to account 111 and from 112, whose gains `aPendingFileRejectsNoPaymentOnAnOlderRecord` asserts, so that test failed when the whole class ran. They now use accounts 130 to 133.
 
 ## Answers that name a lane's earlier batches
 

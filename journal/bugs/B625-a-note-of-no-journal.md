@@ -22,6 +22,7 @@ That of B626.
 ## Tests
 
 `GatewayTest.aGatewayThatNeverSignedHidesNoChoiceThatIsMovedToItsPath` and `aKillWhileAJournalIsMadeAdmitsThatOneButNoEarlierOne`.
+Both failed without the fix. In the tester's script the earlier journal is now refused.
 
 ## Attempts to break it
 

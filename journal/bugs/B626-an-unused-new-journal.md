@@ -23,6 +23,7 @@ A journal that comes back recovers in full, since another was opened in its plac
 ## Tests
 
 `GatewayTest.theLastJournalThatSignedMayComeBackAndThenShutsOutItsUnusedSuccessor`. The tests of B582 are unchanged.
+It failed without the fix. In the tester's script the gateway now starts, and the retry gets the first outcome.
 
 ## Attempts to break it
 

@@ -175,7 +175,7 @@ class RestoredJournalsIT extends GatewayFixture {
         payFile(file);
         assertThat(statuses(payFile(byIban(from32("paid"))))).isEqualTo("ACSC ACSC");
         terminal.run("pay ~/tuesday.csv").done();
-        List<String> elsewhere = payWithANewJournal(spare, transfer(110, 111, "5"), "stood-in", "equal");
+        List<String> elsewhere = payWithANewJournal(spare, transfer(130, 131, "5"), "stood-in", "equal");
 
         restore(journals, copy);
 
@@ -193,15 +193,15 @@ class RestoredJournalsIT extends GatewayFixture {
         assertThat(gains(31, 35, 37, 38)).containsExactly(11L, 10L, 1L, 200L);
 
         // For one key in 4,096, two journals make the same fingerprint. The answer is then key-forgotten.
-        Reply retry = sign(TRANSFERS, "stood-in", transfer(110, 111, "5"));
-        assertThat(gains(111)).as("what another journal had paid").containsExactly(10L);
+        Reply retry = sign(TRANSFERS, "stood-in", transfer(130, 131, "5"));
+        assertThat(gains(131)).as("what another journal had paid").containsExactly(10L);
         assertThat(retry.text()).contains(elsewhere.getFirst());
         boolean alike = retry.text().contains("key-forgotten");
         retry.problem(alike ? "key-forgotten" : "key-used-elsewhere");
-        Reply equal = sign(TRANSFERS, "equal", transfer(112, 113, "5"));
+        Reply equal = sign(TRANSFERS, "equal", transfer(132, 133, "5"));
         if (alike || !equal.text().contains("key-forgotten")) {
             equal.ok();
-            assertThat(gains(113)).as("another payer under an equal key").containsExactly(5L);
+            assertThat(gains(133)).as("another payer under an equal key").containsExactly(5L);
         }
 
         Files.writeString(ibans, IBAN + ",33");
