@@ -26,14 +26,14 @@ A given-up block is older than its successors, so showing it again rewinds nobod
 While an executor has no link to any orderer, any member can make it forget attestations of blocks that it has not seen. It asks again for those that it needs for a seal, but may miss a false root among them.
 
 A storage node keeps the pieces of given-up blocks for good. If more than a third of the orderers fork the chain, one that restarts on the older branch now follows the later one, where it used to stall.
-One that owes 4,096 pieces that nobody has follows no block, so it does not notice, and still needs an empty disk.
+A node that owes 4,096 pieces used to follow no block. It now takes one segment after each start, or it could not notice.
 
 ## Tests
 
 `AttestationTest.anAttestationAboveTheBlockNamedInASurveyConvictsNobody` fails without the fix. The tester's script was run again on real processes, and there was no evidence against anybody.
-`GivenUpBlockTest.aNodeFollowsTheChainFromItsOldDisk` was expected to fail, and passes unchanged. Two more tests there cover a repair of a given-up batch, and an older chain that must not be followed.
+`GivenUpBlockTest.aNodeFollowsTheChainFromItsOldDisk` was expected to fail, and passes unchanged. Three more tests there cover a repair of a given-up batch, thousands of them, and an older chain that must not be followed.
 On real processes, the storage node followed the new chain from its old disk, and became `ready`.
 
 ## Attempts to break it
 
-None yet by another person. By reading, whoever else kept the two attestations could still show them as evidence, since the executor did sign both.
+Another tester had a storage node leave the given-up chain in four runs of four, once with a kill meanwhile. By reading, whoever else kept the two attestations could still show them as evidence, since the executor did sign both.

@@ -27,6 +27,8 @@ Every byte of the log is read once from the page cache, and checksummed, by the 
 
 ## Attempts to break it
 
-By the fix's author only. In the tester's run, all 15 cuts of 16 bytes were noticed. No store was damaged at the next start, nor after 579 more cuts and deletions and a kill.
+In the first tester's case, all 15 cuts of 16 bytes were noticed. No store was damaged at the next start, nor after 579 more cuts and deletions and a kill.
 
-A new log that is cut to nothing during its very first write looks like one that a flush has just begun. By reading, that cut is noticed only at the next write, so a stop before then leaves damage, which the next opening reports.
+Another tester made about 635 cuts and deletions, and none left a damaged store.
+
+A new log that was cut to nothing during its very first write looked like one that a flush had just begun. An empty log now passes only if the one before it has the write, which `aNewLogThatIsCutToNothingDuringItsFirstWriteIsNoticed` shows.

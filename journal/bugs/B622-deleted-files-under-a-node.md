@@ -25,4 +25,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+The tester's case was run again on real processes. `inspect` and `node report` refused the running node, and the orderer started again after the survey.

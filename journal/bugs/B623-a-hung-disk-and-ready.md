@@ -25,4 +25,4 @@ None. The state is only reported, and the node goes on when the write returns.
 
 ## Attempts to break it
 
-None yet.
+The tester's case was run again on real processes, and `status` showed `halted` and no margin.

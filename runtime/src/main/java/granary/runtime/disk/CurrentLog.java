@@ -48,8 +48,13 @@ final class CurrentLog implements Closeable {
         long bytesBefore = bytes;
         byte[] endingBefore = ending;
         noteEnd();
-        return (bytes > bytesBefore && isWholeUpTo(bytesBefore, endingBefore) && hasWholeWritesFrom(bytesBefore))
-                || (moveToNewer() && hasWholeWritesFrom(0));
+        if (bytes > bytesBefore && isWholeUpTo(bytesBefore, endingBefore) && hasWholeWrites(bytesBefore, bytes)) {
+            return true;
+        }
+        // A flush that began just after the write leaves an empty log, and may have deleted this one, which is still
+        // open.
+        boolean wasInThisLog = reader != null && hasWholeWrites(bytesBefore, reader.length());
+        return moveToNewer() && (bytes == 0 ? wasInThisLog : hasWholeWrites(0, bytes));
     }
 
     /** Whether the folder still has the log, or one that has taken over from it. */
@@ -104,9 +109,8 @@ final class CurrentLog implements Closeable {
                 && (bytes == 0 || !Arrays.equals(sampleBefore(SAMPLE_BYTES), HOLE));
     }
 
-    /** A new log is empty if a flush began it just after the write. */
-    private boolean hasWholeWritesFrom(long offset) throws IOException {
-        return offset == bytes || (reader != null && LogRecords.areWhole(reader, offset, bytes));
+    private boolean hasWholeWrites(long from, long until) throws IOException {
+        return from < until && reader != null && LogRecords.areWhole(reader, from, until);
     }
 
     /** A sample that the file does not have in full reads as a hole. */

@@ -61,6 +61,16 @@ class CurrentLogTest {
         assertThat(log.tookWrite()).as("whether the cut went unnoticed").isFalse();
     }
 
+    @Test
+    void aNewLogThatIsCutToNothingDuringItsFirstWriteIsNoticed() throws IOException {
+        store.compact();
+        write(100);
+
+        setLength(0);
+
+        assertThat(log.tookWrite()).as("whether the cut went unnoticed").isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 3, 7})
     void aCutBetweenTheRecordsOfOneWriteIsNoticed(int bytesIntoBlock) throws IOException {

@@ -36,6 +36,9 @@ public final class RetentionTracker {
     private final ChainFollower follower;
     private int unwrittenSegments;
 
+    /** Until a segment has extended its last block, that may be one that was given up, and so may what it owes. */
+    private boolean hasFollowed;
+
     public RetentionTracker(
             NodeIdentity identity,
             Host host,
@@ -76,7 +79,7 @@ public final class RetentionTracker {
     }
 
     public void review() {
-        if (missing.owed().size() >= MAX_OWED || unwrittenSegments >= MAX_UNWRITTEN_SEGMENTS) {
+        if ((hasFollowed && missing.owed().size() >= MAX_OWED) || unwrittenSegments >= MAX_UNWRITTEN_SEGMENTS) {
             follower.hold();
         } else if (missing.owed().size() < MAX_OWED / 2) {
             follower.resume();
@@ -131,6 +134,7 @@ public final class RetentionTracker {
         for (PieceStore.Lacking lacking : pieceStore.follow(segment, writes)) {
             noteMissing(lacking, writes);
         }
+        hasFollowed = true;
         unwrittenSegments++;
         disk.write(writes, () -> {
             unwrittenSegments--;

@@ -2,10 +2,18 @@ package granary.storage.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.CertifiedBatch;
+import granary.protocol.certificate.SignedHeader;
+import granary.protocol.crypto.Hash;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.Store;
+import granary.protocol.port.Writes;
+import granary.storage.store.MissingPieces;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNode;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,15 +46,7 @@ class GivenUpBlockTest {
     @Test
     void itStopsRepairingABatchThatWasGivenUpAndGetsThoseOfTheNewChain() {
         var before = new StorageLayer(StorageLayer.SMALL);
-        SimNode lacking = before.node(3);
-        before.world
-                .links()
-                .drop(message -> message.to().equals(lacking)
-                        && (message.carries(Store.class) || message.carries(Pieces.class)));
-        before.order(0);
-        before.await(() -> lacking.monitor().metric("pieces_missing") > 0);
-        before.world.runFor(1_000);
-        lacking.disk().writeBack();
+        SimNode lacking = lackingABatch(before);
         var after = new StorageLayer(StorageLayer.SMALL);
         after.world.runFor(20_000);
         Certified ordered = after.order(0);
@@ -57,6 +57,25 @@ class GivenUpBlockTest {
         assertThat(after.world.reaches(node::isReady, 30_000)).isTrue();
         assertThat(node.monitor().metric("pieces_missing")).isZero();
         assertThat(after.servesOwnPiece(node, ordered.header())).isTrue();
+    }
+
+    /** Variants of one batch that it lacks are put in its queue, since ordering thousands would take minutes. */
+    @Test
+    void itNoticesEvenIfItOwesSoManyPiecesThatItHadStoppedFollowing() {
+        var before = new StorageLayer(StorageLayer.SMALL);
+        SimNode lacking = lackingABatch(before);
+        var missing = new MissingPieces(lacking.disk().inspect());
+        CertifiedBatch batch = Objects.requireNonNull(missing.gaps().take()).batch();
+        var writes = new Writes();
+        IntStream.range(0, 4096).forEach(number -> missing.owed().add(variantOf(batch, number), writes));
+        lacking.disk().tamper(writes);
+        var after = new StorageLayer(StorageLayer.SMALL);
+        after.world.runFor(20_000);
+        SimNode node = after.node(3);
+
+        node.rollBack(lacking.disk().copy());
+
+        assertThat(after.world.reaches(node::isReady, 30_000)).as("is ready").isTrue();
     }
 
     /** Here it is the orderers that show the chain that was given up. */
@@ -76,5 +95,30 @@ class GivenUpBlockTest {
         older.world.runFor(10_000);
 
         assertThat(node.height()).isEqualTo(later.node(3).height());
+    }
+
+    private static CertifiedBatch variantOf(CertifiedBatch batch, int number) {
+        BatchHeader real = batch.header();
+        var header = new BatchHeader(
+                real.disperser(),
+                real.length(),
+                real.work(),
+                new Hash(number, 0, 0, 0),
+                real.cutMillis(),
+                real.expiryMillis());
+        return new CertifiedBatch(new SignedHeader(header, batch.signedHeader().signature()), batch.holders());
+    }
+
+    private static SimNode lackingABatch(StorageLayer before) {
+        SimNode lacking = before.node(3);
+        before.world
+                .links()
+                .drop(message -> message.to().equals(lacking)
+                        && (message.carries(Store.class) || message.carries(Pieces.class)));
+        before.order(0);
+        before.await(() -> lacking.monitor().metric("pieces_missing") > 0);
+        before.world.runFor(1_000);
+        lacking.disk().writeBack();
+        return lacking;
     }
 }
