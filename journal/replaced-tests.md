@@ -957,3 +957,13 @@ Since [B569](bugs/B569-turns-to-be-signed-alone.md), a holder's answer to `SignA
 `MixedRestoreTest.aRunWithNeitherFileNorManifestIsInDoubtBeforeTheJournalIsOpened` was expected to fail for [B511](bugs/B511-nothing-sent-for-a-lost-run.md), and called a method that the fix removes.
 `ExitCodeTest.aMistypedRetryIsInDoubtThoughItsFileAndItsManifestAreGone` runs the command itself, with and without `--run`, and asserts its exit code.
 The shared set-up of `RestoredJournalsIT.WhenAnotherCopyHasPaid` has five more files, for [B602](bugs/B602-one-msgid-in-one-second.md), [B601](bugs/B601-an-old-rejection-in-a-pending-file.md) and [B556](bugs/B556-one-run-name-in-two-folders.md). No earlier assertion has changed.
+
+A second reader found B511's new test stricter: it has less evidence of a run (an empty journal, in a folder that was declared new), it asserts the exit code, and the test beside it is its control.
+The set-up was not quite as strict. A check had come before `pay` of the declined file, so that `pay` was no longer the first step to meet the copy. It is first again.
+The new files also used the accounts 110 to 112, as another test of the class does, so the class failed when it was run whole. They now use 140 to 142.
+`JournalPlaceTest` only gained a test.
+
+## A part of a forgotten file
+
+`RestoredJournalsIT.aForgottenFileKeepsItsMessageIdAndItsRefusals` demanded `DU01` for a file with fewer payments than a forgotten one. The ledger cannot tell that file from one that has paid, as [B602](bugs/B602-one-msgid-in-one-second.md) shows.
+The test now demands exactly its true statuses, and `DU01` while the journal has the first file. It also tries a new payment beside a paid one, and another amount, and still demands that nothing more is paid. Nobody else has checked this yet.

@@ -15,7 +15,7 @@ A recovery found payments only by their `EndToEndId`. An id held 14 bits of the 
 
 An id now holds 32 bits of the `MsgId` (`FileMark`): its serial number, 8 bits of its fingerprint, and the lowest 10 bits of its time. Every forgotten payment and refusal can be found by them (`FileTraces`).
 
-- A file under a forgotten `MsgId` is rejected with `DU01` if it lacks a payment that the forgotten file paid. If that file paid nothing, it must have one of its refused payments.
+- A file under a forgotten `MsgId` is rejected with `DU01` if it lacks a payment that the forgotten file paid. If that file paid nothing, it must have one of its refused payments. Since [B602](B602-one-msgid-in-one-second.md), one paid payment in common is enough too.
 - Any other file may be the forgotten one, and gets its ids. So it has the old outcomes, and whatever else it holds expires.
 - The ledger cannot prove that it is the same file, so it is stored under its digest and never takes the `MsgId`. A file with more payments thus cannot shut out the true one.
 - A file that the ledger shows as paid gets its statuses even if the journal has another under that `MsgId`, as when two copies were restored in turn. So a journal that is still recovering does not answer `DU01`.

@@ -1,4 +1,4 @@
-# B602: a paid file got `DU01`, because another folder had used its `MsgId` in the same second (open)
+# B602: a paid file got `DU01`, because another folder had used its `MsgId` in the same second
 
 Found by a developer's test of two folders, against real nodes.
 
@@ -14,16 +14,23 @@ By reading, the same follows if a second folder sends all of the first one's pay
 
 ## Fix
 
-None has been tried, for lack of time. The manual already forbids one `MsgId` in two folders. A file that shares a paid payment with the forgotten one could get the ledger's statuses in place of `DU01`, but that changes the answer for a file with fewer payments in [B519](B519-a-forgotten-msgid.md).
+A file that has any payment that the ledger shows as paid under its `MsgId` may be the file that paid it, so it gets that file's ids and the ledger's statuses. Only a file with none gets `DU01`.
+A journal's record of another file under that `MsgId` stands only if its own transactions made those payments. They are now compared by their ids, and no longer by the time in them.
+
+No rule can give both answers exactly. Two files with one payment each, of one step, leave the same ledger as one file with both. A journal that has forgotten them must either reject a file that has paid,
+or give statuses to a part of a file. The first can make a sender pay again by other means. The second tells the truth about each payment.
 
 ## Cost
 
-None.
+A file with only some of a forgotten file's payments gets their statuses, where [B519](B519-a-forgotten-msgid.md) gave it `DU01`. That is an exception to P68, like the one for a file with more payments. A journal that has the first file still answers `DU01`.
+
+Whatever such a file adds has the old ids' time, so after a restore it expires (`AB03`). If another folder paid the first file less than five minutes ago, the addition can be paid, once, and is reported so.
 
 ## Tests
 
-`RestoredJournalsIT.WhenAnotherCopyHasPaid.aForgottenFileKeepsItsOutcomeThoughAnotherFolderUsedItsMessageIdInTheSameSecond` is expected to fail. Its control, with two seconds between the files, passes.
+`RestoredJournalsIT.WhenAnotherCopyHasPaid.aForgottenFileKeepsItsOutcomeThoughAnotherFolderUsedItsMessageIdInTheSameSecond` failed without the fix, and has lost its mark.
+`aForgottenFileKeepsItsMessageIdAndItsRefusals` has [a changed assertion](../replaced-tests.md), and more cases.
 
 ## Attempts to break it
 
-There is no fix to break.
+By its author only, in those tests: a third file under the `MsgId`, a paid payment with a new one, and a paid payment with another amount. None paid anything.

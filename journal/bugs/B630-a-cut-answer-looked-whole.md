@@ -4,7 +4,7 @@ Found by the check of the promises, run by a developer, on real processes.
 
 ## How it showed
 
-The gateway was paused for 34 s. A caller then got a `pain.002` that lacked its last line, and no HTTP error. Pausing a real gateway between the report's two writes showed it again. The caller's library hid nothing: it reports a missing last chunk.
+The gateway was paused for 34 s. A caller then got a `pain.002` that lacked its last line, and no HTTP error. Pausing a real gateway between the report's two writes showed it again, and with the fix that caller got an error. The caller's library hid nothing: it reports a missing last chunk.
 
 Under `Connection: close` or HTTP/1.0, any long answer could be cut unnoticed, by a pause, a stop or a slow reader. A CSV statement of 810 kB ended after 192 kB with status 200, and so did a page of a feed.
 

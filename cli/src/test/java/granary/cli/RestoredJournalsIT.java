@@ -22,7 +22,6 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.disk.Folders;
-import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -234,6 +233,9 @@ class RestoredJournalsIT extends GatewayFixture {
         assertThat(statusesOf("taken", 80, one, two)).isEqualTo("ACSC ACSC ACSC");
         String usedId = statusesOf("taken", 80, other);
         assertThat(usedId).contains("DU01");
+        assertThat(statusesOf("taken", 80, one))
+                .as("fewer payments than on record")
+                .isEqualTo(usedId);
         assertThat(statusesOf("short", 82, dear)).isEqualTo("RJCT RJCT AM04");
         assertThat(statusesOf("short-too", 84, dearToo)).isEqualTo("RJCT RJCT AM04");
         LongStream.of(82, 84)
@@ -250,7 +252,16 @@ class RestoredJournalsIT extends GatewayFixture {
             softly.assertThat(statusesOf("taken", 80, other))
                     .as("other payments")
                     .isEqualTo(usedId);
-            softly.assertThat(statusesOf("taken", 80, one)).as("fewer payments").isEqualTo(usedId);
+            softly.assertThat(statusesOf("taken", 80, one))
+                    .as("fewer payments, which another folder may have paid as a file")
+                    .isEqualTo("ACSC ACSC");
+            softly.assertThat(statusesOf("taken", 80, one, other))
+                    .as("one paid payment and a new one")
+                    .isEqualTo("PART ACSC RJCT AB03");
+            softly.assertThat(statusesOf("taken", 80, new Payment("one", 81, "8")))
+                    .as("another amount")
+                    .startsWith("RJCT")
+                    .doesNotContain("ACSC");
             softly.assertThat(statusesOf("taken", 80, one, two, other))
                     .as("more payments")
                     .contains("RJCT");
@@ -416,8 +427,8 @@ class RestoredJournalsIT extends GatewayFixture {
         private static final String DEBTOR = "DE02100100100006820101";
         private static final String CREDITOR = "GB82WEST12345698765432";
 
-        private final String partly = file("partly", 110, new Payment("sound", 111, "1"), new Payment("iban", 112, "2"))
-                .replace("<Othr><Id>112</Id></Othr>", "<IBAN>" + CREDITOR + "</IBAN>");
+        private final String partly = file("partly", 140, new Payment("sound", 141, "1"), new Payment("iban", 142, "2"))
+                .replace("<Othr><Id>142</Id></Othr>", "<IBAN>" + CREDITOR + "</IBAN>");
         private final String ours = file("shared", 114, new Payment("ours", 115, "1"));
         private final String theirs = file("shared", 116, new Payment("theirs", 115, "2"));
         private final String atOnce = file("at-once", 120, new Payment("at-once", 119, "2"));
@@ -440,7 +451,7 @@ class RestoredJournalsIT extends GatewayFixture {
             assertThat(kept.pay(declined)).isEqualTo("RJCT RJCT AC03");
             kept.signLongAgoAndSendNothing(unsent);
             kept.signLongAgoAndSendNothing(partly);
-            Files.write(otherDir.resolve("ibans.csv"), List.of(IBAN + ",101", DEBTOR + ",106", CREDITOR + ",112"));
+            Files.write(otherDir.resolve("ibans.csv"), List.of(IBAN + ",101", DEBTOR + ",106", CREDITOR + ",142"));
             try (var other = new FileSender(network.dir(), otherDir)) {
                 // Each makes its one look at the ledger first, so neither sees the other's file. What the kept one
                 // signs comes before the rest, since it recovers only from its last signing on.
@@ -462,8 +473,9 @@ class RestoredJournalsIT extends GatewayFixture {
             }
             Files.copy(otherDir.resolve("ibans.csv"), keptDir.resolve("ibans.csv"));
             kept.passForACopy();
+            String atTheFirstLook = kept.pay(declined);
             partlyDuringRecovery = kept.check(partly);
-            duringRecovery = List.of(kept.pay(declined), kept.pay(unsent), kept.pay(unsent));
+            duringRecovery = List.of(atTheFirstLook, kept.pay(unsent), kept.pay(unsent));
             repeat(() -> kept.check(forgotten), answer -> answer.contains(RESTORED));
         }
 
@@ -485,7 +497,7 @@ class RestoredJournalsIT extends GatewayFixture {
         void aPendingFileRejectsNoPaymentOnAnOlderRecord() {
             assertThat(partlyDuringRecovery).as("a file that is partly pending").contains(RESTORED);
             assertThat(List.of(kept.check(partly), kept.pay(partly))).containsOnly("ACSC ACSC ACSC");
-            assertThat(gains(111, 112)).containsExactly(1L, 2L);
+            assertThat(gains(141, 142)).containsExactly(1L, 2L);
         }
 
         @Test
@@ -502,9 +514,13 @@ class RestoredJournalsIT extends GatewayFixture {
         }
 
         @Test
-        @KnownBug(value = "B602", failsWith = "a file that has paid")
         void aForgottenFileKeepsItsOutcomeThoughAnotherFolderUsedItsMessageIdInTheSameSecond() {
             assertThat(kept.pay(atOnce)).as("a file that has paid").isEqualTo("ACSC ACSC");
+            assertThat(kept.pay(file("at-once", 118, new Payment("rival", 119, "1"))))
+                    .isEqualTo("ACSC ACSC");
+            assertThat(kept.pay(file("at-once", 118, new Payment("late", 119, "4"))))
+                    .isEqualTo("RJCT DU01");
+            assertThat(gains(119)).containsExactly(3L);
         }
 
         @Test

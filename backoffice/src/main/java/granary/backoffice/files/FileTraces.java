@@ -8,10 +8,12 @@ import granary.protocol.state.Result;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -19,12 +21,12 @@ import java.util.stream.Stream;
  * What the ledger has shown of a forgotten file with the message id of a given one.
  *
  * @param usedId whether there was such a file
- * @param paid whether any of its payments settled
+ * @param paid the ids under which it settled payments of the given file
  * @param timeMillis the time in its ids, if the given file may be that one
  * @param bodies the hashes of its transactions that settled or were refused
  */
-record FileTraces(boolean usedId, boolean paid, Optional<Long> timeMillis, Set<Hash> bodies) {
-    /** A stranger can add refusals, so they never show that a file lacks a payment. */
+record FileTraces(boolean usedId, Set<TransactionId> paid, Optional<Long> timeMillis, Set<Hash> bodies) {
+    /** A stranger can add refusals, so they count only if nothing was paid. */
     static FileTraces of(PaymentInitiation file, PaymentFingerprints fingerprints, JournalMemory memory) {
         FileMark mark = FileMark.of(fingerprints.ids(), file.messageId());
         List<TransactionKey> paid = memory.everForgotten(fingerprints.byFile(mark));
@@ -32,36 +34,45 @@ record FileTraces(boolean usedId, boolean paid, Optional<Long> timeMillis, Set<H
         Set<Long> tags = file.transfers().stream()
                 .flatMap(asked -> fingerprints.tagsOf(asked).stream())
                 .collect(Collectors.toSet());
+        Predicate<TransactionKey> isInFile = key -> tags.contains(fingerprints.tagIn(key));
+        List<TransactionKey> own = paidAs(paid, isInFile);
         Optional<TransactionId> id = paid.isEmpty()
-                ? ForgottenRefusals.idAmong(
-                        refused.stream().filter(refusal -> tags.contains(fingerprints.tagIn(refusal.key()))))
-                : paid.stream()
-                        .collect(Collectors.groupingBy(key -> key.id().timeMillis(), TreeMap::new, Collectors.toList()))
-                        .values()
-                        .stream()
-                        .filter(together ->
-                                together.stream().map(fingerprints::tagIn).allMatch(tags::contains))
-                        .map(together -> together.getFirst().id())
-                        .findFirst();
+                ? ForgottenRefusals.idAmong(refused.stream().filter(refusal -> isInFile.test(refusal.key())))
+                : own.stream().map(TransactionKey::id).findFirst();
         return new FileTraces(
                 !paid.isEmpty() || !refused.isEmpty(),
-                !paid.isEmpty(),
+                own.stream().map(TransactionKey::id).collect(Collectors.toSet()),
                 id.map(TransactionId::timeMillis),
                 Stream.concat(paid.stream(), refused.stream().map(Result::key))
                         .map(TransactionKey::bodyHash)
                         .collect(Collectors.toSet()));
     }
 
-    /** Whether the given file has paid, and not by any of these transactions. */
+    /** Whether the given file has a payment that was paid, and not by one of these transactions. */
     boolean showPaymentsBeside(List<Transaction> known) {
-        return paid
-                && timeMillis.isPresent()
-                && known.stream()
-                        .noneMatch(
-                                signed -> timeMillis.get() == signed.key().id().timeMillis());
+        return !known.stream()
+                .map(signed -> signed.key().id())
+                .collect(Collectors.toSet())
+                .containsAll(paid);
     }
 
     boolean areOfAnotherFile() {
         return usedId && timeMillis.isEmpty();
+    }
+
+    /**
+     * Ids of one time may come from the files of several folders. So a file that lacks some of them may still have paid
+     * the others, though a time of which it lacks none is preferred.
+     */
+    private static List<TransactionKey> paidAs(List<TransactionKey> paid, Predicate<TransactionKey> isInFile) {
+        Collection<List<TransactionKey>> byTime = paid.stream()
+                .collect(Collectors.groupingBy(key -> key.id().timeMillis(), TreeMap::new, Collectors.toList()))
+                .values();
+        return Stream.concat(
+                        byTime.stream().filter(together -> together.stream().allMatch(isInFile)), byTime.stream())
+                .map(together -> together.stream().filter(isInFile).toList())
+                .filter(own -> !own.isEmpty())
+                .findFirst()
+                .orElse(List.of());
     }
 }
