@@ -17,7 +17,9 @@ It took 0.2 s with fourteen such lanes, and 0.5 s without the scattered junk.
 In its lane's turn, an orderer asks about the newest dear batch. A holder's answer also names up to fifteen batches of that lane which it acknowledged before, and still holds. So a lane waits for one turn however often it cuts,
 and its batches share the signatures. Batches that are still dear after such a turn go before newer ones. There are no more questions than before, and a holder still signs only once more for each piece.
 
-With forty real holders, the longest wait of fifteen batches, sent five a second, fell from 4.6 s to 0.7 s. With scripted holders it is also 0.7 s at twenty a second, which is what two processes can cut.
+With forty real holders, the longest wait of fifteen batches, sent five a second, fell from 4.6 s to 0.7 s. That is one process.
+For two, the test's 0.7 s at twenty batches a second holds only with its scripted holders, which acknowledge twice a tick and have no quotas. With one acknowledgement a tick, as real holders sign, a tester measured 2.2 s,
+and 3.5 s if the batches reach the holders in different orders. Real holders would refuse so many thin batches. With them, two processes showed [B640](B640-two-processes-behind-full-blocks.md).
 
 ## Cost
 
@@ -39,4 +41,4 @@ A second developer read a first version, in which the orderer named up to eight 
 - Lying orderers could draw a new signature with every question, by naming other sets.
 - Eight batches a turn are too few for two processes. Their wait passed the bound after three seconds, and kept growing.
 
-Only its author has attacked the present version. Junk at alternate halves of the holders left the wait at 0.7 s. Lying shared lanes were not tried, nor two processes whose batches reach the holders in different orders.
+Its author attacked the present version with junk at alternate halves of the holders, which left the wait at 0.7 s. A tester then tried two processes, with the results above. Lying shared lanes were not tried.

@@ -25,6 +25,7 @@ import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
+import granary.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +50,7 @@ class ScatteredJunkTest {
     private static final int PADDING = 2;
     private static final int BATCHES = 15;
     private static final int CROWDED_TICKS = 12;
+    private static final int PACED_TICKS = 30;
     private static final int TICK_MILLIS = 100;
 
     /** What the bound allows from the cut to the final block when no leader is faulty, which is 2T + 5δ. */
@@ -56,6 +58,9 @@ class ScatteredJunkTest {
 
     /** The bound on the wait in a member's own lane before execution, with no faulty leader. */
     private static final long OWN_LANE_MILLIS = 1000;
+
+    /** The same with execution's share. */
+    private static final long BOUND_MILLIS = 1520;
 
     private final SimWorld world = new SimWorld(
             1, new TestGenesis(new NetworkSize(7, 60, 4), Timing.STANDARD, Capacity.standard(MEMBERS, 60)));
@@ -113,6 +118,46 @@ class ScatteredJunkTest {
         assertThat(allAreOrdered()).as("whether the honest batches are ordered").isTrue();
         assertThat(cutMillis.keySet().stream().map(batch -> orderedMillis.get(batch) - cutMillis.get(batch)))
                 .allMatch(waitMillis -> waitMillis <= OWN_LANE_MILLIS);
+    }
+
+    /** No junk is scattered. Each process cuts as a client does, which is less often for every four batches under way. */
+    @Test
+    @KnownBug(value = "B640", failsWith = "the longest wait of two processes")
+    void aLaneOfTwoProcessesIsOrderedWithinTheBoundWhileAllOthersFillTheBlocks() {
+        startLedger();
+        world.links().delay(envelope -> envelope.from() == envelope.to() ? 0 : 20);
+        List<List<Hash>> cutBy = List.of(new ArrayList<>(), new ArrayList<>());
+        long[] nextTicks = new long[cutBy.size()];
+        for (int tick = -10; tick < PACED_TICKS || !allAreOrdered(); tick++) {
+            IntStream.rangeClosed(1, FILLERS).forEach(lane -> fill(lane, PADDING));
+            if (tick % 2 != 0) {
+                int half = Math.floorMod(tick, 4) / 2;
+                IntStream.range(1, MEMBERS).filter(lane -> lane % 2 == half).forEach(lane -> fill(lane, 3 * PADDING));
+            }
+            for (int process = 0; process < cutBy.size(); process++) {
+                if (tick >= nextTicks[process] && tick < PACED_TICKS) {
+                    Hash batch = disperse(HONEST, 0, FIRST_LIAR).header().id();
+                    cutMillis.put(batch, world.elapsedMillis());
+                    cutBy.get(process).add(batch);
+                    long underWay = cutBy.get(process).stream()
+                            .filter(each -> !orderedMillis.containsKey(each))
+                            .count();
+                    nextTicks[process] = tick + 2 * (1 + underWay / 4);
+                }
+            }
+            world.runFor(TICK_MILLIS);
+
+            assertThat(longestWaitMillis())
+                    .as("the longest wait of two processes")
+                    .isLessThanOrEqualTo(BOUND_MILLIS);
+        }
+    }
+
+    private long longestWaitMillis() {
+        return cutMillis.entrySet().stream()
+                .mapToLong(cut -> orderedMillis.getOrDefault(cut.getKey(), world.elapsedMillis()) - cut.getValue())
+                .max()
+                .orElse(0);
     }
 
     private boolean allAreOrdered() {
