@@ -81,6 +81,7 @@ public final class Gateway implements AutoCloseable {
     private final JournalRecovery recovery;
     private final FileJournalFolder files;
     private final ClientRuntime runtime = new ClientRuntime(2);
+    private final ErrorMapper errors = new ErrorMapper();
     private final AccessLog accessLog;
     private final Javalin server;
 
@@ -122,6 +123,7 @@ public final class Gateway implements AutoCloseable {
                 DiskReserve.of(config.data()));
         server = Javalin.create(javalin -> {
             configure(javalin);
+            errors.addTo(javalin);
             javalin.jetty.addConnector((jetty, http) -> connector(jetty, http, config.listen(), tls, connections));
             admission.addTo(javalin);
             routes(services, credentials, config, tls).forEach(routes -> routes.addTo(javalin.routes, admission));
@@ -189,6 +191,7 @@ public final class Gateway implements AutoCloseable {
     /** Requests in progress are cut off, and their callers retry. */
     @Override
     public synchronized void close() {
+        errors.beginStopping();
         recovery.close();
         files.recovery().close();
         runtime.close();
@@ -281,6 +284,5 @@ public final class Gateway implements AutoCloseable {
             files.directory = CONSOLE;
             files.location = Location.CLASSPATH;
         });
-        new ErrorMapper().addTo(javalin);
     }
 }

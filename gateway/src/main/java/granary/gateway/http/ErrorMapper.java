@@ -32,6 +32,7 @@ public final class ErrorMapper {
     private static final long QUIET_NANOS = Duration.ofSeconds(10).toNanos();
 
     private final AtomicLong loggedNanos = new AtomicLong(System.nanoTime() - QUIET_NANOS);
+    private volatile boolean stopping;
 
     public void addTo(JavalinConfig config) {
         config.routes.exception(
@@ -40,9 +41,14 @@ public final class ErrorMapper {
             if (e instanceof MethodNotAllowedResponse) {
                 e.getDetails().values().forEach(methods -> context.header("Allow", methods));
             }
-            ofStatus(e.getStatus()).because("/openapi.json lists the routes").answer(context);
+            ofStatus(e.getStatus(), "/openapi.json lists the routes").answer(context);
         });
-        config.jetty.modifyServer(server -> server.setErrorHandler(ErrorMapper::answerMalformedRequest));
+        config.jetty.modifyServer(server -> server.setErrorHandler(this::answerMalformedRequest));
+    }
+
+    /** From now on a request may find closed whatever it uses, so a failure is no sign of a fault or of a bad disk. */
+    public void beginStopping() {
+        stopping = true;
     }
 
     /** Maps a caller's mistake or a timeout of the ledger to its problem. Returns empty for any other failure. */
@@ -73,6 +79,9 @@ public final class ErrorMapper {
     }
 
     private ProblemException problem(Throwable failure) {
+        if (stopping) {
+            return foreseen(failure).orElseGet(ErrorMapper::stopped);
+        }
         if (failure instanceof CompletionException && failure.getCause() instanceof SignerUnavailableException cause) {
             return problem(cause);
         }
@@ -122,14 +131,25 @@ public final class ErrorMapper {
     }
 
     /** Answers a request that Jetty rejects before any route sees it. */
-    private static boolean answerMalformedRequest(Request request, Response response, Callback callback) {
-        ObjectNode problem = ofStatus(response.getStatus())
-                .because(String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE)))
+    private boolean answerMalformedRequest(Request request, Response response, Callback callback) {
+        ObjectNode problem = ofStatus(
+                        response.getStatus(), String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE)))
                 .toJson();
         response.setStatus(problem.get("status").intValue());
+        if (response.getStatus() == Problem.UNANSWERED.type().status()) {
+            response.getHeaders().put("Retry-After", "1");
+        }
         response.getHeaders().put("Content-Type", "application/problem+json");
         response.write(true, ByteBuffer.wrap(Json.bytes(problem)), callback);
         return true;
+    }
+
+    private ProblemException ofStatus(int status, String detail) {
+        return stopping && status >= 500 ? stopped() : ofStatus(status).because(detail);
+    }
+
+    private static ProblemException stopped() {
+        return Problem.UNANSWERED.because("the gateway is stopping");
     }
 
     private static Problem ofStatus(int status) {
