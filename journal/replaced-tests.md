@@ -947,6 +947,14 @@ A second reader judged these:
 - The steps in `RestoredJournalsIT` were **too lenient**: they passed if every journal made the same ids. Since [B627](bugs/B627-two-journals-with-one-fingerprint.md) the retry must get an error, and at most one of the two keys `key-forgotten`. Its older assertions are unchanged.
   The steps also paid to account 111 and from 112, whose gains `aPendingFileRejectsNoPaymentOnAnOlderRecord` asserts, so that test failed when the whole class ran. They now use accounts 130 to 133.
 
+A third reader compared those two edits of `RestoredJournalsIT` with what was there before:
+
+- The assertions are **stricter**. The retry could get 200, and now must get one of two errors. The other payer's request was excused whenever it got `key-forgotten`, and now only if the retry did not.
+  The one gain of 10 and the transaction's id are still demanded. A right gateway fails only if both keys' fingerprints agree, once in 17 million runs.
+- The move to accounts 130 to 133 is **as strict**. Amounts, keys and expected gains are the same, the two payers still differ, and no other test of the class uses those accounts.
+
+That reader then added steps to the same test, for [B645](bugs/B645-a-key-used-elsewhere-was-missed.md), on accounts 134 to 138. No earlier assertion has changed.
+
 ## Answers that name a lane's earlier batches
 
 Since [B569](bugs/B569-turns-to-be-signed-alone.md), a holder's answer to `SignAlone` also names the lane's earlier batches. The scripted holders of that bug's test in `CertificateRoomTest` now do so too, and

@@ -32,6 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -174,12 +176,27 @@ class RestoredJournalsIT extends GatewayFixture {
         payFile(file);
         assertThat(statuses(payFile(byIban(from32("paid"))))).isEqualTo("ACSC ACSC");
         terminal.run("pay ~/tuesday.csv").done();
-        List<String> elsewhere = payWithANewJournal(spare, transfer(130, 131, "5"), "stood-in", "equal");
+        String rekeyed = transfer(134, 135, "5");
+        String dear = transfer(136, 137, "" + (OPENING + 1));
+        List<String> elsewhere = payWithANewJournal(spare, other -> {
+            other.apply("rekeyed", rekeyed).ok();
+            other.apply("dear", dear).problem("refused:insufficient-funds");
+            return Stream.of("stood-in", "equal")
+                    .map(key -> other.apply(key, transfer(130, 131, "5"))
+                            .ok()
+                            .get("id")
+                            .asString())
+                    .toList();
+        });
+        gateway.operate("{'type': 'rekey', 'account': 134, 'keys': ['%s']}".formatted(keyOf(5000)))
+                .ok();
+        sign(TRANSFERS, "fund-136", transfer(138, 136, "1")).ok();
 
         restore(journals, copy);
 
         assertThat(gist(sign(TRANSFERS, "kept", transfer(30, 31, "1")).ok())).isEqualTo(kept);
         terminal.run("pay ~/monday.csv").done();
+        Reply early = gateway.signed(TRANSFERS + "?wait=1", "rekeyed", rekeyed).join();
         assertThat(payOnceRecovered("tuesday.csv").done().get("settled_before").asInt())
                 .isEqualTo(1);
         assertThat(gist(recovered(() -> sign(TRANSFERS, "lost", transfer(30, 31, "10")))
@@ -202,6 +219,18 @@ class RestoredJournalsIT extends GatewayFixture {
             equal.ok();
             assertThat(gains(133)).as("another payer under an equal key").containsExactly(5L);
         }
+
+        assertSoftly(softly -> {
+            softly.assertThat(early.text()).as("a paid key during the recovery").doesNotContain("missing-signer");
+            softly.assertThat(sign(TRANSFERS, "rekeyed", rekeyed).text())
+                    .as("a paid key that cannot be signed now")
+                    .containsAnyOf("key-used-elsewhere", "key-forgotten");
+            softly.assertThat(sign(TRANSFERS, "dear", dear).text())
+                    .as("a refused key, whose payer now has the funds")
+                    .containsAnyOf("was refused under this key", "conflict", "expired");
+            softly.assertThat(gains(135, 137)).containsExactly(5L, 0L);
+        });
+        sign(TRANSFERS, "never-used", rekeyed).problem("missing-signer");
 
         Files.writeString(ibans, IBAN + ",33");
         assertThat(statuses(payFile(byIban(from32("moved")))))
@@ -593,17 +622,16 @@ class RestoredJournalsIT extends GatewayFixture {
     }
 
     /** Returns the ids of the payments, which a gateway makes from another folder of the same member. */
-    private List<String> payWithANewJournal(Path spare, String transfer, String... keys) throws IOException {
+    private List<String> payWithANewJournal(
+            Path spare, Function<BiFunction<String, String, Reply>, List<String>> payments) throws IOException {
         for (String part : List.of("genesis.json", "plan.json", "secret", "accounts.bin")) {
             copy(network.dir().resolve(part), spare.resolve(part));
         }
         Files.createSymbolicLink(spare.resolve("nodes"), network.dir().resolve("nodes"));
         granary(spare, "gateway", "new-journal");
         try (GatewayCaller caller = callerFor(granary(spare, "gateway", "start"))) {
-            return Stream.of(keys)
-                    .map(key -> caller.signed(TRANSFERS + WAIT, key, transfer).join())
-                    .map(reply -> reply.ok().get("id").asString())
-                    .toList();
+            return payments.apply((key, transfer) ->
+                    caller.signed(TRANSFERS + WAIT, key, transfer).join());
         } finally {
             new LocalGateway(spare).kill();
         }

@@ -46,6 +46,7 @@ final class KeyIds {
     private final int firstSerial;
     private long timeMillis;
     private Set<Hash> bodiesThatRan = Set.of();
+    private Set<Long> namedPayers = Set.of();
 
     KeyIds(GatewayServices services, ApiCall call) {
         this.services = services;
@@ -56,6 +57,11 @@ final class KeyIds {
         firstSerial = mark.firstSerial();
     }
 
+    /** Notes the request's payers, which the caller is granted, in case it turns out that it cannot be signed. */
+    void notePayers(List<Long> payers) {
+        namedPayers = Set.copyOf(payers);
+    }
+
     /** The first call may wait for the journal's recovery, so a request's mistakes should be found before it. */
     TransactionId at(int place, long origin) {
         return withSerial(firstSerial + place, origin);
@@ -63,8 +69,7 @@ final class KeyIds {
 
     private TransactionId withSerial(int serial, long origin) {
         if (timeMillis == 0) {
-            services.recovery().catchUp(call.timeLeft());
-            services.journal().memory().requireRecovered();
+            awaitRecovery();
             timeMillis = first(forgotten())
                     .or(this::refused)
                     .map(TransactionId::timeMillis)
@@ -74,6 +79,11 @@ final class KeyIds {
                     .collect(Collectors.toSet());
         }
         return ids.id(origin, timeMillis, fingerprint, serial);
+    }
+
+    private void awaitRecovery() {
+        services.recovery().catchUp(call.timeLeft());
+        services.journal().memory().requireRecovered();
     }
 
     /** Operations that make no entry get an id that asks to be listed, since no feed would show that they have settled. */
@@ -123,9 +133,10 @@ final class KeyIds {
         try {
             signed = sign.apply(this);
         } catch (RuntimeException e) {
-            throw isMistake(e)
-                    ? first(forgotten()).<RuntimeException>map(KeyIds::paidAs).orElse(e)
-                    : e;
+            if (isMistake(e)) {
+                requireUnusedDespite(e);
+            }
+            throw e;
         }
         List<TransactionKey> forgotten = forgotten();
         if (!forgotten.isEmpty()) {
@@ -136,14 +147,34 @@ final class KeyIds {
                 }
             }
         } else if (refused().isEmpty()) {
-            requireUnpaidElsewhere(signed);
+            requireUnpaidElsewhere(payersOf(signed));
+            requireUnrefusedElsewhere(payersOf(signed));
         }
         return signed;
     }
 
+    /** A request that is a mistake now may have run before, and its caller must not correct it and so pay again. */
+    private void requireUnusedDespite(RuntimeException mistake) {
+        // Of the mistakes that are found before the first id, only this one can befall a request that has paid.
+        if (mistake instanceof ProblemException problem && problem.is(Problem.MISSING_SIGNER)) {
+            awaitRecovery();
+        }
+        Optional<TransactionId> paid = first(forgotten());
+        if (paid.isPresent()) {
+            throw paidAs(paid.get());
+        }
+        requireUnpaidElsewhere(namedPayers);
+        if (refused().isEmpty()) {
+            requireUnrefusedElsewhere(namedPayers);
+        }
+    }
+
+    static Set<Long> payersOf(List<Transaction> signed) {
+        return signed.stream().map(each -> each.key().origin()).collect(Collectors.toSet());
+    }
+
     /** What another payer has paid under an equal key was another request. */
-    void requireUnpaidElsewhere(List<Transaction> signed) {
-        Set<Long> payers = signed.stream().map(each -> each.key().origin()).collect(Collectors.toSet());
+    void requireUnpaidElsewhere(Set<Long> payers) {
         long lowest = fingerprint & ~JOURNAL_BITS;
         for (TransactionKey paid : services.journal().memory().settledBetween(lowest, lowest + JOURNAL_BITS + 1)) {
             if (payers.contains(paid.origin())) {
@@ -152,6 +183,21 @@ final class KeyIds {
                                         + " Find it in the feed. If it is this payment, do not pay it again. If it is"
                                         + " another caller's, use a new key")
                                 .formatted(paid.id(), paid.origin()));
+            }
+        }
+    }
+
+    /** A refusal is final, and its caller may have paid under a new key. One that used no id may be a stranger's. */
+    private void requireUnrefusedElsewhere(Set<Long> payers) {
+        long lowest = fingerprint & ~JOURNAL_BITS;
+        for (Result refusal : services.journal().memory().refusals().between(lowest, lowest + JOURNAL_BITS + 1)) {
+            TransactionKey key = refusal.key();
+            if (refusal.outcome().usesId() && payers.contains(key.origin())) {
+                throw Problem.KEY_USED_ELSEWHERE.because(
+                        ("transaction %s of account %d was refused under this key, through another journal of this"
+                                        + " member, and moved nothing. Use a new key, unless you have already paid"
+                                        + " this under one")
+                                .formatted(key.id(), key.origin()));
             }
         }
     }

@@ -88,6 +88,7 @@ public final class PaymentRoutes implements RouteGroup {
         report(call, pay(call, TransferOrder.FIELDS, (fields, ids) -> {
             TransferOrder order = TransferOrder.read(fields, services.genesis(), call.grant());
             ChosenIds.requireNamedBy(call.idempotencyKey(), List.of(order.labels()));
+            ids.notePayers(List.of(order.from()));
             PayerReader.Payer payer = Objects.requireNonNull(
                     payers.of(List.of(order.from()), call).get(order.from()));
             TransactionBody body =
@@ -109,6 +110,7 @@ public final class PaymentRoutes implements RouteGroup {
             long origin = drafting.apply(ids.at(0, 0)).body().origin();
             Draft draft = drafting.apply(labels.id().orElse(ids.of(operations, origin)));
             new SpendingTotal(call.grant()).add(draft.body(), draft.proofBundle());
+            ids.notePayers(List.of(origin));
             return List.of(draft.signedBy(wallet).transaction());
         }));
     }
@@ -151,8 +153,9 @@ public final class PaymentRoutes implements RouteGroup {
         ChosenIds.requireNamedBy(
                 call.idempotencyKey(),
                 orders.stream().map(TransferOrder::labels).toList());
-        Map<Long, PayerReader.Payer> known =
-                payers.of(orders.stream().map(TransferOrder::from).toList(), call);
+        List<Long> from = orders.stream().map(TransferOrder::from).toList();
+        ids.notePayers(from);
+        Map<Long, PayerReader.Payer> known = payers.of(from, call);
         Function<Long, PayerReader.Payer> payerOf = account -> Objects.requireNonNull(known.get(account));
         var spending = new SpendingTotal(call.grant());
         RequestRouting routing = routing(call, orders, payerOf);
@@ -194,7 +197,7 @@ public final class PaymentRoutes implements RouteGroup {
             if (!sent.hasOnlyExpired()) {
                 return sent;
             } else if (!ids.hasPaidBeside(sent::signed)) {
-                ids.requireUnpaidElsewhere(sent.signed());
+                ids.requireUnpaidElsewhere(KeyIds.payersOf(sent.signed()));
                 return sent;
             }
         } catch (KeyReusedException reused) {

@@ -20,7 +20,7 @@ public enum Problem {
     KEY_USED_ELSEWHERE(
             409,
             RetryAdvice.CORRECTED,
-            "Another of the member's journals has paid from this account under the Idempotency-Key"),
+            "Another of the member's journals has used the Idempotency-Key for this account"),
     TOO_LARGE(413, RetryAdvice.CORRECTED, "The request is too large"),
     WRONG_HOST(421, RetryAdvice.CORRECTED, "The gateway does not answer to that name"),
     KEY_REUSED(422, RetryAdvice.CORRECTED, "The Idempotency-Key was first used for another request"),

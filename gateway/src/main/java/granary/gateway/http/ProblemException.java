@@ -35,7 +35,7 @@ public final class ProblemException extends RuntimeException {
         return new ProblemException(type, place + ": " + getMessage());
     }
 
-    boolean is(Problem problem) {
+    public boolean is(Problem problem) {
         return type.equals(problem.type());
     }
 
