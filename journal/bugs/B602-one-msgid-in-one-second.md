@@ -22,7 +22,7 @@ or give statuses to a part of a file. The first can make a sender pay again by o
 
 ## Cost
 
-A file with only some of a forgotten file's payments gets their statuses, where [B519](B519-a-forgotten-msgid.md) gave it `DU01`. That is an exception to P68, like the one for a file with more payments. A journal that has the first file still answers `DU01`.
+A file with only some of a forgotten file's payments gets their statuses, where [B519](B519-a-forgotten-msgid.md) gave it `DU01`. That breaks P68, and is open as [B631](B631-a-part-of-a-forgotten-file.md). A journal that has the first file still answers `DU01`.
 
 Whatever such a file adds has the old ids' time, so after a restore it expires (`AB03`). If another folder paid the first file less than five minutes ago, the addition can be paid, once, and is reported so.
 

@@ -22,6 +22,7 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.disk.Folders;
+import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -467,6 +468,7 @@ class RestoredJournalsIT extends GatewayFixture {
         private final Payment paid = new Payment("paid", 105, "1");
         private final Payment dear = new Payment("dear", 105, "9000000");
         private final String forgotten = file("forgotten", 104, paid, dear);
+        private final Payment half = new Payment("half", 271, "1");
         private FileSender kept;
         private String twins;
         private String twinsAtFirst;
@@ -494,6 +496,8 @@ class RestoredJournalsIT extends GatewayFixture {
                         .containsOnly("ACSC ACSC");
                 assertThat(List.of(other.pay(declined), other.pay(unsent))).containsOnly("ACSC ACSC");
                 assertThat(other.pay(forgotten)).isEqualTo("PART ACSC RJCT AM04");
+                assertThat(other.pay(file("whole", 270, half, new Payment("rest", 271, "2"))))
+                        .isEqualTo("ACSC ACSC ACSC");
                 assertThat(other.pay(partly)).isEqualTo("ACSC ACSC ACSC");
                 List<String> names = other.endToEndIdsWithOneFingerprint(DEBTOR, 106);
                 twins = file("twins", 106, new Payment(names.get(0), 107, "1"), new Payment(names.get(1), 107, "2"))
@@ -520,6 +524,15 @@ class RestoredJournalsIT extends GatewayFixture {
                     .containsOnly("ACSC ACSC");
             assertThat(duringRecovery).allMatch(answer -> answer.contains(RESTORED) || answer.equals("ACSC ACSC"));
             assertThat(gains(101)).containsExactly(3L);
+        }
+
+        @Test
+        @KnownBug(value = "B631", failsWith = "fewer payments")
+        void aPartOfAForgottenFileIsRejectedUnderItsMessageId() {
+            String answer = kept.pay(file("whole", 270, half));
+
+            assertThat(gains(271)).containsExactly(3L);
+            assertThat(answer).as("fewer payments").isEqualTo("RJCT DU01");
         }
 
         @Test
