@@ -25,4 +25,4 @@ After a restore, somebody who pays the very same file each month may have to nam
 
 ## Attempts to break it
 
-In the tester's case, run again on real processes, the command named both runs and ended with 3. The payee was paid once.
+In the tester's case, run again on real processes, the command named both runs and ended with 3. The payee was paid once. Another tester found two ways round it, which are [B660](B660-two-ways-round-a-rival-run.md).

@@ -132,8 +132,8 @@ final class PaymentRunMatcher {
             return STAMP.format(Instant.now());
         }
         Likeness nearest = nearestLast.getLast();
+        requireNoRival(nearest);
         if (nearest.same()) {
-            requireNoForgottenRival(nearest.name());
             return nearest.name();
         }
         throw new SetupException("""
@@ -146,22 +146,34 @@ final class PaymentRunMatcher {
                         nearest.name()));
     }
 
-    /** Another copy of the journal, which did not know this run, may have paid the same file under a name of its own. */
-    private void requireNoForgottenRival(String name) {
+    /** Another copy of the journal, which did not know the nearest run, may have paid the same file under a name of its own. */
+    private void requireNoRival(Likeness nearest) {
         Set<Payment> asked = Set.copyOf(payments);
-        Optional<String> rival = forgotten.stream()
+        Stream<String> onLedger = forgotten.stream()
+                .flatMap(runs -> runs.names().stream())
+                .filter(other -> forgottenPayments(other).stream().anyMatch(asked::contains));
+        Stream<String> inJournal = journalled.filter(_ -> !nearest.finished()).stream()
                 .flatMap(runs -> runs.names().stream()
-                        .filter(other -> runs.fingerprintOf(other) != runs.fingerprintOf(name))
-                        .filter(other -> runs.paymentsOf(other).stream().anyMatch(asked::contains)))
+                        .filter(other -> runs.transactions(other)
+                                .filter(transaction -> asked.contains(Payment.in(transaction)))
+                                .anyMatch(
+                                        transaction -> runs.attempt(transaction).binds())));
+        Optional<String> rival = Stream.concat(onLedger, inJournal)
+                .filter(other -> !isOneRun(other, nearest.name()))
                 .map(this::filedAs)
                 .findFirst();
         if (rival.isPresent()) {
             throw new SetupException("""
-                    this file is that of the run %s, but the ledger shows that the run %s, which this journal had forgotten, \
-                    has made some of the same payments. Nothing more was signed.
+                    this file is like that of the run %s, but the run %s has sent some of its payments, so nothing more was signed.
                     If that was this file too, add --run %s: what it paid is not paid again.
-                    Only if both runs are to be paid, add --run %s.""".formatted(name, rival.get(), rival.get(), name));
+                    Only if its payments are to be made once more, add --run %s, or a new name.""".formatted(nearest.name(), rival.get(), rival.get(), nearest.name()));
         }
+    }
+
+    private boolean isOneRun(String name, String other) {
+        return forgotten
+                .map(runs -> runs.fingerprintOf(name) == runs.fingerprintOf(other))
+                .orElse(name.equals(other));
     }
 
     /** Writes the run's manifest to disk. It must be called before anything is signed. */

@@ -122,6 +122,25 @@ class MixedRestoreTest {
     }
 
     @Test
+    void anEditedFileIsSentToTheRunThatHasPaidItsRows() {
+        matcher(FIRST).note("first-try", false);
+        forget("stand-in", FIRST);
+
+        assertThatThrownBy(matcher(FIRST, SECOND)::recognise)
+                .hasMessageContaining("add --run " + recoveredName() + ":");
+    }
+
+    @Test
+    void aManifestDoesNotOutrankARunThatTheJournalOfAnotherCopyHasPaid() {
+        matcher(FIRST).note("first-try", false);
+        sign("stand-in", 0, FIRST);
+        assertThatThrownBy(matcher(FIRST)::recognise).hasMessageContaining("add --run stand-in:");
+
+        matcher(FIRST).note("stand-in", true);
+        assertThatThrownBy(matcher(FIRST)::recognise).hasMessageContaining("add --run stand-in:");
+    }
+
+    @Test
     void aForgottenPaymentWhosePayerHasLeftTheFileIsAStray() {
         forget("march", FIRST);
         forget("march", SECOND);
