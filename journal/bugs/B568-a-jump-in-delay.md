@@ -30,7 +30,7 @@ With 31 idle orderers the longest gap is now 1.8 s at 200 ms, 7 s at 1 s, and 25
 ## Cost
 
 No message or format changed. A lying leader can make each orderer send a round of echoes for each view that it spoils. A delay that most links do not have still takes the old way.
-If the round after a slow one is lost, the long deadline stays until the first turn that ends ten seconds later, or is overdue.
+If the round after a slow one is lost, the long deadline stays until the first turn that ends ten seconds later, or is overdue. That was [B635](B635-a-lost-round-of-echoes.md), and is fixed.
 
 ## Tests
 

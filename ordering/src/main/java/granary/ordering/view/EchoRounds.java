@@ -50,6 +50,14 @@ final class EchoRounds {
         }
     }
 
+    /** The round keeps its start, so asking again cannot shorten it. */
+    void askAgain(NodeId peer) {
+        if (isOpen() && !answered.get(peer.index())) {
+            host.network().send(peer, new EchoRequest(number));
+            host.monitor().count("echo.requests", 1);
+        }
+    }
+
     /** Returns the round's time, if this echo ends it. */
     OptionalLong onEcho(NodeId peer, Echo echo) {
         if (echo.number() != number || !isOpen()) {

@@ -101,12 +101,20 @@ public final class ViewDeadline {
         long beforeMillis = millis;
         if (round.isPresent()) {
             slowRoundMillis = round.getAsLong() > byTurnsMillis ? round.getAsLong() : 0;
-            if (slowRoundMillis > 0) {
-                rounds.beginUnlessOpen();
-            }
             adapt();
         }
+        if (slowRoundMillis > 0) {
+            rounds.beginUnlessOpen();
+        }
         return millis != beforeMillis;
+    }
+
+    /** Only a round can take back what a slow round has added, so it must not be lost with the links. */
+    public void onConnected(NodeId peer) {
+        if (slowRoundMillis > 0) {
+            rounds.askAgain(peer);
+            rounds.beginUnlessOpen();
+        }
     }
 
     /** Records how long a leader needed whose view had already ended when its block was notarized. */
