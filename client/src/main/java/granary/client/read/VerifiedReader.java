@@ -52,6 +52,12 @@ public final class VerifiedReader {
     /** A link that carries fewer small replies than this in that time could not serve a client anyway. */
     private static final int QUIET_REPLIES = 16;
 
+    /**
+     * Nor is a link full that carries under half of what it has carried since reads began to queue. It may have narrowed
+     * meanwhile, so that number loses one part in this many at each look.
+     */
+    private static final int MOST_REPLIES_FADE = 32;
+
     /** An executor is late with a read after this long, and a millisecond more for every few leaves. */
     private static final long LATE_MILLIS = 200;
 
@@ -118,6 +124,7 @@ public final class VerifiedReader {
 
     private boolean awaitsQuiet;
     private long replies;
+    private long mostReplies;
     private long nextRequest;
     private long passedOverMillis = LedgerClock.NEVER;
 
@@ -229,8 +236,10 @@ public final class VerifiedReader {
         long repliesBefore = replies;
         host.clock().after(QUIET_MILLIS, () -> {
             awaitsQuiet = false;
+            long came = replies - repliesBefore;
+            mostReplies = queued.isEmpty() ? 0 : Math.max(came, mostReplies - mostReplies / MOST_REPLIES_FADE);
             // A range is long, and may have filled the link all this time.
-            if (replies - repliesBefore < QUIET_REPLIES
+            if (came < Math.max(QUIET_REPLIES, mostReplies / 2)
                     && asked.values().stream().allMatch(Open::isSmall)) {
                 executors.first(1).forEach(this::askAhead);
             }
