@@ -13,7 +13,7 @@ B621's check was made only for a file that is exactly a run's, and looked only a
 
 ## Fix
 
-The check precedes the advice too. An unfinished run is also neither resumed nor advised alone if another run in the journal has sent one of the file's payments.
+The check precedes the advice too. An unfinished run is also neither resumed nor advised alone if another run in the journal has sent one of the file's payments, or if a forgotten one was only refused, which the tester had suspected.
 
 ## Cost
 
@@ -21,7 +21,7 @@ Somebody who has begun a second run of the same payments with `--run` must give 
 
 ## Tests
 
-In `MixedRestoreTest`, `anEditedFileIsSentToTheRunThatHasPaidItsRows` and `aManifestDoesNotOutrankARunThatTheJournalOfAnotherCopyHasPaid` fail without the fix.
+In `MixedRestoreTest`, `anEditedFileIsSentToTheRunThatHasPaidItsRows` and `aManifestDoesNotOutrankARunThatTheJournalOfAnotherCopyHasPaid` fail without the fix, and so does `whatWasRefusedToAnotherCopyIsNotSignedAnewUnasked`.
 
 ## Attempts to break it
 

@@ -194,6 +194,8 @@ abstract class Paying {
         Files.delete(partial);
         write("again.csv", List.of("142,143,5", "142,143"));
         granary.run("pay ~/again.csv").wasStoppedInDoubt("line 3");
+        write("again.csv", List.of("garbled,row,x", "168,169,1"));
+        granary.run("pay ~/again.csv").wasStoppedInDoubt("line 2");
         Files.delete(granary.dir().resolve("again.csv"));
         granary.run("pay ~/again.csv").wasStoppedInDoubt("again.csv");
 

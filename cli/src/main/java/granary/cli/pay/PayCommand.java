@@ -126,7 +126,9 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
             var memos = new MemoCheck(assets, () -> wallet(ledger), new RouteFile(common.dir())::read);
             ForgottenRuns forgotten = ForgottenRuns.in(journal.memory(), ids, rows, memos::isOf);
             var runs = new PaymentRunMatcher(folder(), file, rows, Optional.of(forgotten), Optional.of(journalled));
-            common.sending().earlierTryMayHaveSent(journal.memory().isRecovering() || isKnownTo(runs));
+            // A row that cannot be read may be the one that was paid.
+            boolean mayHideARun = !problems.isEmpty() && isKnownTo(withoutRows(journal, journalled, ids));
+            common.sending().earlierTryMayHaveSent(journal.memory().isRecovering() || isKnownTo(runs) || mayHideARun);
             requireWritableReport();
             var vetting = new RowValidator(session.client(), timeout.duration(), wallet(ledger));
             if (!problems.isEmpty()) {
@@ -154,12 +156,16 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
 
     /** The file may prove unreadable. Until its rows are known, a run that is on file or has lost its path may be its own. */
     private void judgeBeforeReading(PaymentJournal journal, JournalledRuns journalled, TaggedIds ids) {
-        ForgottenRuns forgotten = ForgottenRuns.in(journal.memory(), ids, List.of(), (_, _) -> false);
-        var runs = new PaymentRunMatcher(folder(), file, List.of(), Optional.of(forgotten), Optional.of(journalled));
+        PaymentRunMatcher runs = withoutRows(journal, journalled, ids);
         boolean anyOnFile = PaymentRunMatcher.existIn(folder());
         common.sending()
                 .earlierTryMayHaveSent(
                         journal.memory().isRecovering() || (anyOnFile && !Files.notExists(file)) || isKnownTo(runs));
+    }
+
+    private PaymentRunMatcher withoutRows(PaymentJournal journal, JournalledRuns journalled, TaggedIds ids) {
+        ForgottenRuns forgotten = ForgottenRuns.in(journal.memory(), ids, List.of(), (_, _) -> false);
+        return new PaymentRunMatcher(folder(), file, List.of(), Optional.of(forgotten), Optional.of(journalled));
     }
 
     private boolean isKnownTo(PaymentRunMatcher runs) {

@@ -151,7 +151,8 @@ final class PaymentRunMatcher {
         Set<Payment> asked = Set.copyOf(payments);
         Stream<String> onLedger = forgotten.stream()
                 .flatMap(runs -> runs.names().stream())
-                .filter(other -> forgottenPayments(other).stream().anyMatch(asked::contains));
+                .filter(other -> forgottenPayments(other).stream().anyMatch(asked::contains)
+                        || (!nearest.finished() && wasOnlyRefused(other)));
         Stream<String> inJournal = journalled.filter(_ -> !nearest.finished()).stream()
                 .flatMap(runs -> runs.names().stream()
                         .filter(other -> runs.transactions(other)
@@ -164,7 +165,7 @@ final class PaymentRunMatcher {
                 .findFirst();
         if (rival.isPresent()) {
             throw new SetupException("""
-                    this file is like that of the run %s, but the run %s has sent some of its payments, so nothing more was signed.
+                    this file is like that of the run %s, but the run %s may have sent some of its payments, so nothing more was signed.
                     If that was this file too, add --run %s: what it paid is not paid again.
                     Only if its payments are to be made once more, add --run %s, or a new name.""".formatted(nearest.name(), rival.get(), rival.get(), nearest.name()));
         }

@@ -131,6 +131,14 @@ class MixedRestoreTest {
     }
 
     @Test
+    void whatWasRefusedToAnotherCopyIsNotSignedAnewUnasked() {
+        matcher(FIRST).note("first-try", false);
+        refused.add(new Result(key("stand-in", FIRST), Outcome.INSUFFICIENT_FUNDS));
+
+        assertThatThrownBy(matcher(FIRST)::recognise).hasMessageContaining("add --run recovered-");
+    }
+
+    @Test
     void aManifestDoesNotOutrankARunThatTheJournalOfAnotherCopyHasPaid() {
         matcher(FIRST).note("first-try", false);
         sign("stand-in", 0, FIRST);
