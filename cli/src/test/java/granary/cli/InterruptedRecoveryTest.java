@@ -14,6 +14,7 @@ import granary.ordering.vote.FinalitySurvey;
 import granary.ordering.vote.JointRecovery.Report;
 import granary.ordering.vote.StampRange;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OperatorMessage.LastFinal;
 import granary.protocol.port.Disk;
@@ -40,6 +41,7 @@ import java.util.TreeMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -202,6 +204,34 @@ class InterruptedRecoveryTest {
         assertThat(markVouchesForData())
                 .as("whether a start would carry out the plan")
                 .isFalse();
+    }
+
+    /** No note can follow one with the highest number, which stands in for a {@code /dev/shm} that is read-only. */
+    @Test
+    void aReportThatCannotReplaceTheMachinesNoteIsRefused() throws IOException {
+        var mark = new LayoutWriter().put(Stamp.FIRST).i64(Long.MAX_VALUE - 1);
+        var checksum = new CRC32C();
+        checksum.update(mark.toArray());
+        Files.write(
+                files.voteMarkFile(WHOLE), mark.i32((int) checksum.getValue()).toArray());
+        recoverAndSwapInOlderData();
+
+        withoutMark(() -> report("~/again.json").wasBadInput("Make /dev/shm writable"));
+
+        assertThat(granary.dir().resolve("again.json")).doesNotExist();
+        reboot();
+    }
+
+    @Test
+    void aReportSaysThatItCancelledARecoveryAlsoWhenItFailsOrPrintsJson() {
+        reportAndSurvey();
+        recover().done();
+        report("~/0.json/beneath-a-file").wasBadInput("The earlier recovery is cancelled");
+
+        reportAndSurvey();
+        recover().done();
+        assertThat(report("~/again.json").done().get("cancelled_recovery").asBoolean())
+                .isTrue();
     }
 
     /** The refused command has put a stand-in in the place of the mark. */
@@ -395,6 +425,10 @@ class InterruptedRecoveryTest {
                 new FinalitySurvey(answers),
                 Instant.now(),
                 granary.dir().resolve("survey.json"));
+    }
+
+    private Terminal.Ended report(String out) {
+        return granary.offline("node report --config %s --out " + out, network.configFile(WHOLE));
     }
 
     private Terminal.Ended vouch() {

@@ -52,6 +52,8 @@ final class NodeRecoveryCommands {
                 "It cancels an earlier 'node recover' after which the node has not run."
             })
     static final class Report extends BaseCommand implements Callable<Integer> {
+        private static final String CANCELLED = "The earlier recovery is cancelled";
+
         @Option(names = "--config", required = true, paramLabel = "FILE", description = "The orderer's TOML file.")
         Path config;
 
@@ -72,15 +74,16 @@ final class NodeRecoveryCommands {
         public Integer call() {
             var orderer = StoppedOrderer.configuredIn(config);
             boolean cancelled = orderer.abandonRecovery();
-            JointRecovery.Report report = orderer.report(vouches);
-            if (vouches && !report.vouched() && !report.whole()) {
-                throw new SetupException("cannot vouch for " + report.node()
-                        + ": its data records a loss, or its vote mark is there and is old or does not match the data");
+            JointRecovery.Report report;
+            try {
+                report = writeReport(orderer);
+            } catch (SetupException e) {
+                throw cancelled ? new SetupException(e.getMessage() + ". " + CANCELLED + " all the same", e) : e;
             }
-            RecoveryReportFile.write(orderer.genesis(), report, Instant.now(), out);
             common.print(
                     new TreeMap<>(Map.of(
                             "node", report.node().toString(),
+                            "cancelled_recovery", cancelled,
                             "certified_view", report.certifiedView(),
                             "vouched", report.vouched(),
                             "whole", report.whole())),
@@ -89,8 +92,18 @@ final class NodeRecoveryCommands {
                                     report.node(),
                                     report.whole() ? "is whole" : report.vouched() ? "is vouched for" : "has lost data",
                                     report.certifiedView(),
-                                    cancelled ? " The earlier recovery is cancelled." : ""));
+                                    cancelled ? " " + CANCELLED + "." : ""));
             return ExitCode.DONE;
+        }
+
+        private JointRecovery.Report writeReport(StoppedOrderer orderer) {
+            JointRecovery.Report report = orderer.report(vouches);
+            if (vouches && !report.vouched() && !report.whole()) {
+                throw new SetupException("cannot vouch for " + report.node()
+                        + ": its data records a loss, or its vote mark is there and is old or does not match the data");
+            }
+            RecoveryReportFile.write(orderer.genesis(), report, Instant.now(), out);
+            return report;
         }
     }
 
@@ -227,6 +240,11 @@ final class NodeRecoveryCommands {
             if (inData) {
                 new StoppedNode(genesis, node, files.dataDir())
                         .amend(read(disk -> JointRecovery.disarming(disk, new SecureRandom())));
+            }
+            if (files.voteMark(genesis.network(), node).machineRemembersRecovery()) {
+                throw new SetupException("cannot make sure that the earlier recovery of " + node
+                        + " is off, since this machine's note of it could not be replaced. Do not start the node."
+                        + " Make /dev/shm writable, and report again");
             }
             return inMark || inData;
         }
