@@ -54,8 +54,8 @@ import org.slf4j.LoggerFactory;
  *   <li><b>Loading</b> to <b>running</b>, once a ledger has been restored from the disk. Only a running node has a
  *       replica.
  *   <li><b>Running</b> to <b>loading</b>, when it adopts a snapshot.
- *   <li><b>Running</b> to <b>halted</b>, when a quorum of executors signs another root. It stays halted until it is
- *       restarted.
+ *   <li><b>Running</b> to <b>halted</b>, when a quorum of executors signs another root, or when its checkpoint
+ *       proves to have been given up in a joint recovery. It stays halted until it is restarted.
  * </ul>
  */
 public final class ExecutionNode implements NodeMachine {
@@ -71,6 +71,7 @@ public final class ExecutionNode implements NodeMachine {
     private final ExecutionQueue supply;
     private final Attestor attestor;
     private final TimeCheck timeCheck;
+    private final StartCheck startCheck;
     private final StateSyncClient stateSyncClient;
     private final HistoryRepair repair;
     private final OperatorRequestHandler operators;
@@ -100,6 +101,7 @@ public final class ExecutionNode implements NodeMachine {
         supply = new ExecutionQueue(verifier, host, evidenceStore, events);
         attestor = new Attestor(identity, host, evidenceStore, events);
         timeCheck = new TimeCheck(genesis.execution(), host.clock());
+        startCheck = new StartCheck(genesis.ordering());
         repair = new HistoryRepair(
                 identity,
                 host,
@@ -113,7 +115,7 @@ public final class ExecutionNode implements NodeMachine {
         reports = new ExecutionReporter(genesis, host);
         voidBatches = new VoidBatchReporter(genesis, host.network());
         replicaContext = new Replica.Context(
-                identity, host, tuning, reports, archive, index, follower, supply, attestor, timeCheck);
+                identity, host, tuning, reports, archive, index, follower, supply, attestor, timeCheck, startCheck);
         earlyWatches = new EarlyWatches(genesis);
     }
 
@@ -135,6 +137,9 @@ public final class ExecutionNode implements NodeMachine {
             when message instanceof ChainMessage chain -> {
                 follower.receive(node, chain);
                 repair.receive(node, chain);
+                if (haltedBecause == null && chain instanceof ChainMessage.Tip tip) {
+                    startCheck.tipNamed(node, tip.header());
+                }
             }
             case NodeId node -> host.monitor().blame(node, Fault.UNEXPECTED_MESSAGE);
         }
@@ -197,6 +202,9 @@ public final class ExecutionNode implements NodeMachine {
 
     private String describeReplay(long height) {
         long tipHeight = follower.tip().height();
+        if (!startCheck.hasPassed() && follower.hasReachedTip()) {
+            return "waiting for the orderers' chain to reach its last block";
+        }
         return tipHeight > height
                 ? "running blocks up to height " + tipHeight
                 : "waiting to hear the tip from a quorum of orderers";
@@ -217,7 +225,11 @@ public final class ExecutionNode implements NodeMachine {
                 withReplica(current -> current.clients().refusals(client, request));
             case ClientMessage.IndexRequest request ->
                 withReplica(current -> current.indexServer().ask(client, request));
-            case OperatorMessage.RootsRequest request -> operators.roots(client, request);
+            case OperatorMessage.RootsRequest request -> {
+                if (startCheck.hasPassed()) {
+                    operators.roots(client, request, replica == null ? lastHeight : replica.height());
+                }
+            }
             case OperatorMessage.LastFinalRequest request ->
                 withReplica(_ -> follower.answer(request).ifPresent(seen -> {
                     attestor.forgetAbove(seen.height());
@@ -263,6 +275,7 @@ public final class ExecutionNode implements NodeMachine {
     }
 
     private void onFinalized(Verified<ChainSegment> segment) {
+        startCheck.pass();
         supply.add(segment);
         if (supply.isFull()) {
             follower.hold();
@@ -274,7 +287,10 @@ public final class ExecutionNode implements NodeMachine {
         reports.tick(current.height());
         voidBatches.forgetEnded(follower.tip().timeMillis());
         attestor.tick();
-        stateSyncClient.tick();
+        // A snapshot would keep the blocks up to the checkpoint.
+        if (startCheck.hasPassed()) {
+            stateSyncClient.tick();
+        }
         withReplica(survivor -> survivor.tick(stateSyncClient.wantsReplayPaused()));
     }
 
@@ -285,13 +301,27 @@ public final class ExecutionNode implements NodeMachine {
             earlyWatches.handTo(replica.clients());
             follower.jumpTo(head.header());
             follower.resume();
-            if (head.height() > 0) {
-                attestor.attest(
-                        head,
-                        restored.checkpoint().finalization(),
-                        follower.tip().height());
+            var finalization = restored.checkpoint().finalization();
+            Runnable attest =
+                    () -> attestor.attest(head, finalization, follower.tip().height());
+            if (head.height() == 0) {
+                startCheck.pass();
+            } else if (startCheck.hasPassed()) {
+                attest.run();
+            } else {
+                follower.ifStartWasGivenUp(
+                        () -> halt("its data ends on a block that the orderers' chain has replaced"));
+                startCheck.begin(head.header(), attest);
             }
         });
+    }
+
+    private void halt(String reason) {
+        haltedBecause = reason + "; stop this node, empty its data folder, and start it again";
+        LOG.error("Halted: {}.", haltedBecause);
+        stateSyncClient.stop();
+        repair.stop();
+        closeReplica();
     }
 
     private void closeReplica() {
@@ -330,14 +360,9 @@ public final class ExecutionNode implements NodeMachine {
 
         @Override
         public void outvoted(Attestation theirs) {
-            haltedBecause =
-                    "a quorum of executors signed another root at height %d; stop this node, empty its data folder, and start it again"
-                            .formatted(theirs.height());
             host.monitor().count("alarm.outvoted", 1);
-            LOG.error("Halted: {}. Their state root is {}.", haltedBecause, theirs.stateRoot());
-            stateSyncClient.stop();
-            repair.stop();
-            closeReplica();
+            halt("a quorum of executors signed another root at height " + theirs.height());
+            LOG.error("Their state root is {}.", theirs.stateRoot());
         }
 
         @Override

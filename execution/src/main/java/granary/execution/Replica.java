@@ -44,7 +44,8 @@ final class Replica {
             ChainFollower follower,
             ExecutionQueue supply,
             Attestor attestor,
-            TimeCheck timeCheck) {}
+            TimeCheck timeCheck,
+            StartCheck startCheck) {}
 
     private record Running(ReadyBlock block, BlockExecution run) {}
 
@@ -194,7 +195,9 @@ final class Replica {
     }
 
     private void updateTipTracker() {
-        tipTracker.update(height());
+        if (node.startCheck.hasPassed()) {
+            tipTracker.update(height());
+        }
         clients.setOpen(tipTracker.isAtTip());
         indexServer.setOpen(tipTracker.isAtTip());
     }

@@ -49,6 +49,7 @@ public final class Archive {
     private final PinnedUndos pinnedUndos;
     private ArchiveGaps gaps;
     private long checkpointHeight;
+    private long ranHeight;
 
     /** An executor has promised nothing that its disk must remember, so an empty one is simply a ledger at height 0. */
     public Archive(NodeIdentity identity, Host host, Disk disk) {
@@ -92,11 +93,13 @@ public final class Archive {
                 new LedgerRestorer(disk, blocks, genesis, opening, host.random().nextLong());
         restorer.restore(host.workers(), restored -> {
             checkpointHeight = restored.ledger().head().height();
+            ranHeight = checkpointHeight;
             done.accept(restored);
         });
     }
 
     public void append(ExecutedBlock block, Signed<Attestation> attestation, Runnable written) {
+        ranHeight = block.height();
         var writes = new Writes().put(ArchiveTable.ATTESTATION.key(block.height()), attestation.encode());
         StoredBlocks.putRecord(writes, block.record(), block.completed());
         StoredBlocks.putResults(writes, block.results());
@@ -157,13 +160,15 @@ public final class Archive {
 
     /**
      * Makes a snapshot the checkpoint, in one write. Its pages and its id window must be stored already. Blocks that ran
-     * during the download, up to the latest checkpoint, stay held.
+     * during the download, up to the latest checkpoint, stay held. Attestations of blocks that have not run since
+     * this start are deleted, since a recovery may have given those blocks up.
      */
     public void adoptSnapshot(SealedHead snapshot, int pages, ArchiveGap left, Runnable durable) {
         var checkpoint = new Checkpoint(
                 snapshot.head(), snapshot.seal().finalization(), CheckpointDeltas.whole(snapshot.height(), pages));
         gaps = gaps.with(new ArchiveGap(checkpointHeight, left.heldFrom()));
         var writes = deleteGenerations(0, snapshot.height())
+                .deleteRange(ArchiveTable.ATTESTATION.key(ranHeight + 1), ArchiveTable.ATTESTATION.key(Long.MAX_VALUE))
                 .put(ArchiveTable.CHECKPOINT.key(), checkpoint.encode())
                 .put(ArchiveTable.GAP.key(), gaps.encode());
         disk.sync(writes, durable);

@@ -37,13 +37,17 @@ public final class OperatorRequestHandler {
         host.network().send(client, seen);
     }
 
-    public void roots(ClientId client, OperatorMessage.RootsRequest request) {
+    /** Attestations above the node's height are from before this start, and may be of blocks that a recovery gave up. */
+    public void roots(ClientId client, OperatorMessage.RootsRequest request, long height) {
         if (host.network().hasRoom(client) && pagesOut.admits(client.member(), 1)) {
             pagesOut.charge(client.member(), 1);
             archive.queryFor(
                     client, reader -> reader.blocks().attestations(request.fromHeight(), ROOTS_PER_PAGE), page -> {
                         pagesOut.charge(client.member(), -1);
-                        host.network().send(client, new OperatorMessage.Roots(request.request(), page));
+                        var reached = page.stream()
+                                .filter(signed -> signed.statement().height() <= height)
+                                .toList();
+                        host.network().send(client, new OperatorMessage.Roots(request.request(), reached));
                     });
         }
     }
