@@ -976,3 +976,7 @@ The new files also used the accounts 110 to 112, as another test of the class do
 `RestoredJournalsIT.aForgottenFileKeepsItsMessageIdAndItsRefusals` demanded `DU01` for a file with fewer payments than a forgotten one. The ledger cannot tell that file from one that has paid, as [B602](bugs/B602-one-msgid-in-one-second.md) shows.
 The test now demands exactly its true statuses, and `DU01` while the journal has the first file. It also tries a new payment beside a paid one, and another amount, and still demands that nothing more is paid.
 A second reader found that **weaker,** since the old assertion was P68's. It is back as the marked test of [B631](bugs/B631-a-part-of-a-forgotten-file.md).
+
+## Two processes behind full blocks
+
+With the partial fix of [B640](bugs/B640-two-processes-behind-full-blocks.md), its test in `ScatteredJunkTest` lost its mark. Its load, timing and limit are the same. A new case with a stall carries the mark.

@@ -1,6 +1,6 @@
 # B640: a member with two processes waits behind full blocks
 
-Found by a tester of earlier fixes, in the simulator. It is open.
+Found by a tester of earlier fixes, in the simulator. It is partly fixed, and still open.
 
 ## How it showed
 
@@ -15,16 +15,45 @@ The honest lane then counts as flooding: it gets no places, and little room beyo
 
 ## Fix
 
-None yet.
+When three batches of a member's lane have neither a place nor a quorum of answers, and the lane does not flood, it gets a turn to be signed alone (`DearBatches.PILE`). An answer names the lane's earlier batches,
+so the pile needs one quorum of signatures, and is ordered before the lane floods.
+
+Only the choice of questions changed. No vote, rule of the chain, message or format did, and a holder only repeats promises that it has made. The questions come out of the same eighty a second, in the same turns.
+An orderer still keeps at most one answer from each holder for each batch, so the bounds on memory are those that dear batches already reach.
+
+| Longest time from the cut to the final block, over 10 s | Before | After |
+|---|---:|---:|
+| Two processes, 20 ms links | 8.2 s | 1.0 s |
+| The same, a tick apart | 8.9 s | 0.9 s |
+| Two processes, no delay | 6.9 s | 1.1 s |
+| Two processes a tick apart, 45 ms links | not run | 1.5 s |
+| One process, 45 ms links | 1.4 s | 0.9 s |
+| Two processes a tick apart, and the orderers' links stall for 1.5 s | 7.2 s | 1.9 s |
+| Two processes, and those links stall for 2 s | 8.4 s | **7.3 s** |
+| The same, with batches that reach the holders in different orders | 10.0 s | **12.3 s** |
+
+These are single runs with one seed. **Two things remain.** A lane that has once come to flood gets no such turns, and does not recover while the attack and its own load last. A stall of 2 s does that, and so ten faulty leaders
+in a row probably would, which was not run. And without a stall, up to 1.5 s is still more than the 1.0 s that the bound allows before execution.
+
+These were tried too:
+
+- Letting a lane have 16 or 32 batches without a place, and nothing else, left 2.6 s and 2.2 s. Asking from two batches on gave 1.3 s in a run of 6 s, where three gave 0.9 s.
+- Turns for lanes that flood left 8.1 s after the stall, in the last row's case.
+- Three variants did recover from that stall, with a longest wait of 2.7 to 2.9 s. One adds a limit of 32 to the fix. One gives turns to lanes that flood, and does not count answered batches as flooding.
+  One gives those turns, keeps each holder's longest answer in place of its first, and counts the batches of one answer once. The last seems the best. Each loosens the rule that keeps floods from filling blocks,
+  and none was run against the kept attacks, so none was adopted.
 
 ## Cost
 
-None.
+An honest ledger now sends `SignAlone` too, when a member is over its share of the certificate and three of its batches wait. Each holder then signs at most once more for each piece. That was not measured on real processes.
+Lanes with piles share the turns with lanes that have dear batches, which can make a turn take the 0.56 s that liars could already cause.
 
 ## Tests
 
-`ScatteredJunkTest.aLaneOfTwoProcessesIsOrderedWithinTheBoundWhileAllOthersFillTheBlocks` is marked as a known bug.
+`ScatteredJunkTest.aLaneOfTwoProcessesIsOrderedWithinTheBoundWhileAllOthersFillTheBlocks` fails without the fix. Its limit is the 1.52 s of the whole wait. `soItIsAfterOrderingHasStalled` is marked as a known bug.
+`HeavyMemberTest`, `BurstBeforeTenLeadersTest` and `HoardingMembersTest` pass unchanged. With the load of the first, `flood-and-stall.csv` gave 3.0 s, `searched-void-and-hoard.csv` with seed 2 gave 2.8 s,
+`searched-bare-quorum-and-flood.csv` 3.1 s and `searched-hoard-and-stall.csv` 2.8 s, where the bound allows 4.22 s. The other files of attacks were not run.
 
 ## Attempts to break it
 
-The tester let a lane have 32 batches without a place. The wait was then 2.2 s.
+Only its author has tried. Batches that reach the holders in different orders waited 1.0 s, and 0.9 s with scattered junk as well. The stall broke it, as above. Faulty leaders were not combined with this attack.

@@ -4,6 +4,7 @@ import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertificateBuilder.Part;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.limit.TokenBucket;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -30,6 +32,9 @@ import java.util.TreeMap;
  * <p>Every orderer asks for itself, so what liars show to the others makes no difference to its blocks. Liars can make any
  * number of batches dear, and each question brings an answer from every holder. So the questions have a fixed rate, which
  * the lanes share in turns. An answer also names the lane's earlier batches, so one turn serves a lane however often it cuts.
+ *
+ * <p>For that reason a member's lane also gets turns when its batches pile up without places. Each may need a quorum of
+ * signatures for itself, which is more than the lane earns, and after one answer they all share one.
  */
 final class DearBatches {
     /** A batch is dear if its price is over the certificate divided by this. A lane that has been quiet can pay that at once. */
@@ -38,6 +43,9 @@ final class DearBatches {
     /** Only so many of each lane's oldest batches are priced, which bounds the work that a backlog of junk can cause. */
     private static final int PRICED_PER_LANE = SignAlone.MAX_OF_LANE;
 
+    /** A member's batches pile up from when this many have neither a place nor a quorum of answers. */
+    private static final int PILE = 3;
+
     /** What is known of a batch's price, and who has been asked about it. It lasts for a receipt deadline. */
     private static final class Review {
         final AcknowledgementPool.Entry entry;
@@ -45,6 +53,7 @@ final class DearBatches {
         long sinceMillis;
         int pricedParts;
         boolean isDear;
+        boolean isPiledUp;
         boolean hasHadTurn;
 
         /** Whether a later batch of its lane has had a turn, whose answers should have named this one. */
@@ -95,16 +104,24 @@ final class DearBatches {
             List<AcknowledgementPool.Entry> waiting, CertificatePrices unshared, long nowMillis) {
         int dearBytes = AvailabilityCertificate.maxBytes(genesis.storage()) / DEAR_DIVISOR;
         var seenOfLane = new HashMap<Principal, Integer>();
+        var pileOfLane = new HashMap<Principal, Integer>();
+        Set<Principal> flooding = RoomReservations.floodingLanes(waiting);
         var dear = new ArrayList<Review>();
         for (AcknowledgementPool.Entry entry : waiting) {
-            if (seenOfLane.merge(entry.header().disperser(), 1, Integer::sum) <= PRICED_PER_LANE) {
+            Principal lane = entry.header().disperser();
+            if (seenOfLane.merge(lane, 1, Integer::sum) <= PRICED_PER_LANE) {
                 Review review = reviews.computeIfAbsent(entry, _ -> new Review(entry, nowMillis));
                 int parts = entry.parts.size() + entry.loneParts.size();
                 if (review.pricedParts != parts) {
                     review.pricedParts = parts;
                     review.isDear = unshared.bytesFor(entry.signed) > dearBytes;
                 }
-                if (review.isDear) {
+                review.isPiledUp = lane instanceof MemberId
+                        && !flooding.contains(lane)
+                        && !entry.hasPlace()
+                        && entry.loneParts.size() < genesis.storage().quorum()
+                        && pileOfLane.merge(lane, 1, Integer::sum) >= PILE;
+                if (review.isDear || review.isPiledUp) {
                     dear.add(review);
                 }
             }
@@ -116,7 +133,7 @@ final class DearBatches {
     private void giveTurns(List<Review> dear, long nowMillis) {
         var byLane = new LinkedHashMap<Principal, List<Review>>();
         dear.stream()
-                .filter(review -> !review.hasHadTurn && mayGetCheaper(review.entry))
+                .filter(review -> !review.hasHadTurn && (review.isPiledUp || mayGetCheaper(review.entry)))
                 .forEach(review -> byLane.computeIfAbsent(review.entry.header().disperser(), _ -> new ArrayList<>())
                         .add(review));
         while (!byLane.isEmpty() && rate.waitMillis(nowMillis) == 0) {

@@ -12,6 +12,7 @@ import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.Capacity;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
@@ -50,7 +51,7 @@ class ScatteredJunkTest {
     private static final int PADDING = 2;
     private static final int BATCHES = 15;
     private static final int CROWDED_TICKS = 12;
-    private static final int PACED_TICKS = 30;
+    private static final int LINK_MILLIS = 20;
     private static final int TICK_MILLIS = 100;
 
     /** What the bound allows from the cut to the final block when no leader is faulty, which is 2T + 5δ. */
@@ -120,22 +121,45 @@ class ScatteredJunkTest {
                 .allMatch(waitMillis -> waitMillis <= OWN_LANE_MILLIS);
     }
 
-    /** No junk is scattered. Each process cuts as a client does, which is less often for every four batches under way. */
     @Test
-    @KnownBug(value = "B640", failsWith = "the longest wait of two processes")
     void aLaneOfTwoProcessesIsOrderedWithinTheBoundWhileAllOthersFillTheBlocks() {
         startLedger();
-        world.links().delay(envelope -> envelope.from() == envelope.to() ? 0 : 20);
+        world.links().delay(envelope -> envelope.from() == envelope.to() ? 0 : LINK_MILLIS);
+
+        sendFromTwoProcesses(30, world.elapsedMillis());
+    }
+
+    /** Only the batches that are cut a second or more after the stall count. */
+    @Test
+    @KnownBug(value = "B640", failsWith = "the longest wait of two processes")
+    void soItIsAfterOrderingHasStalled() {
+        startLedger();
+        long stallMillis = world.elapsedMillis() + 2000;
+        long resumeMillis = stallMillis + 2000;
+        world.links().delay(envelope -> {
+            boolean ordering =
+                    envelope.from().isIn(Layer.ORDERING) && envelope.to().isIn(Layer.ORDERING);
+            long heldMillis = ordering && world.elapsedMillis() >= stallMillis
+                    ? Math.max(0, resumeMillis - world.elapsedMillis())
+                    : 0;
+            return envelope.from() == envelope.to() ? 0 : LINK_MILLIS + heldMillis;
+        });
+
+        sendFromTwoProcesses(55, resumeMillis + 1000);
+    }
+
+    /** No junk is scattered. Each process cuts as a client does, which is less often for every four batches under way. */
+    private void sendFromTwoProcesses(int ticks, long countedFromMillis) {
         List<List<Hash>> cutBy = List.of(new ArrayList<>(), new ArrayList<>());
         long[] nextTicks = new long[cutBy.size()];
-        for (int tick = -10; tick < PACED_TICKS || !allAreOrdered(); tick++) {
+        for (int tick = -10; tick < ticks || !allAreOrdered(); tick++) {
             IntStream.rangeClosed(1, FILLERS).forEach(lane -> fill(lane, PADDING));
             if (tick % 2 != 0) {
                 int half = Math.floorMod(tick, 4) / 2;
                 IntStream.range(1, MEMBERS).filter(lane -> lane % 2 == half).forEach(lane -> fill(lane, 3 * PADDING));
             }
             for (int process = 0; process < cutBy.size(); process++) {
-                if (tick >= nextTicks[process] && tick < PACED_TICKS) {
+                if (tick >= nextTicks[process] && tick < ticks) {
                     Hash batch = disperse(HONEST, 0, FIRST_LIAR).header().id();
                     cutMillis.put(batch, world.elapsedMillis());
                     cutBy.get(process).add(batch);
@@ -147,14 +171,15 @@ class ScatteredJunkTest {
             }
             world.runFor(TICK_MILLIS);
 
-            assertThat(longestWaitMillis())
+            assertThat(longestWaitMillis(countedFromMillis))
                     .as("the longest wait of two processes")
                     .isLessThanOrEqualTo(BOUND_MILLIS);
         }
     }
 
-    private long longestWaitMillis() {
+    private long longestWaitMillis(long countedFromMillis) {
         return cutMillis.entrySet().stream()
+                .filter(cut -> cut.getValue() >= countedFromMillis)
                 .mapToLong(cut -> orderedMillis.getOrDefault(cut.getKey(), world.elapsedMillis()) - cut.getValue())
                 .max()
                 .orElse(0);
