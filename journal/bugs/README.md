@@ -187,7 +187,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B508](B508-the-word-for-a-journal-that-exists.md) | The word that a folder is new vouched for the loss of a journal that existed | fixed |
 | [B509](B509-no-note-under-systemd.md) | Under the shipped systemd unit an orderer kept no note of its vote mark, and restored folders forked the chain | fixed |
 | [B510](B510-named-block-passed-over.md) | A joint recovery replaced a final block that the survey had named | fixed |
-| [B511](B511-nothing-sent-for-a-lost-run.md) | After a restore, `pay` said "nothing sent" of a run that had been sent and refused | **open** |
+| [B511](B511-nothing-sent-for-a-lost-run.md) | After a restore, `pay` said "nothing sent" of a run that had been sent and refused | fixed |
 | [B512](B512-a-refusal-becomes-a-repeat.md) | After a restore, a forgotten file's `AM04` became `AM05` | fixed |
 | [B513](B513-a-copy-at-another-path.md) | A copy of an orderer's folder that was started from another path passed for current | fixed |
 | [B514](B514-vouching-for-an-old-mark.md) | An operator could vouch for a folder whose vote mark the machine knew to be old | fixed |
@@ -200,7 +200,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B526](B526-interrupted-recover.md) | An interrupted `node recover` refused good data | fixed |
 | [B540](B540-a-repeat-raises-no-floor.md) | A report that rejected a repeat raised no floor | fixed |
 | [B550](B550-abandoned-recovery-left-a-quorum-armed.md) | An abandoned recovery left a quorum ready to fork the chain | fixed |
-| [B551](B551-given-up-blocks-in-other-layers.md) | An honest executor was convicted for a block that a recovery gave up (open for a storage node's old disk) | **open** |
+| [B551](B551-given-up-blocks-in-other-layers.md) | An honest executor was convicted for a block that a recovery gave up | fixed |
 | [B552](B552-a-log-cut-under-load.md) | A log that was cut under load went on taking confirmed writes | fixed |
 | [B553](B553-a-close-drops-a-lost-log.md) | An orderly stop threw away what a deleted log had held | fixed |
 | [B554](B554-short-pages-queue-after-a-pause.md) | After a pause, short pages of many feeds queued one behind another | fixed |
@@ -209,25 +209,52 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B557](B557-a-stand-in-behind-a-link.md) | A stand-in behind a symbolic link, or of another user, went unnoticed | fixed |
 | [B558](B558-a-postponed-payment-was-sent.md) | A file that put off a pending payment had it paid at once | fixed |
 | [B559](B559-a-file-named-unfinished.md) | Any file named `unfinished` let `up` delete a user's files | fixed |
-| [B565](B565-payers-wait-in-the-read-queue.md) | On a slow network, two bulks keep a gateway from signing anything | **open** |
+| [B565](B565-payers-wait-in-the-read-queue.md) | On a slow network, two bulks keep a gateway from signing anything | fixed |
 | [B566](B566-report-on-a-backup-without-a-mark.md) | A report on a backup without a vote mark made the original orderer old | fixed |
 | [B567](B567-an-audit-gives-up-while-pieces-come.md) | `audit` gave up on a slow link while pieces were still coming | fixed |
-| [B568](B568-a-jump-in-delay.md) | The chain stops for over 30 s after a jump in delay | **open** |
-| [B569](B569-turns-to-be-signed-alone.md) | Dear junk uses up an honest lane's turns to be signed alone | **open** |
+| [B568](B568-a-jump-in-delay.md) | The chain stops for over 30 s after a jump in delay | fixed |
+| [B569](B569-turns-to-be-signed-alone.md) | Dear junk uses up an honest lane's turns to be signed alone | fixed |
 | [B570](B570-two-layouts-of-ids.md) | Two builds with different layouts of ids opened each other's journals, and paid twice | fixed |
 | [B571](B571-an-older-record-of-a-paid-file.md) | After two copies were restored in turn, a file that had paid stayed rejected | fixed |
 | [B572](B572-check-of-a-forgotten-file.md) | `--check` said that a forgotten file, which had paid, would be signed | fixed |
 | [B573](B573-two-payments-with-one-id.md) | Two payments of one file could get the same id, and one was rejected | fixed |
-| [B574](B574-a-report-that-did-not-cancel.md) | A new report did not always cancel an abandoned recovery | **open** |
+| [B574](B574-a-report-that-did-not-cancel.md) | A new report did not always cancel an abandoned recovery | fixed |
 | [B575](B575-the-gateway-refuses-its-own-journal.md) | The gateway refused the only journal that had paid | fixed |
 | [B576](B576-more-paths-to-one-folder.md) | Two more stand-ins behind a symbolic link went unnoticed | fixed |
 | [B577](B577-a-flipped-kind-of-record.md) | One flipped bit made the opening of a store spin for ever | fixed |
 | [B578](B578-a-stack-trace-for-a-damaged-blob.md) | `pay` printed a stack trace for a damaged journal | fixed |
-| [B579](B579-a-cut-inside-a-write.md) | A log that is cut inside the write that is being synced passes for whole | **open** |
+| [B579](B579-a-cut-inside-a-write.md) | A log that was cut inside the write that was being synced passed for whole | fixed |
 | [B580](B580-a-damaged-choice-of-journal.md) | A damaged `journal.chosen` kept a sound gateway from starting | fixed |
 | [B581](B581-garbage-across-a-block.md) | Garbage across two blocks of a log still made the opening spin | fixed |
 | [B582](B582-no-journal-was-chosen.md) | An earlier journal of keys was accepted while the present one had signed nothing new | fixed |
-| [B583](B583-a-trial-at-the-same-path.md) | A gateway is refused at a path where a trial has paid since its start | **open** |
+| [B583](B583-a-trial-at-the-same-path.md) | A gateway is refused at a path where a trial has paid since its start | fixed |
+| [B590](B590-vouching-after-an-abandoned-recovery.md) | An abandoned recovery let an operator vouch for restored data | fixed |
+| [B595](B595-an-earlier-build-connects.md) | An earlier build, with another layout of ids, could pay on a new ledger | fixed |
+| [B600](B600-a-folder-above-the-working-one.md) | `pay --dir ..` missed a stand-in behind a symbolic link, and paid twice | fixed |
+| [B601](B601-an-old-rejection-in-a-pending-file.md) | During a recovery, a pending file showed `RJCT` for a payment that it had paid | fixed |
+| [B602](B602-one-msgid-in-one-second.md) | A paid file got `DU01`, because another folder had used its `MsgId` in the same second | fixed |
+| [B610](B610-no-folder-for-the-mark.md) | An orderer without `mark/` stayed halted, even after the folder was made | fixed |
+| [B615](B615-a-key-that-has-paid-expires.md) | After two copies were restored in turn, a key that had paid was answered `expired` | fixed |
+| [B616](B616-a-forgotten-payment-by-a-spent-route.md) | A forgotten payment that had settled was rejected because its route had run low | fixed |
+| [B620](B620-an-old-disk-under-a-running-orderer.md) | A running orderer took up its disk from before a recovery | fixed |
+| [B621](B621-a-file-paid-by-a-stand-in.md) | `pay` paid a CSV twice when its own journal came back after a stand-in | fixed |
+| [B622](B622-deleted-files-under-a-node.md) | A node whose files were deleted under it made neither its note nor its lock again | fixed |
+| [B623](B623-a-hung-disk-and-ready.md) | An orderer whose disk hung stayed `ready` | fixed |
+| [B625](B625-a-note-of-no-journal.md) | An idle gateway's note of "no journal" let an earlier journal of keys start | fixed |
+| [B626](B626-an-unused-new-journal.md) | The only journal of keys that had paid was refused after an unused new one | fixed |
+| [B627](B627-two-journals-with-one-fingerprint.md) | Another gateway's payment under an equal key could pass for a gateway's own | **open** |
+| [B630](B630-a-cut-answer-looked-whole.md) | An answer of the gateway that was cut short looked whole | fixed |
+| [B631](B631-a-part-of-a-forgotten-file.md) | A part of a forgotten file does not get `DU01` | **open** |
+| [B635](B635-a-lost-round-of-echoes.md) | A stall and a reset leave a deadline of 14 s on a perfect network | fixed |
+| [B636](B636-steady-reads-at-a-far-gateway.md) | A far gateway that also serves 12 reads a second settles nothing | fixed |
+| [B637](B637-hedges-on-a-narrow-link.md) | With thirteen executors, bursts of reads can swamp a narrow link | **open** |
+| [B640](B640-two-processes-behind-full-blocks.md) | A member with two processes waits behind full blocks | **open** |
+| [B645](B645-a-key-used-elsewhere-was-missed.md) | Another journal's payment was missed if the retry could not be signed, and its refusal was always missed | fixed |
+| [B646](B646-a-stopping-gateway-blamed-itself.md) | A gateway that was being stopped answered `internal`, or logged that its journal had failed | fixed |
+| [B655](B655-report-claimed-a-cancelling.md) | `node report` said that a recovery was cancelled although it could not cancel it | fixed |
+| [B656](B656-executor-on-a-given-up-chain.md) | An executor was `ready` on a chain that a recovery had given up, and was then convicted | fixed |
+| [B660](B660-two-ways-round-a-rival-run.md) | `pay` still paid twice after a stand-in, if the file was edited or only the journal was restored | fixed |
+| [B670](B670-a-garbled-row-that-was-paid.md) | `pay` ended with 2 for a paid file whose paid rows were garbled | fixed |
 
 ## What the fixes cost together
 
