@@ -15,13 +15,18 @@ The route was tested for today's liquidity and status before the body was compar
 
 `PaymentRouter.admit` first asks whether the ledger has shown exactly the routed body, as settled or refused. Such a payment needs no admission, and is not counted against the route. Any other is admitted as before.
 
+That left a stored `AM05` or `DU04` for a file's own settled payment that could not be signed again: while another bank's route is frozen, or after a change of keys, routes or IBANs.
+`FileBodies.requireNotPaidByThisFile` now leaves such a file unanswered, and nothing is stored. Only a payment of another amount is still rejected.
+
 ## Cost
 
-None in speed. Another bank's gateway signs nothing for a frozen route, so while such a route is frozen the answers are still `AM05` and `key-forgotten`, which both say that the payment was made.
+None in speed. Another bank's gateway signs nothing for a frozen route, so meanwhile a file gets 503 and a key `key-forgotten`, which both name the transaction that paid.
+After a change that cannot be undone, such a file never has a report again, and its rest must be sent under a new `MsgId`.
 
 ## Tests
 
 `RestoredJournalsIT.whatHasPaidKeepsItsOutcomeThoughItsRouteIsSpentOrTheCopyHasAnEntryThatNeverRan` failed before the fix. Its route is both low and frozen, and a new key is still turned away.
+`aForgottenFileThatCannotBeSignedAsItWasHasNoAnswerUntilItCan`, in the same class, failed before the second fix. It moves a creditor's IBAN.
 
 ## Attempts to break it
 

@@ -350,6 +350,34 @@ class BankFilesIT extends GatewayFixture {
     }
 
     @Test
+    void aPaymentByNumberIsARepeatByEachIbanThatNamedItsDebtorWhenItWasPaidOrRepeated() throws IOException {
+        long successor = open(USD, 3);
+        gateway.operate("{'type': 'issue', 'asset': '%s', 'to': %d, 'amount': '10.00'}".formatted(USD, successor))
+                .ok();
+        List<String> ibans = List.of("DE89370400440532013000", "DE02100100100006820101", "GB82WEST12345698765432");
+        String number = "<Othr><Id>" + payer + "</Id></Othr>";
+        String file = paying("numbered-%s", payer, List.of(new Payment("numbered", payee, "1")));
+        Path table = network.dir().resolve("ibans.csv");
+        Files.write(table, List.of(ibans.get(0) + "," + payer, ibans.get(1) + "," + payer));
+        assertThat(pay(file.formatted("first")).statuses()).isEqualTo("ACSC ACSC");
+        Files.writeString(table, ibans.get(2) + "," + payer);
+        assertThat(pay(file.formatted("again").replace(number, "<IBAN>" + ibans.get(2) + "</IBAN>"))
+                        .statuses())
+                .isEqualTo("RJCT RJCT AM05");
+
+        Files.write(table, ibans.stream().map(iban -> iban + "," + successor).toList());
+        String tooDear = paying("numbered-dear", successor, List.of(new Payment("numbered", payee, "11")));
+        assertThat(pay(tooDear).statuses()).isEqualTo("RJCT RJCT AM04");
+        assertThat(ibans.stream()
+                        .map(iban -> pay(file.formatted(iban).replace(number, "<IBAN>" + iban + "</IBAN>"))
+                                .statuses()))
+                .containsOnly("RJCT RJCT DU04");
+        Files.delete(table);
+
+        assertThat(gateway.balance(payee)).isEqualTo("1.00");
+    }
+
+    @Test
     void aFileThatWasPaidAndIsNowCutShortOrGoneIsInDoubt() throws IOException {
         String file = paying("cut-short", payer, List.of(new Payment("A", payee, "1")));
         payByCommand(file, ExitCode.DONE);

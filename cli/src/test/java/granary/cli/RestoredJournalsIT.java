@@ -455,6 +455,8 @@ class RestoredJournalsIT extends GatewayFixture {
     @TestInstance(TestInstance.Lifecycle.PER_CLASS)
     class WhenAnotherCopyHasPaid {
         private static final String DEBTOR = "DE02100100100006820101";
+        private static final String MOVING = "FR1420041010050500013M02606";
+        private static final String LEAVING = "NL91ABNA0417164300";
         private static final String CREDITOR = "GB82WEST12345698765432";
 
         private final String partly = file("partly", 140, new Payment("sound", 141, "1"), new Payment("iban", 142, "2"))
@@ -469,6 +471,9 @@ class RestoredJournalsIT extends GatewayFixture {
         private final Payment dear = new Payment("dear", 105, "9000000");
         private final String forgotten = file("forgotten", 104, paid, dear);
         private final Payment half = new Payment("half", 271, "1");
+        private final String moved = file("own-iban", 170, new Payment("own-iban", 171, "1"))
+                .replace("<Othr><Id>171</Id></Othr>", "<IBAN>" + MOVING + "</IBAN>");
+        private final String numbered = file("numbered", 172, new Payment("numbered", 173, "1"));
         private FileSender kept;
         private String twins;
         private String twinsAtFirst;
@@ -482,7 +487,9 @@ class RestoredJournalsIT extends GatewayFixture {
             assertThat(kept.pay(declined)).isEqualTo("RJCT RJCT AC03");
             kept.signLongAgoAndSendNothing(unsent);
             kept.signLongAgoAndSendNothing(partly);
-            Files.write(otherDir.resolve("ibans.csv"), List.of(IBAN + ",101", DEBTOR + ",106", CREDITOR + ",142"));
+            Files.write(
+                    otherDir.resolve("ibans.csv"),
+                    List.of(IBAN + ",101", DEBTOR + ",106", CREDITOR + ",142", MOVING + ",171", LEAVING + ",172"));
             try (var other = new FileSender(network.dir(), otherDir)) {
                 // Each makes its one look at the ledger first, so neither sees the other's file. What the kept one
                 // signs comes before the rest, since it recovers only from its last signing on.
@@ -495,6 +502,7 @@ class RestoredJournalsIT extends GatewayFixture {
                 assertThat(List.of(kept.payAt(second, rival), other.payAt(second, atOnce)))
                         .containsOnly("ACSC ACSC");
                 assertThat(List.of(other.pay(declined), other.pay(unsent))).containsOnly("ACSC ACSC");
+                assertThat(List.of(other.pay(moved), other.pay(numbered))).containsOnly("ACSC ACSC");
                 assertThat(other.pay(forgotten)).isEqualTo("PART ACSC RJCT AM04");
                 assertThat(other.pay(file("whole", 270, half, new Payment("rest", 271, "2"))))
                         .isEqualTo("ACSC ACSC ACSC");
@@ -563,6 +571,30 @@ class RestoredJournalsIT extends GatewayFixture {
             assertThat(kept.pay(file("at-once", 118, new Payment("late", 119, "4"))))
                     .isEqualTo("RJCT DU01");
             assertThat(gains(119)).containsExactly(3L);
+        }
+
+        @Test
+        void aForgottenFileThatCannotBeSignedAsItWasHasNoAnswerUntilItCan() throws IOException {
+            Path ibans = kept.dir().resolve("ibans.csv");
+            String table = Files.readString(ibans);
+            Files.writeString(ibans, table.replace(",171", ",175"));
+            List<String> meanwhile = List.of(kept.check(moved), kept.pay(moved));
+            Files.writeString(ibans, table);
+
+            assertThat(meanwhile).allMatch(answer -> answer.contains("was paid under this MsgId"));
+            assertThat(kept.pay(moved)).isEqualTo("ACSC ACSC");
+            assertThat(gains(171, 175)).containsExactly(1L, 0L);
+        }
+
+        @Test
+        @KnownBug(value = "B652", failsWith = "paid by number and forgotten")
+        void aForgottenPaymentByNumberIsARepeatByAnIbanThatHasMoved() throws IOException {
+            Path ibans = kept.dir().resolve("ibans.csv");
+            Files.writeString(ibans, Files.readString(ibans).replace(",172", ",174"));
+            String again = file("numbered-again", 172, new Payment("numbered", 173, "1"))
+                    .replace("<Othr><Id>172</Id></Othr>", "<IBAN>" + LEAVING + "</IBAN>");
+
+            assertThat(kept.pay(again)).as("paid by number and forgotten").isEqualTo("RJCT RJCT DU04");
         }
 
         @Test

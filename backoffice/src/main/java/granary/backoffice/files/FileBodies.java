@@ -8,6 +8,7 @@ import granary.client.interbank.PaymentRouter;
 import granary.client.journal.ForgottenTransaction;
 import granary.client.journal.JournalMemory;
 import granary.client.journal.TaggedIds;
+import granary.client.trade.TradeException;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Signer;
 import granary.protocol.transaction.TransactionBody;
@@ -84,6 +85,26 @@ final class FileBodies {
     /** Returns the rejection of the payment at this place, if the ledger has shown it as paid. */
     Optional<Result> asRepeat(int place, Result checked) {
         return forgotten.get(place).map(paid -> repeated(paid, checked));
+    }
+
+    /**
+     * Leaves the file unanswered if it may itself have paid the payment at this place, which a rejection would deny. Only
+     * another amount proves that it has not, since an IBAN may have named another account then.
+     */
+    void requireNotPaidByThisFile(int place, Result checked) {
+        Optional<ForgottenTransaction> own = forgotten
+                .get(place)
+                .filter(paid -> traces.bodies().contains(paid.key().bodyHash()))
+                .filter(paid -> TransferCheck.transferIn(checked).stream()
+                        .allMatch(asked -> asked.amount() == paid.payment().amount()));
+        if (own.isPresent()) {
+            throw new TradeException(
+                    TradeException.Reason.UNANSWERED,
+                    "payment %d was paid under this MsgId as transaction %s, which the journal has lost and cannot sign again"
+                                    .formatted(place + 1, own.get().key().id())
+                            + " now. Send the file again when its route, keys, IBANs and text are as they were."
+                            + " Under a new MsgId, only what is unpaid would be paid");
+        }
     }
 
     private List<Optional<TransactionKey>> forgottenKeys() {

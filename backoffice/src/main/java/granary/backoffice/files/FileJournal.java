@@ -2,6 +2,7 @@ package granary.backoffice.files;
 
 import granary.backoffice.iso20022.AccountName;
 import granary.backoffice.iso20022.CreditTransfer;
+import granary.backoffice.iso20022.IbanTable;
 import granary.backoffice.iso20022.PaymentInitiation;
 import granary.client.answer.Answer;
 import granary.client.journal.JournalPlace;
@@ -177,25 +178,25 @@ final class FileJournal {
 
     /**
      * The file and all its signed payments are synced together, or none of them is. The ledger cannot prove that a file is
-     * the forgotten one, so none of those takes the message id, or the place of a signing that has paid or still may.
+     * the forgotten one, so none of those takes the message id. A payment, whether new or a repeat, is noted under all the
+     * names that its debtor has now, but never in the place of a signing that has paid or still may.
      */
-    DecidedFile decide(PaymentInitiation file, List<PaymentDecision> decisions, FileTraces traces) {
+    DecidedFile decide(PaymentInitiation file, List<PaymentDecision> decisions, FileTraces traces, IbanTable ibans) {
         var decided = new DecidedFile(file.digest(), decisions);
         var notes = new HashMap<String, Encodable>();
         notes.put(traces.usedId() ? recoveredKey(file) : fileKey(file.messageId()), decided);
         for (int place = 0; place < decisions.size(); place++) {
-            if (decisions.get(place) instanceof PaymentDecision.Signed(Transaction transaction)) {
-                CreditTransfer asked = file.transfers().get(place);
-                var signing = new EarlierSigning(file.messageId(), transaction);
-                Stream.concat(
-                                Stream.of(paymentKey(transaction.key().origin(), asked.endToEndId())),
-                                ibanKey(asked).stream())
-                        .filter(key -> !traces.usedId()
-                                || journal.note(key, EarlierSigning::read)
-                                        .filter(this::mayPay)
-                                        .isEmpty())
-                        .forEach(key -> notes.put(key, signing));
-            }
+            CreditTransfer asked = file.transfers().get(place);
+            Optional<EarlierSigning> paying = decisions.get(place) instanceof PaymentDecision.Signed(Transaction signed)
+                    ? Optional.of(new EarlierSigning(file.messageId(), signed))
+                    : ibans.numberOf(asked.debtor())
+                            .flatMap(debtor -> payment(debtor, asked.endToEndId()))
+                            .filter(this::mayPay);
+            paying.ifPresent(signing -> keysOf(signing.transaction().key().origin(), asked.endToEndId(), ibans)
+                    .filter(key -> journal.note(key, EarlierSigning::read)
+                            .filter(this::mayPay)
+                            .isEmpty())
+                    .forEach(key -> notes.put(key, signing)));
         }
         journal.writeNotes(notes);
         return decided;
@@ -233,7 +234,17 @@ final class FileJournal {
     private static Optional<String> ibanKey(CreditTransfer asked) {
         return Optional.of(asked.debtor())
                 .filter(debtor -> debtor.scheme() == AccountName.Scheme.IBAN)
-                .map(debtor -> "iban/" + debtor.id().toUpperCase(Locale.ROOT) + "/" + asked.endToEndId());
+                .map(debtor -> ibanKey(debtor.id(), asked.endToEndId()));
+    }
+
+    private static String ibanKey(String iban, String endToEndId) {
+        return "iban/" + iban.toUpperCase(Locale.ROOT) + "/" + endToEndId;
+    }
+
+    private static Stream<String> keysOf(long debtor, String endToEndId, IbanTable ibans) {
+        return Stream.concat(
+                Stream.of(paymentKey(debtor, endToEndId)),
+                ibans.ibansOf(debtor).stream().map(iban -> ibanKey(iban, endToEndId)));
     }
 
     private static String paymentKey(long debtor, String endToEndId) {

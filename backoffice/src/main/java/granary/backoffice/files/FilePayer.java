@@ -188,7 +188,7 @@ public record FilePayer(
             }
             mandate.signed(signing.keys());
             return Optional.of(
-                    record.decide(file, signing.decisions(), before.bodies().traces()));
+                    record.decide(file, signing.decisions(), before.bodies().traces(), ibans));
         }));
     }
 

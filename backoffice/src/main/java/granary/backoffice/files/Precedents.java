@@ -34,6 +34,10 @@ record Precedents(List<Result> checked, List<Result> unrepeated, FileBodies bodi
         }
         Result routed = routing.route(
                 asked instanceof Unsignable unsignable ? unsignable.rejected() : asked, bodies::ranBefore);
-        return bodies.ranBefore(routed) ? routed : repeat.orElse(routed);
+        if (bodies.ranBefore(routed)) {
+            return routed;
+        }
+        bodies.requireNotPaidByThisFile(place, asked);
+        return repeat.orElse(routed);
     }
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -22,7 +23,7 @@ public final class IbanTable {
     private static final Pattern NUMBER = Pattern.compile("0*[0-9]{1,16}");
 
     private final Map<String, Long> accounts = new HashMap<>();
-    private final Map<Long, String> ibans = new HashMap<>();
+    private final Map<Long, List<String>> ibans = new HashMap<>();
 
     private IbanTable() {}
 
@@ -58,7 +59,11 @@ public final class IbanTable {
 
     /** Returns the account's IBAN, or the first if it has several. */
     Optional<String> ibanOf(long account) {
-        return Optional.ofNullable(ibans.get(account));
+        return ibans.getOrDefault(account, List.of()).stream().findFirst();
+    }
+
+    public List<String> ibansOf(long account) {
+        return List.copyOf(ibans.getOrDefault(account, List.of()));
     }
 
     private boolean add(Matcher row) {
@@ -66,7 +71,7 @@ public final class IbanTable {
             return false;
         }
         long account = Long.parseLong(row.group(2));
-        ibans.putIfAbsent(account, row.group(1));
+        ibans.computeIfAbsent(account, _ -> new ArrayList<>()).add(row.group(1));
         return accounts.putIfAbsent(row.group(1), account) == null;
     }
 }
