@@ -980,3 +980,7 @@ A second reader found that **weaker,** since the old assertion was P68's. It is 
 ## Two processes behind full blocks
 
 With the partial fix of [B640](bugs/B640-two-processes-behind-full-blocks.md), its test in `ScatteredJunkTest` lost its mark. Its load, timing and limit are the same. A new case with a stall carries the mark.
+
+## One more name for a folder behind a link
+
+`JournalPlaceTest.aFolderAboveTheWorkingOneIsKnownByTheLinkToo` demanded exactly two names for `cd LINK/sub; --dir ..`. It now demands exactly those and the whole path, which [B662](bugs/B662-one-target-beside-the-link.md) adds.

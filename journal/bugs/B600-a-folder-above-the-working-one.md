@@ -25,4 +25,4 @@ One more note in the machine's memory for each linked working folder from which 
 
 ## Attempts to break it
 
-A first fix looked only at relative paths. It passed its test and still paid twice on real processes, since a command makes `--dir` absolute first. The test now does so too. Nobody else has tried to break the fix.
+A first fix looked only at relative paths. It passed its test and still paid twice on real processes, since a command makes `--dir` absolute first. The test now does so too. A tester then found [B662](B662-one-target-beside-the-link.md).

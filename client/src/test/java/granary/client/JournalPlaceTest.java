@@ -3,9 +3,11 @@ package granary.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.journal.JournalPlace;
+import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,10 +31,39 @@ class JournalPlaceTest {
         Path link = Files.createSymbolicLink(disk.resolveSibling("bank"), disk);
         Path inner = Files.createSymbolicLink(disk.resolveSibling("outbox"), working);
 
-        assertThat(JournalPlace.pathsTo(disk, working, link.resolve("sub"))).containsExactly(disk, link);
+        assertThat(JournalPlace.pathsTo(disk, working, link.resolve("sub")))
+                .containsExactly(disk, link, link.resolve("sub/.."));
         assertThat(JournalPlace.pathsTo(disk, working, inner))
                 .as("by a link to the working folder itself")
                 .containsExactly(disk, inner.resolve(".."));
         assertThat(JournalPlace.pathsTo(disk, working, working)).containsExactly(disk);
+    }
+
+    @Test
+    void aStandInSharesANameThoughOnlyTheFirstTargetLiesBesideTheLink(@TempDir Path home) throws IOException {
+        Path link = home.toRealPath().resolve("current");
+
+        Set<Path> first = namesFrom(link, link.resolveSibling("in"));
+
+        assertThat(namesFrom(link, link.resolveSibling("spare/in"))).containsAnyElementsOf(first);
+    }
+
+    @Test
+    @KnownBug(value = "B664", failsWith = "the stand-in's names")
+    void aStandInSharesANameThoughTheWorkingFolderWasNoLinkAtFirst(@TempDir Path home) throws IOException {
+        Path current = Files.createDirectory(home.toRealPath().resolve("current"));
+        Set<Path> first =
+                JournalPlace.pathsTo(Files.createDirectory(current.resolveSibling("folder")), current, current);
+
+        assertThat(namesFrom(current, current.resolveSibling("spare/in")))
+                .as("the stand-in's names")
+                .containsAnyElementsOf(first);
+    }
+
+    /** Switches the link, and returns the names of {@code ../folder} for a shell that has entered it. */
+    private static Set<Path> namesFrom(Path link, Path target) throws IOException {
+        Files.deleteIfExists(link);
+        Files.createSymbolicLink(link, Files.createDirectories(target));
+        return JournalPlace.pathsTo(Files.createDirectory(target.resolveSibling("folder")), target, link);
     }
 }

@@ -27,6 +27,9 @@ public final class FeedFollower {
     /** This SQLSTATE means that the server is a standby, as it may be for a while during a failover. */
     private static final String READ_ONLY = "25006";
 
+    /** These SQLSTATEs mean that a table or its key is missing, as they are for a while during a restore. */
+    private static final Set<String> RESTORING = Set.of("42P01", FeedTables.NO_KEY);
+
     private final Genesis genesis;
     private final int member;
     private final String url;
@@ -75,7 +78,7 @@ public final class FeedFollower {
             } while (!copyFrom(tables.cursor(), tables, observer));
         } catch (SQLException e) {
             String state = String.valueOf(e.getSQLState());
-            if (PASSING.contains(state.substring(0, 2)) || state.equals(READ_ONLY)) {
+            if (PASSING.contains(state.substring(0, 2)) || state.equals(READ_ONLY) || RESTORING.contains(state)) {
                 throw new OutageException("the database is out of reach: " + e.getMessage(), e);
             }
             throw new SetupException("the database says: " + e.getMessage(), e);

@@ -31,6 +31,9 @@ final class FeedTables implements AutoCloseable {
      */
     private static final int SILENCE_SECONDS = 60;
 
+    /** The SQLSTATE for a key that is missing. A restore adds a table's key after its rows. */
+    static final String NO_KEY = "42P10";
+
     private static final String APPEND = resource("append.sql");
 
     /** The columns are in the order of the arrays in {@link #APPEND}. */
@@ -74,23 +77,29 @@ final class FeedTables implements AutoCloseable {
 
     /**
      * Creates the tables and the member's cursor if they are missing. If the tables exist, the role needs no CREATE
-     * privilege.
+     * privilege. Tables that a restore has not finished are left alone.
      */
     void prepare() throws SQLException {
         try (Statement statement = connection.createStatement();
-                ResultSet found = statement.executeQuery(
-                        "SELECT current_setting('server_encoding'), to_regclass('granary_feeds')")) {
+                ResultSet found = statement.executeQuery("""
+                    SELECT current_setting('server_encoding'), count(oid), count(indexrelid)
+                    FROM pg_class LEFT JOIN pg_index ON indrelid = oid AND indisprimary
+                    WHERE oid IN (to_regclass('granary_feeds'), to_regclass('granary_entries'))
+                    """)) {
             found.next();
             if (!found.getString(1).equals("UTF8")) {
                 throw new SetupException("the database's encoding must be UTF8, or one reference could stop the feed");
             }
-            if (found.getString(2) == null) {
+            if (found.getInt(2) == 0) {
                 // These run as one transaction, and the lock makes followers that start together take turns.
                 statement.execute("SELECT pg_advisory_xact_lock(hashtext('granary_feeds'));" + resource("tables.sql"));
+            } else if (found.getInt(3) < 2) {
+                throw unfinished();
             }
         }
+        // Naming the key makes this fail if a restore has begun since.
         try (PreparedStatement insert = connection.prepareStatement(
-                "INSERT INTO granary_feeds (member, network) VALUES (?, ?) ON CONFLICT DO NOTHING")) {
+                "INSERT INTO granary_feeds (member, network) VALUES (?, ?) ON CONFLICT (member) DO NOTHING")) {
             insert.setInt(1, member);
             insert.setString(2, network);
             insert.executeUpdate();
@@ -99,12 +108,14 @@ final class FeedTables implements AutoCloseable {
 
     /** Returns the number of the first entry that the table lacks. */
     long cursor() throws SQLException {
-        try (PreparedStatement query = connection.prepareStatement(
-                "SELECT next_sequence FROM granary_feeds WHERE member = ? AND network = ?")) {
+        try (PreparedStatement query =
+                connection.prepareStatement("SELECT next_sequence, network FROM granary_feeds WHERE member = ?")) {
             query.setInt(1, member);
-            query.setString(2, network);
             try (ResultSet found = query.executeQuery()) {
                 if (!found.next()) {
+                    throw unfinished();
+                }
+                if (!found.getString(2).equals(network)) {
                     throw new SetupException(
                             "the database has the feed of member %d of another network".formatted(member));
                 }
@@ -140,6 +151,10 @@ final class FeedTables implements AutoCloseable {
     @Override
     public void close() throws SQLException {
         connection.close();
+    }
+
+    private static SQLException unfinished() {
+        return new SQLException("a table, its primary key or the cursor is missing, as during a restore", NO_KEY);
     }
 
     private static String resource(String name) {

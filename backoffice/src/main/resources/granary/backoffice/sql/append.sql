@@ -4,6 +4,8 @@ WITH moved AS (
     UPDATE granary_feeds
     SET next_sequence = ?, complete_until = greatest(complete_until, ?), height = greatest(height, ?)
     WHERE member = ? AND network = ? AND next_sequence = ?
+      -- A parallel restore may bring the cursor first, and then empty the entries. Their key comes after them.
+      AND EXISTS (SELECT FROM pg_index WHERE indrelid = 'granary_entries'::regclass AND indisprimary)
     RETURNING member
 ), added AS (
     INSERT INTO granary_entries (member, sequence, time, account, kind, counterparty, asset, amount, held_amount, balance, held,

@@ -34,7 +34,13 @@ public record JournalPlace(Path dir, String purpose) {
         if (entered.isAbsolute() && leadsTo(entered, working)) {
             // After a link, ".." leads to the parent of its target, so the shorter path may name another folder.
             Path whole = entered.resolve(working.relativize(given));
-            paths.add(leadsTo(whole.normalize(), real) ? whole.normalize() : whole);
+            if (leadsTo(whole.normalize(), real)) {
+                paths.add(whole.normalize());
+            }
+            // Only the whole path is the same for every target of the link.
+            if (!entered.equals(working)) {
+                paths.add(whole);
+            }
         }
         return paths;
     }
