@@ -171,10 +171,10 @@ final class PaymentRunMatcher {
         }
     }
 
-    private boolean isOneRun(String name, String other) {
+    private boolean isOneRun(String first, String second) {
         return forgotten
-                .map(runs -> runs.fingerprintOf(name) == runs.fingerprintOf(other))
-                .orElse(name.equals(other));
+                .map(runs -> runs.fingerprintOf(first) == runs.fingerprintOf(second))
+                .orElse(first.equals(second));
     }
 
     /** Writes the run's manifest to disk. It must be called before anything is signed. */
