@@ -1,6 +1,6 @@
 # B627: another gateway's payment under an equal key could pass for a gateway's own
 
-Found by the lead, in a review of the second fix of [B555](B555-an-earlier-journal-of-keys-comes-back.md).
+Found by a reviewer, in a reading of the second fix of [B555](B555-an-earlier-journal-of-keys-comes-back.md).
 
 ## How it showed
 
