@@ -145,9 +145,18 @@ The search itself was small: 76 attacks of 6 s, on a busy machine. It ranked the
 | 8001 | With it | Six of the worst kept attacks | 13 | 3.3 |
 | 9001 | With B340's too | The same | 25 | 4.02 |
 
-**The margin is thin, and a larger search may well cross it.** The 4.02 was a mutant of `flood-and-stall.csv`, which gave 2.5 to 3.3 with four other seeds.
+**The margin is thin, and [the fifth search](#the-fifth-search) crossed it.** The 4.02 was a mutant of `flood-and-stall.csv`, which gave 2.5 to 3.3 with four other seeds.
 The steadiest attack is kept as `searched-hoard-and-hide.csv`: 3.99 with seed 9001, and 3.5 to 3.7 with seeds 1 to 4. Released hoards close the spare, so clients pay their deadline and move to their own lanes.
 The first two full blocks of that backlog are late, ten slow leaders follow, and with four executors dead the first of those blocks runs 0.6 s after it is final. Seven variants written by hand gave 3.6 to 3.9.
+
+## The fifth search
+
+A tester ran 101 attacks from seed 41207 on 027eb703, on the same links. The worst gave 4.01 s with that seed, and 3.25 to 4.14 s with eleven of twelve others. **With seed 41410 it gave 4.45 s, which is over the bound.**
+
+| In [`scripts/faults`](../scripts/faults), with seed 41410 | As found | With B665's fix | |
+|---|---:|---:|---|
+| `searched-flood-and-corrupt.csv` | 4.45 | 4.12 | [B665](bugs/B665-a-caught-holder-is-not-replaced.md): executors waited for holders that they had already caught |
+| `searched-flood-and-pause.csv`, made from it by hand | | **4.41** | [B666](bugs/B666-a-backlog-behind-silent-holders.md), which is open: the holders fall silent instead |
 
 ## On real processes
 

@@ -169,6 +169,10 @@ public final class PieceFetcher {
         private final SortedMap<Integer, Verified<Piece>> pieces = new TreeMap<>();
         private final BitSet signers = new BitSet();
         private final BitSet awaited = new BitSet();
+
+        /** The awaited nodes that were not suspect when they were asked. Another fetch may have caught them since. */
+        private final BitSet countedOn = new BitSet();
+
         private final BitSet overdue = new BitSet();
         private final BitSet served = new BitSet();
         private final Deque<NodeId> unasked = new ArrayDeque<>();
@@ -209,7 +213,10 @@ public final class PieceFetcher {
             for (int counted = 0; counted < count && !unasked.isEmpty(); ) {
                 NodeId node = unasked.remove();
                 chosen.add(node);
-                counted += suspected.get(node.index()) ? 0 : 1;
+                if (!suspected.get(node.index())) {
+                    countedOn.set(node.index());
+                    counted++;
+                }
             }
             ask(chosen);
         }
@@ -269,7 +276,8 @@ public final class PieceFetcher {
             awaited.clear(sender.index());
             awaitedBy[sender.index()]--;
             silentSinceMillis[sender.index()] = host.clock().steadyMillis();
-            boolean countedOn = !suspected.get(sender.index());
+            boolean wasCountedOn = countedOn.get(sender.index());
+            countedOn.clear(sender.index());
             answerMillis[sender.index()] = host.clock().steadyMillis() - askedMillis[sender.index()];
             int before = pieces.size();
             onOffer(sender, offered);
@@ -278,7 +286,7 @@ public final class PieceFetcher {
             }
             if (lacking() == 0) {
                 finish();
-            } else if (pieces.size() == before && countedOn) {
+            } else if (pieces.size() == before && wasCountedOn) {
                 askMore(1);
             }
         }

@@ -6,6 +6,7 @@ import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.follow.PieceFetcher;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.port.Clock;
 import granary.testbed.sim.ScriptedMachine;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,34 @@ class FetchingTest {
     @Test
     void aReaderWhoseLinkIsTakenByEarlierTrafficWaitsForItsFirstAnswers() {
         assertFetchesNoMoreThanItNeeds(1000);
+    }
+
+    /** The first answers are slow, as behind a backlog, so a fetch that waits for its timeout takes twice as long. */
+    @Test
+    void aHolderThatFailsManyFetchesAtOnceIsReplacedInEachWithoutATimeout() {
+        var layer = new StorageLayer(StorageLayer.MEDIUM);
+        List<Certified> batches =
+                Stream.generate(() -> layer.order(0)).limit(BATCHES).toList();
+        ScriptedMachine reader = layer.world.scriptedClient(1);
+        var fetcher = new PieceFetcher(layer.world.keys().verifier(), reader.host());
+        Clock clock = reader.host().clock();
+        long linkFreeMillis = clock.steadyMillis() + 1000;
+        int faults = layer.world.genesis().storage().faults();
+        reader.on(Pieces.class, (sender, pieces) -> {
+            var holder = (NodeId) sender;
+            Pieces answer = holder.index() < faults ? new Pieces(pieces.batch(), List.of()) : pieces;
+            clock.after(Math.max(0, linkFreeMillis - clock.steadyMillis()), () -> fetcher.receive(holder, answer));
+        });
+
+        var fetched = new ArrayList<Certified>();
+        for (Certified batch : batches) {
+            fetcher.fetch(new CertifiedBatch(batch.signedHeader(), batch.holders()), _ -> fetched.add(batch));
+        }
+        layer.await(() -> fetched.size() == BATCHES);
+
+        assertThat(clock.steadyMillis() - linkFreeMillis)
+                .as("the time from the first answers to the last batch, in ms")
+                .isLessThan(500);
     }
 
     private static void assertFetchesNoMoreThanItNeeds(long linkBusyMillis) {
