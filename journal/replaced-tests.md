@@ -984,3 +984,13 @@ With the partial fix of [B640](bugs/B640-two-processes-behind-full-blocks.md), i
 ## One more name for a folder behind a link
 
 `JournalPlaceTest.aFolderAboveTheWorkingOneIsKnownByTheLinkToo` demanded exactly two names for `cd LINK/sub; --dir ..`. It now demands exactly those and the whole path, which [B662](bugs/B662-one-target-beside-the-link.md) adds.
+A second reader found it **as strict.** The inputs are the same, the list is still exact and ordered, both old names are in it, and the other two assertions are untouched.
+
+## A working folder that becomes a link
+
+`JournalPlaceTest.aStandInSharesANameThoughTheWorkingFolderWasNoLinkAtFirst` was marked, and demanded that two folders share a name. The fix of [B664](bugs/B664-a-working-folder-that-becomes-a-link.md) reads a name without noting it.
+So `ReplacedWorkingFolderTest` replaces it, with the same folders, and demands the outcome: the journal that comes back is not trusted. Nobody else has checked this yet.
+
+## An IBAN that has moved
+
+With the partial fix of [B652](bugs/B652-forgotten-by-number-then-a-moved-iban.md), its test lost its mark, kept its assertion and gained four. A new case carries the mark, and the shared setup has one more IBAN and payment for it. Nobody else has checked this yet.

@@ -457,6 +457,7 @@ class RestoredJournalsIT extends GatewayFixture {
         private static final String DEBTOR = "DE02100100100006820101";
         private static final String MOVING = "FR1420041010050500013M02606";
         private static final String LEAVING = "NL91ABNA0417164300";
+        private static final String UNSEEN = "BE68539007547034";
         private static final String CREDITOR = "GB82WEST12345698765432";
 
         private final String partly = file("partly", 140, new Payment("sound", 141, "1"), new Payment("iban", 142, "2"))
@@ -489,7 +490,13 @@ class RestoredJournalsIT extends GatewayFixture {
             kept.signLongAgoAndSendNothing(partly);
             Files.write(
                     otherDir.resolve("ibans.csv"),
-                    List.of(IBAN + ",101", DEBTOR + ",106", CREDITOR + ",142", MOVING + ",171", LEAVING + ",172"));
+                    List.of(
+                            IBAN + ",101",
+                            DEBTOR + ",106",
+                            CREDITOR + ",142",
+                            MOVING + ",171",
+                            LEAVING + ",172",
+                            UNSEEN + ",176"));
             try (var other = new FileSender(network.dir(), otherDir)) {
                 // Each makes its one look at the ledger first, so neither sees the other's file. What the kept one
                 // signs comes before the rest, since it recovers only from its last signing on.
@@ -503,6 +510,8 @@ class RestoredJournalsIT extends GatewayFixture {
                         .containsOnly("ACSC ACSC");
                 assertThat(List.of(other.pay(declined), other.pay(unsent))).containsOnly("ACSC ACSC");
                 assertThat(List.of(other.pay(moved), other.pay(numbered))).containsOnly("ACSC ACSC");
+                assertThat(other.pay(file("unseen", 176, new Payment("unseen", 177, "1"))))
+                        .isEqualTo("ACSC ACSC");
                 assertThat(other.pay(forgotten)).isEqualTo("PART ACSC RJCT AM04");
                 assertThat(other.pay(file("whole", 270, half, new Payment("rest", 271, "2"))))
                         .isEqualTo("ACSC ACSC ACSC");
@@ -512,7 +521,9 @@ class RestoredJournalsIT extends GatewayFixture {
                         .replace("<Othr><Id>106</Id></Othr>", "<IBAN>" + DEBTOR + "</IBAN>");
                 twinsAtFirst = other.pay(twins);
             }
-            Files.copy(otherDir.resolve("ibans.csv"), keptDir.resolve("ibans.csv"));
+            Files.writeString(
+                    keptDir.resolve("ibans.csv"),
+                    Files.readString(otherDir.resolve("ibans.csv")).replace(",176", ",178"));
             kept.passForACopy();
             String atTheFirstLook = kept.pay(declined);
             partlyDuringRecovery = kept.check(partly);
@@ -587,7 +598,6 @@ class RestoredJournalsIT extends GatewayFixture {
         }
 
         @Test
-        @KnownBug(value = "B652", failsWith = "paid by number and forgotten")
         void aForgottenPaymentByNumberIsARepeatByAnIbanThatHasMoved() throws IOException {
             Path ibans = kept.dir().resolve("ibans.csv");
             Files.writeString(ibans, Files.readString(ibans).replace(",172", ",174"));
@@ -595,6 +605,23 @@ class RestoredJournalsIT extends GatewayFixture {
                     .replace("<Othr><Id>172</Id></Othr>", "<IBAN>" + LEAVING + "</IBAN>");
 
             assertThat(kept.pay(again)).as("paid by number and forgotten").isEqualTo("RJCT RJCT DU04");
+            assertThat(kept.pay(again.replace("numbered", "fresh")))
+                    .as("the next holder's own")
+                    .isEqualTo("ACSC ACSC");
+            assertThat(kept.pay(file("unrelated", 178, new Payment("numbered", 173, "1"))))
+                    .as("another debtor's")
+                    .isEqualTo("ACSC ACSC");
+            assertThat(kept.pay(numbered)).isEqualTo("ACSC ACSC");
+            assertThat(gains(173)).containsExactly(3L);
+        }
+
+        @Test
+        @KnownBug(value = "B652", failsWith = "moved before the journal saw it")
+        void aForgottenPaymentByNumberIsARepeatByAnIbanThatMovedUnseen() {
+            String again = file("unseen-again", 176, new Payment("unseen", 177, "1"))
+                    .replace("<Othr><Id>176</Id></Othr>", "<IBAN>" + UNSEEN + "</IBAN>");
+
+            assertThat(kept.pay(again)).as("moved before the journal saw it").isEqualTo("RJCT RJCT DU04");
         }
 
         @Test

@@ -3,7 +3,6 @@ package granary.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.journal.JournalPlace;
-import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,18 +45,6 @@ class JournalPlaceTest {
         Set<Path> first = namesFrom(link, link.resolveSibling("in"));
 
         assertThat(namesFrom(link, link.resolveSibling("spare/in"))).containsAnyElementsOf(first);
-    }
-
-    @Test
-    @KnownBug(value = "B664", failsWith = "the stand-in's names")
-    void aStandInSharesANameThoughTheWorkingFolderWasNoLinkAtFirst(@TempDir Path home) throws IOException {
-        Path current = Files.createDirectory(home.toRealPath().resolve("current"));
-        Set<Path> first =
-                JournalPlace.pathsTo(Files.createDirectory(current.resolveSibling("folder")), current, current);
-
-        assertThat(namesFrom(current, current.resolveSibling("spare/in")))
-                .as("the stand-in's names")
-                .containsAnyElementsOf(first);
     }
 
     /** Switches the link, and returns the names of {@code ../folder} for a shell that has entered it. */

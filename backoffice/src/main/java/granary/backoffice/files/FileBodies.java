@@ -34,14 +34,17 @@ final class FileBodies {
     private final FileTraces traces;
     private final long timeMillis;
 
-    FileBodies(FilePayer payer, JournalMemory memory, PaymentInitiation file, PaymentRouter router) {
+    FileBodies(
+            FilePayer payer, JournalMemory memory, IbanHolders holders, PaymentInitiation file, PaymentRouter router) {
         this.payer = payer;
         this.router = router;
         ids = payer.journal().recovery().ids();
         fingerprints = new PaymentFingerprints(ids);
         mark = FileMark.of(ids, file.messageId());
-        forgotten = file.transfers().stream().map(asked -> find(memory, asked)).toList();
         traces = FileTraces.of(file, fingerprints, memory);
+        forgotten = file.transfers().stream()
+                .map(asked -> find(memory, holders, asked))
+                .toList();
         timeMillis =
                 traces.timeMillis().orElseGet(() -> mark.timeUpTo(payer.clock().millis()));
         var taken = new HashSet<List<Long>>();
@@ -113,13 +116,18 @@ final class FileBodies {
                 .toList();
     }
 
-    private Optional<ForgottenTransaction> find(JournalMemory memory, CreditTransfer asked) {
+    private Optional<ForgottenTransaction> find(JournalMemory memory, IbanHolders holders, CreditTransfer asked) {
         Optional<ForgottenTransaction> found = payer.ibans()
                 .numberOf(asked.debtor())
                 .flatMap(debtor -> memory.forgotten(fingerprints.byNumber(debtor, asked.endToEndId())).stream()
                         .findFirst())
                 .or(() -> fingerprints.byName(asked).stream()
                         .flatMap(name -> memory.forgotten(name).stream())
+                        .findFirst())
+                .or(() -> holders.of(asked.debtor()).stream()
+                        .flatMap(holder -> memory.forgotten(fingerprints.byNumber(holder, asked.endToEndId())).stream())
+                        // What this file itself paid under another name is another of its payments.
+                        .filter(paid -> !traces.bodies().contains(paid.key().bodyHash()))
                         .findFirst());
         found.ifPresent(paid -> payer.mandate().requireDebtor(paid.key().origin()));
         return found;

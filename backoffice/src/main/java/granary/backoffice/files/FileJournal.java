@@ -141,6 +141,10 @@ final class FileJournal {
         return journal;
     }
 
+    IbanHolders holders() {
+        return new IbanHolders(journal);
+    }
+
     /** Returns the decision on this file, or on another that has its message id. */
     Optional<DecidedFile> file(PaymentInitiation file, PaymentFingerprints fingerprints) {
         return journal.note(recoveredKey(file), DecidedFile::read)

@@ -63,8 +63,12 @@ public record FilePayer(
         Supplier<Duration> timeLeft) {
     /** Decides the file unless that has been done, and sends whatever of it has no outcome yet. */
     public StatusReport pay(PaymentInitiation file) {
-        return decisionOn(file)
-                .flatMap(decided -> reportIfItStands(file, decided, this::send))
+        requireDebtors(file);
+        Optional<DecidedFile> known = exclusively(record -> {
+            record.holders().learn(ibans);
+            return decisionIn(record, file);
+        });
+        return known.flatMap(decided -> reportIfItStands(file, decided, this::send))
                 .or(() -> defectOf(file).map(defect -> StatusReport.rejecting(file, defect)))
                 .orElseGet(() -> report(file, decide(file), this::send));
     }
@@ -115,8 +119,12 @@ public record FilePayer(
     }
 
     private Optional<DecidedFile> decisionOn(PaymentInitiation file) {
-        file.transfers().forEach(asked -> ibans.numberOf(asked.debtor()).ifPresent(mandate::requireDebtor));
+        requireDebtors(file);
         return exclusively(record -> decisionIn(record, file));
+    }
+
+    private void requireDebtors(PaymentInitiation file) {
+        file.transfers().forEach(asked -> ibans.numberOf(asked.debtor()).ifPresent(mandate::requireDebtor));
     }
 
     private Optional<DecidedFile> decisionIn(FileJournal record, PaymentInitiation file) {
@@ -203,7 +211,7 @@ public record FilePayer(
                         .mapToObj(
                                 place -> unlessRepeated(record, file.transfers().get(place), results.get(place)))
                         .toList(),
-                new FileBodies(this, memory, file, routing.router()));
+                new FileBodies(this, memory, record.holders(), file, routing.router()));
     }
 
     /**

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -64,6 +65,11 @@ public final class IbanTable {
 
     public List<String> ibansOf(long account) {
         return List.copyOf(ibans.getOrDefault(account, List.of()));
+    }
+
+    /** Returns the account of each IBAN. */
+    public Map<String, Long> accounts() {
+        return Collections.unmodifiableMap(accounts);
     }
 
     private boolean add(Matcher row) {

@@ -22,8 +22,7 @@ import java.util.Set;
 public record JournalPlace(Path dir, String purpose) {
     /** Returns the folder's names. A symbolic link may be switched to another disk, and one folder may be reached by several. */
     public static Set<Path> pathsTo(Path folder) throws IOException {
-        return pathsTo(
-                folder, Path.of("").toAbsolutePath(), Path.of(System.getenv().getOrDefault("PWD", "/")));
+        return pathsTo(folder, working(), entered());
     }
 
     /** The process knows its {@code working} folder only by its real path. The shell knows how it was {@code entered}. */
@@ -31,18 +30,34 @@ public record JournalPlace(Path dir, String purpose) {
         Path given = working.resolve(folder).normalize();
         Path real = working.resolve(folder).toRealPath();
         var paths = new LinkedHashSet<>(List.of(real, given));
-        if (entered.isAbsolute() && leadsTo(entered, working)) {
-            // After a link, ".." leads to the parent of its target, so the shorter path may name another folder.
-            Path whole = entered.resolve(working.relativize(given));
-            if (leadsTo(whole.normalize(), real)) {
-                paths.add(whole.normalize());
-            }
-            // Only the whole path is the same for every target of the link.
-            if (!entered.equals(working)) {
-                paths.add(whole);
-            }
+        Path whole = wholePath(folder, working, entered);
+        // After a link, ".." leads to the parent of its target, so the shorter path may name another folder.
+        if (leadsTo(whole.normalize(), real)) {
+            paths.add(whole.normalize());
+        }
+        // Only the whole path is the same for every target of the link.
+        if (!entered.equals(working) && isCurrent(entered, working)) {
+            paths.add(whole);
         }
         return paths;
+    }
+
+    /** Returns the way to the folder through the shell's working one, with each ".." kept. */
+    private static Path wholePath(Path folder, Path working, Path entered) throws IOException {
+        Path given = working.resolve(folder).normalize();
+        return isCurrent(entered, working) ? entered.resolve(working.relativize(given)) : given;
+    }
+
+    private static boolean isCurrent(Path entered, Path working) throws IOException {
+        return entered.isAbsolute() && leadsTo(entered, working);
+    }
+
+    private static Path working() {
+        return Path.of("").toAbsolutePath();
+    }
+
+    private static Path entered() {
+        return Path.of(System.getenv().getOrDefault("PWD", "/"));
     }
 
     private static boolean leadsTo(Path path, Path folder) throws IOException {
@@ -54,14 +69,31 @@ public record JournalPlace(Path dir, String purpose) {
      * the next one will find this one in the same way.
      */
     boolean takeFor(long journal, Hash network, MachineMemory machine, Path ownedFile) throws IOException {
+        return takeFor(journal, network, machine, ownedFile, working(), entered());
+    }
+
+    boolean takeFor(long journal, Hash network, MachineMemory machine, Path ownedFile, Path working, Path entered)
+            throws IOException {
+        var paths = new LinkedHashSet<>(pathsTo(dir, working, entered));
+        Path whole = wholePath(dir, working, entered);
+        if (!paths.contains(whole)) {
+            // Noting this for every working folder would have no bound. A note shows that this one has been a link.
+            if (!servedAt(whole, network, machine, ownedFile).isEmpty()) {
+                paths.add(whole);
+            }
+        } else if (!paths.contains(whole.normalize())
+                && !servedAt(whole, network, machine, ownedFile).contains(journal)
+                && servedAt(whole.normalize(), network, machine, ownedFile).stream()
+                        .anyMatch(other -> other != journal)) {
+            // The link may have replaced a real folder. The other journal may also still be in use, so it keeps its
+            // place.
+            JournalCount.end(machine, journal, ownedFile);
+        }
         // What root makes in another user's folder stands in for that user's journal.
         boolean byRoot = Files.getAttribute(ownedFile, "unix:uid").equals(0);
         boolean noted = true;
-        for (Path path : pathsTo(dir)) {
-            String prefix = "place-%016x-"
-                    .formatted(HashDomain.LEAF
-                            .hash(out -> out.put(network).text(path.toString()).text(purpose))
-                            .word0());
+        for (Path path : paths) {
+            String prefix = prefixOf(path, network);
             if (byRoot && !Files.getAttribute(dir, "unix:uid").equals(0)) {
                 var _ = endOthers(prefix, journal, machine, dir, ownedFile);
             }
@@ -71,6 +103,20 @@ public record JournalPlace(Path dir, String purpose) {
                     || machine.note(prefix + "%016x".formatted(new SecureRandom().nextLong()), ownedFile, note);
         }
         return noted;
+    }
+
+    private String prefixOf(Path path, Hash network) {
+        return "place-%016x-"
+                .formatted(HashDomain.LEAF
+                        .hash(out -> out.put(network).text(path.toString()).text(purpose))
+                        .word0());
+    }
+
+    /** Returns the journals that are noted under the path. */
+    private List<Long> servedAt(Path path, Hash network, MachineMemory machine, Path ownedFile) throws IOException {
+        return machine.namesWith(prefixOf(path, network), ownedFile).stream()
+                .map(name -> machine.recall(name, ownedFile, LayoutReader::i64).orElse(0L))
+                .toList();
     }
 
     /**

@@ -220,9 +220,12 @@ public final class PaymentJournal implements AutoCloseable {
      * note can be read before it is synced, so the caller must serialize its own reads and writes.
      */
     public void writeNotes(Map<String, ? extends Encodable> notes) {
-        var writes = new Writes();
-        notes.forEach((key, note) -> writes.put(place(JournalTable.NOTE, key), note.encode()));
-        memory.syncSigned(writes);
+        memory.syncSigned(writesFor(notes));
+    }
+
+    /** Does the same for notes that record no signing. They may be written before the journal has looked at the ledger. */
+    public void writeObservations(Map<String, ? extends Encodable> notes) {
+        disk.sync(writesFor(notes));
     }
 
     public <T> Optional<T> note(String key, Function<LayoutReader, T> read) {
@@ -326,6 +329,12 @@ public final class PaymentJournal implements AutoCloseable {
         return disk.begin(writes.put(
                 JournalTable.FLOOR.key().toArray(),
                 new LayoutWriter().i64(writtenFloor).toArray()));
+    }
+
+    private static Writes writesFor(Map<String, ? extends Encodable> notes) {
+        var writes = new Writes();
+        notes.forEach((key, note) -> writes.put(place(JournalTable.NOTE, key), note.encode()));
+        return writes;
     }
 
     private static byte[] place(JournalTable table, String key) {
