@@ -33,4 +33,4 @@ Whatever such a file adds has the old ids' time, so after a restore it expires (
 
 ## Attempts to break it
 
-By its author only, in those tests: a third file under the `MsgId`, a paid payment with a new one, and a paid payment with another amount. None paid anything.
+By its author, in those tests: a third file under the `MsgId`, a paid payment with a new one, and a paid payment with another amount. None paid anything. Another tester found [B671](B671-two-large-files-share-a-tag.md).

@@ -455,6 +455,7 @@ class RestoredJournalsIT extends GatewayFixture {
     @TestInstance(TestInstance.Lifecycle.PER_CLASS)
     class WhenAnotherCopyHasPaid {
         private static final String DEBTOR = "DE02100100100006820101";
+        private static final String BY_CHANCE = "AT611904300234573201";
         private static final String MOVING = "FR1420041010050500013M02606";
         private static final String LEAVING = "NL91ABNA0417164300";
         private static final String UNSEEN = "BE68539007547034";
@@ -477,6 +478,7 @@ class RestoredJournalsIT extends GatewayFixture {
         private final String numbered = file("numbered", 172, new Payment("numbered", 173, "1"));
         private FileSender kept;
         private String twins;
+        private List<String> alikeByChance;
         private String twinsAtFirst;
         private List<String> duringRecovery;
         private String partlyDuringRecovery;
@@ -493,6 +495,7 @@ class RestoredJournalsIT extends GatewayFixture {
                     List.of(
                             IBAN + ",101",
                             DEBTOR + ",106",
+                            BY_CHANCE + ",272",
                             CREDITOR + ",142",
                             MOVING + ",171",
                             LEAVING + ",172",
@@ -520,6 +523,11 @@ class RestoredJournalsIT extends GatewayFixture {
                 twins = file("twins", 106, new Payment(names.get(0), 107, "1"), new Payment(names.get(1), 107, "2"))
                         .replace("<Othr><Id>106</Id></Othr>", "<IBAN>" + DEBTOR + "</IBAN>");
                 twinsAtFirst = other.pay(twins);
+                alikeByChance = other.endToEndIdsWithOneFingerprint(BY_CHANCE, 272).stream()
+                        .map(name -> file("by-chance", 272, new Payment(name, 273, "1"))
+                                .replace("<Othr><Id>272</Id></Othr>", "<IBAN>" + BY_CHANCE + "</IBAN>"))
+                        .toList();
+                assertThat(other.pay(alikeByChance.getFirst())).isEqualTo("ACSC ACSC");
             }
             Files.writeString(
                     keptDir.resolve("ibans.csv"),
@@ -552,6 +560,13 @@ class RestoredJournalsIT extends GatewayFixture {
 
             assertThat(gains(271)).containsExactly(3L);
             assertThat(answer).as("fewer payments").isEqualTo("RJCT DU01");
+        }
+
+        @Test
+        void anotherFileDoesNotPassForAForgottenOneBecauseTwoFingerprintsAgree() {
+            assertThat(kept.pay(alikeByChance.getLast())).isEqualTo("RJCT DU01");
+            assertThat(kept.pay(alikeByChance.getFirst())).isEqualTo("ACSC ACSC");
+            assertThat(gains(273)).containsExactly(1L);
         }
 
         @Test

@@ -1,5 +1,6 @@
 package granary.backoffice.files;
 
+import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.PaymentInitiation;
 import granary.client.journal.ForgottenRefusals;
 import granary.client.journal.JournalMemory;
@@ -8,11 +9,15 @@ import granary.protocol.state.Result;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,13 +36,27 @@ record FileTraces(boolean usedId, Set<TransactionId> paid, Optional<Long> timeMi
         FileMark mark = FileMark.of(fingerprints.ids(), file.messageId());
         List<TransactionKey> paid = memory.everForgotten(fingerprints.byFile(mark));
         List<Result> refused = fingerprints.refusalsOf(mark, memory.refusals());
-        Set<Long> tags = file.transfers().stream()
-                .flatMap(asked -> fingerprints.tagsOf(asked).stream())
-                .collect(Collectors.toSet());
-        Predicate<TransactionKey> isInFile = key -> tags.contains(fingerprints.tagIn(key));
-        List<TransactionKey> own = paidAs(paid, isInFile);
+        Map<Long, List<CreditTransfer>> byTag = new HashMap<>();
+        for (CreditTransfer asked : file.transfers()) {
+            fingerprints
+                    .tagsOf(asked)
+                    .forEach(tag ->
+                            byTag.computeIfAbsent(tag, _ -> new ArrayList<>(1)).add(asked));
+        }
+        // Two large files share some tag by chance. An entry shows its end-to-end id, and a refusal 12 more bits of it.
+        Function<TransactionKey, Stream<CreditTransfer>> candidates =
+                key -> byTag.getOrDefault(fingerprints.tagIn(key), List.of()).stream()
+                        .filter(asked -> fingerprints.fits(key, asked.endToEndId()));
+        List<TransactionKey> own = paidAs(
+                paid,
+                key -> candidates
+                        .apply(key)
+                        .flatMap(asked -> fingerprints.byName(asked).stream())
+                        .anyMatch(name -> memory.everForgotten(name).contains(key)));
         Optional<TransactionId> id = paid.isEmpty()
-                ? ForgottenRefusals.idAmong(refused.stream().filter(refusal -> isInFile.test(refusal.key())))
+                ? ForgottenRefusals.idAmong(refused.stream()
+                        .filter(refusal ->
+                                candidates.apply(refusal.key()).findAny().isPresent()))
                 : own.stream().map(TransactionKey::id).findFirst();
         return new FileTraces(
                 !paid.isEmpty() || !refused.isEmpty(),

@@ -50,9 +50,14 @@ record PaymentFingerprints(TaggedIds ids) implements ForgottenIndex {
         TransactionKey key = entry.transaction();
         String endToEndId = PaymentReference.inLedger(entry.reference()).endToEndId();
         long tag = tagIn(key);
-        return (ids.fingerprintIn(key) & PAYMENT_MASK) == withCheck(tag, key.origin(), endToEndId)
+        return fits(key, endToEndId)
                 ? List.of(byNumber(key.origin(), endToEndId), byTag(tag, endToEndId), byFile(FileMark.in(ids, key)))
                 : List.of();
+    }
+
+    /** Whether the id's check bits are those of this payment of its origin. */
+    boolean fits(TransactionKey key, String endToEndId) {
+        return (ids.fingerprintIn(key) & PAYMENT_MASK) == withCheck(tagIn(key), key.origin(), endToEndId);
     }
 
     long tagIn(TransactionKey key) {
