@@ -17,7 +17,7 @@ The check precedes the advice too. An unfinished run is also neither resumed nor
 
 ## Cost
 
-Somebody who has begun a second run of the same payments with `--run` must give that option again until the run is finished.
+Somebody who has begun a second run of the same payments with `--run` must give that option again if it was cut short before it had signed anything.
 
 ## Tests
 
@@ -25,4 +25,4 @@ In `MixedRestoreTest`, `anEditedFileIsSentToTheRunThatHasPaidItsRows` and `aMani
 
 ## Attempts to break it
 
-None yet.
+Both of the tester's cases were run again on real processes, and paid once. Another tester found that the check was too wide, which is [B672](B672-advice-that-pays-a-run-again.md).

@@ -159,6 +159,15 @@ final class ForgottenRuns {
         return byRun.containsKey(fingerprintOf(name)) || refusedRuns.contains(fingerprintOf(name));
     }
 
+    /** Whether the ledger has shown a payment of the run, or a refusal of the file's payers, with an id of that time or later. */
+    boolean signedSince(String name, long timeMillis) {
+        return Stream.concat(
+                        byRun.getOrDefault(fingerprintOf(name), List.of()).stream()
+                                .map(ForgottenTransaction::key),
+                        refusalsOf(name, List.of()).stream().map(Result::key))
+                .anyMatch(key -> key.id().timeMillis() >= timeMillis);
+    }
+
     /** Returns the names of all the runs of which the ledger has shown anything. */
     List<String> allNames() {
         return namesOf(refusedRuns);

@@ -146,19 +146,32 @@ final class PaymentRunMatcher {
                         nearest.name()));
     }
 
-    /** Another copy of the journal, which did not know the nearest run, may have paid the same file under a name of its own. */
+    /**
+     * Another copy of the journal, which did not know the nearest run, may have paid the same file under a name of its own.
+     * But it would have found a run that had paid anything, and a run that has signed knew of all that came before it.
+     */
     private void requireNoRival(Likeness nearest) {
+        List<PaymentAttempt> own = journalledNames().stream()
+                .filter(name -> isOneRun(name, nearest.name()))
+                .flatMap(this::attemptsOf)
+                .toList();
+        if (!forgottenPayments(nearest.name()).isEmpty()
+                || own.stream().anyMatch(attempt -> attempt.state() == PaymentAttempt.State.SETTLED)) {
+            return;
+        }
+        long beganMillis = own.stream()
+                .mapToLong(attempt -> attempt.key().id().timeMillis())
+                .min()
+                .orElse(0);
         Set<Payment> asked = Set.copyOf(payments);
         Stream<String> onLedger = forgotten.stream()
-                .flatMap(runs -> runs.names().stream())
+                .flatMap(runs -> runs.names().stream().filter(other -> runs.signedSince(other, beganMillis)))
                 .filter(other -> forgottenPayments(other).stream().anyMatch(asked::contains)
                         || (!nearest.finished() && wasOnlyRefused(other)));
-        Stream<String> inJournal = journalled.filter(_ -> !nearest.finished()).stream()
-                .flatMap(runs -> runs.names().stream()
-                        .filter(other -> runs.transactions(other)
-                                .filter(transaction -> asked.contains(Payment.in(transaction)))
-                                .anyMatch(
-                                        transaction -> runs.attempt(transaction).binds())));
+        Stream<String> inJournal = journalledNames().stream()
+                .filter(_ -> own.isEmpty() && !nearest.finished())
+                .filter(other ->
+                        attemptsOf(other).anyMatch(attempt -> attempt.binds() && asked.contains(attempt.payment())));
         Optional<String> rival = Stream.concat(onLedger, inJournal)
                 .filter(other -> !isOneRun(other, nearest.name()))
                 .map(this::filedAs)
@@ -169,6 +182,10 @@ final class PaymentRunMatcher {
                     If that was this file too, add --run %s: what it paid is not paid again.
                     Only if its payments are to be made once more, add --run %s, or a new name.""".formatted(nearest.name(), rival.get(), rival.get(), nearest.name()));
         }
+    }
+
+    private Stream<PaymentAttempt> attemptsOf(String name) {
+        return journalled.stream().flatMap(runs -> runs.transactions(name).map(runs::attempt));
     }
 
     private boolean isOneRun(String first, String second) {

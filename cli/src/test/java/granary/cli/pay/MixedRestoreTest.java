@@ -44,6 +44,7 @@ class MixedRestoreTest {
     private LocalNetwork network;
     private PaymentJournal journal;
     private long serial;
+    private long nowMillis = NOW_MILLIS;
 
     @BeforeEach
     void open(@TempDir Path folder) {
@@ -139,6 +140,24 @@ class MixedRestoreTest {
     }
 
     @Test
+    void aRunThatWasCutShortIsResumedThoughEarlierOnesHadOneOfItsRows() {
+        sign("january", 0, FIRST);
+        matcher(FIRST).note("january", true);
+        forget("february", FIRST);
+        matcher(FIRST).note("february", true);
+        refused.add(new Result(key("refused", FIRST), Outcome.INSUFFICIENT_FUNDS));
+        nowMillis += 1000;
+        matcher(FIRST, SECOND).note("march", false);
+        sign("march", 0, SECOND);
+
+        assertThat(matcher(FIRST, SECOND).recognise()).isEqualTo("march");
+
+        nowMillis += 1000;
+        forget("stand-in", SECOND);
+        assertThatThrownBy(matcher(FIRST, SECOND)::recognise).hasMessageContaining("If that was this file too");
+    }
+
+    @Test
     void aManifestDoesNotOutrankARunThatTheJournalOfAnotherCopyHasPaid() {
         matcher(FIRST).note("first-try", false);
         sign("stand-in", 0, FIRST);
@@ -212,7 +231,7 @@ class MixedRestoreTest {
         long fingerprint = shown().fingerprintOf(run);
         return new TransactionKey(
                 payment.from(),
-                IDS.id(payment.from(), NOW_MILLIS, fingerprint, ForgottenRuns.serial(serial++, payment)),
+                IDS.id(payment.from(), nowMillis, fingerprint, ForgottenRuns.serial(serial++, payment)),
                 Hash.ZERO);
     }
 
