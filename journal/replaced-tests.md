@@ -994,3 +994,12 @@ So `ReplacedWorkingFolderTest` replaces it, with the same folders, and demands t
 ## An IBAN that has moved
 
 With the partial fix of [B652](bugs/B652-forgotten-by-number-then-a-moved-iban.md), its test lost its mark, kept its assertion and gained four. A new case carries the mark, and the shared setup has one more IBAN and payment for it. Nobody else has checked this yet.
+
+
+## A late blame for a forwarded piece
+
+`PastLies` excused any blame of a seat that was given back for 2 s after any message that it sent while it lied. That failed a true blame in [B675](bugs/B675-a-late-check-of-a-forwarded-piece.md).
+A blame for a bad piece now needs a piece that really is bad, which this accuser received from that liar, and each such piece excuses one blame. Only a forwarded piece, or its false header, excuses one after the 2 s. Other blames are judged as before.
+That is stricter within the 2 s. After them it admits one blame for each forwarded forgery that has not been blamed, and cannot tell whether the blame is for that forgery.
+
+`CheckersTest.blameOfAReclaimedNodeOnceItsLiesHaveBeenChecked` demanded that an empty answer excuse a blame for a bad piece. It now demands that this blame is caught, and shows the 2 s with another fault. Its other assertions stand.

@@ -40,7 +40,7 @@ final class FairBlame implements Observer {
     public void blamed(SimProcess accuser, Peer accused, Fault fault) {
         if (accuser.isHonest() && !excused.contains(fault)) {
             Violation.unless(
-                    isFaulty(accused.principal()) || pastLies.explain(accuser, accused, fault),
+                    pastLies.explain(accuser, accused, fault) || isFaulty(accused.principal()),
                     () -> accuser + " blames honest " + accused + " for " + fault);
         }
     }

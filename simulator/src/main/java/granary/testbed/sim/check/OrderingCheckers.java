@@ -36,7 +36,7 @@ public final class OrderingCheckers {
         genesis = world.genesis();
         reservations = new KeptReservations(genesis);
         honestVotes = new HonestVotes(world, disks, chain);
-        var pastLies = new PastLies();
+        var pastLies = new PastLies(world.keys().verifier());
         var blame = new FairBlame(world, pastLies, excuses.contains(Excuse.CIRCUMSTANTIAL_BLAME));
 
         votes.onVote(honestVotes::onVote);

@@ -7,6 +7,7 @@ import granary.protocol.genesis.Principal;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.verify.Fault;
+import granary.protocol.verify.Verifier;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimMessage;
 import granary.testbed.sim.SimNode;
@@ -22,7 +23,8 @@ import java.util.Set;
 
 /**
  * Remembers what nodes sent while they were faulty, which is all that may be held against one that has been reclaimed.
- * A message can be blamed only by a process that has just received it. A void batch can be judged at any time.
+ * A message can be blamed only by a process that has just received it. A void batch can be judged at any time. A blame
+ * for a bad piece needs one of the {@link BadPieces}.
  */
 final class PastLies implements Observer {
     /** A blame names no message, so it is put down to any that the accuser may still have been checking. */
@@ -43,9 +45,17 @@ final class PastLies implements Observer {
     private final Set<Message> sentAfterReclaim = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Set<SignedHeader> liarsBatches = new HashSet<>();
     private final Set<Principal> lyingDispersers = new HashSet<>();
+    private final BadPieces badPieces;
+
+    PastLies(Verifier verifier) {
+        badPieces = new BadPieces(verifier, CHECK_MILLIS);
+    }
 
     @Override
     public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
+        if (message instanceof StorageMessage.Store store) {
+            badPieces.learn(store.signedHeader().header());
+        }
         if (from.isHonest() && from.wasEverFaulty()) {
             sentAfterReclaim.add(message);
         } else if (!from.isHonest()
@@ -65,18 +75,26 @@ final class PastLies implements Observer {
             heardMillis
                     .computeIfAbsent(envelope.to(), _ -> new HashMap<>())
                     .put(sender.id(), envelope.to().unpausedMillis());
+            badPieces.received(envelope.to(), sender.id(), envelope.message());
         }
     }
 
     @Override
     public void stopped(SimProcess process) {
         heardMillis.remove(process);
+        badPieces.forget(process);
     }
 
+    /** Must be told each blame once, also while the accused still lies, since a bad piece explains only one. */
     boolean explain(SimProcess accuser, Peer accused, Fault fault) {
+        return (OF_BATCHES.contains(fault) && lyingDispersers.contains(accused.principal()))
+                || badPieces.spend(accuser, accused.principal(), fault)
+                || (fault != Fault.BAD_PIECE && hasJustHeard(accuser, accused));
+    }
+
+    private boolean hasJustHeard(SimProcess accuser, Peer accused) {
         Long heard = heardMillis.getOrDefault(accuser, Map.of()).get(accused.principal());
-        return (heard != null && accuser.unpausedMillis() - heard <= CHECK_MILLIS)
-                || (OF_BATCHES.contains(fault) && lyingDispersers.contains(accused.principal()));
+        return heard != null && accuser.unpausedMillis() - heard <= CHECK_MILLIS;
     }
 
     /** A seat that is to be reclaimed signs no false vote or root, so only its batches can convict it. */

@@ -75,6 +75,14 @@ class ChaosRunTest {
         assertThat(report.failure()).as(report::describe).isNull();
     }
 
+    @ParameterizedTest(name = "{0} {1}: {2}")
+    @CsvFileSource(resources = "failed-seeds-with-trading.csv", numLinesToSkip = 1)
+    void seedThatOnceFailedWithTradingPasses(SizeDistribution sizes, long seed, String found) {
+        RunReport report = new ChaosRun(seed, sizes).run();
+
+        assertThat(report.failure()).as(report::describe).isNull();
+    }
+
     @Test
     void traceDependsOnTheSeedsAlone() {
         long hash = sweep(SizeDistribution.SMALL, 4, 1).traceHash();

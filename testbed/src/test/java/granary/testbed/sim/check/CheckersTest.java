@@ -219,13 +219,15 @@ class CheckersTest {
         world.runFor(100);
         seat.reclaim();
 
-        accuser.monitor().blame(seat.id(), Fault.BAD_PIECE);
+        accuser.monitor().blame(seat.id(), Fault.UNEXPECTED_MESSAGE);
+        assertCaught("blames honest storage:1", () -> accuser.monitor().blame(seat.id(), Fault.BAD_PIECE));
 
         world.runFor(2000);
         say(seat, new StorageMessage.Pieces(Hash.ZERO, List.of()));
         world.runFor(100);
         assertCaught("blames honest storage:1", () -> accuser.monitor().blame(seat.id(), Fault.BAD_PIECE));
         assertCaught("blames honest storage:1", () -> accuser.monitor().blame(seat.id(), Fault.BAD_CODING));
+        assertCaught("blames honest storage:1", () -> accuser.monitor().blame(seat.id(), Fault.UNEXPECTED_MESSAGE));
     }
 
     @Test
