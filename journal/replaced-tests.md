@@ -995,7 +995,6 @@ So `ReplacedWorkingFolderTest` replaces it, with the same folders, and demands t
 
 With the partial fix of [B652](bugs/B652-forgotten-by-number-then-a-moved-iban.md), its test lost its mark, kept its assertion and gained four. A new case carries the mark, and the shared setup has one more IBAN and payment for it. Nobody else has checked this yet.
 
-
 ## A late blame for a forwarded piece
 
 `PastLies` excused any blame of a seat that was given back for 2 s after any message that it sent while it lied. That failed a true blame in [B675](bugs/B675-a-late-check-of-a-forwarded-piece.md).
