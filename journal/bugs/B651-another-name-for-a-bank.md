@@ -1,4 +1,4 @@
-# B651: a paid file got `DU01` when it was sent again with another name for a bank
+# B651: a paid file got `DU01` when it was sent again with another name for a bank (open)
 
 Found by a tester of earlier fixes, on real processes.
 
@@ -12,16 +12,21 @@ The name counted as an identifier even beside equal BICs. So the creditor's numb
 
 ## Fix
 
-`Pain001` ignores the `Nm` of a creditor's agent that has a BIC, an LEI or a clearing number. The digest still tells a number in the ledger from one at another bank, or a payment to that bank would be reported as settled.
+None. The first fix ignored the `Nm` of a creditor's agent that has a code. It paid strangers ([B673](B673-equal-codes-of-two-banks.md)), which is worse, and was undone.
+
+A second was considered and not built: a digest that does not tell a number at another bank from one in the ledger. A paid file that came again with a really different
+`CdtrAgt` would then be the same file, and its payment to that bank would be reported as settled. Doing so only for equal codes has that fault for B673's banks.
+Either would also change the digests of stored files that have such a number.
 
 ## Cost
 
-A new file whose agents have equal codes and different names is paid, where it got `AC03`. If the creditor's agent has no code, its name still decides which bank is meant, and the manual says so.
+The sender gets `DU01`, which says that the first file's outcome stands, and gets that outcome by sending the first file unchanged.
+A file that gives its creditors by IBAN, or with the scheme `GRANARY`, is not affected.
 
 ## Tests
 
-`Pain001Test.aBanksNameCountsOnlyIfItHasNoCode` failed before the fix.
+The last case of `Pain001Test.aBanksNameCountsOnlyIfItHasNoCode` is expected to fail. The other three are controls.
 
 ## Attempts to break it
 
-By its author only. The test has an equal name beside another BIC, and names alone. The tester's script was run again.
+A tester broke the first fix, on real processes. There is now no fix to break.

@@ -32,9 +32,6 @@ public final class Pain001 {
     private static final List<String> VERSIONS = IntStream.rangeClosed(3, 12)
             .mapToObj(version -> "pain.001.001." + (version < 10 ? "0" : "") + version)
             .toList();
-    private static final List<String> BANK_CODES = List.of("BIC", "BICFI", "ClrSysMmbId/MmbId", "LEI");
-    private static final List<String> BANK_IDS =
-            Stream.concat(BANK_CODES.stream(), Stream.of("Nm", "Othr/Id")).toList();
     private static final Pattern SPACES = Pattern.compile("[\\s\\p{Cc}]+");
 
     /** The schema allows any number of decimal places, and 24:00:00 for the end of a day. */
@@ -75,7 +72,7 @@ public final class Pain001 {
         var terms = new BlockTerms(
                 id(block, "PmtInfId"),
                 account(block, "DbtrAcct", false),
-                bank(block, "DbtrAgt", BANK_IDS),
+                bank(block, "DbtrAgt"),
                 notBefore(block.get("ReqdExctnDt")),
                 unsupported(block));
         return block.all("CdtTrfTxInf").map(payment -> transfer(terms, payment));
@@ -83,7 +80,7 @@ public final class Pain001 {
 
     private static CreditTransfer transfer(BlockTerms block, ParsedElement payment) {
         ParsedElement amount = amount(payment);
-        boolean atAnotherBank = !block.bank.containsAll(creditorsBank(payment));
+        boolean atAnotherBank = !block.bank.containsAll(bank(payment, "CdtrAgt"));
         return new CreditTransfer(
                 block.id,
                 payment.text("PmtId/InstrId").map(_ -> id(payment, "PmtId/InstrId")),
@@ -120,18 +117,9 @@ public final class Pain001 {
         return new AccountName(atAnotherBank && !claimed ? Scheme.FOREIGN : Scheme.LEDGER, id(id, "Id"));
     }
 
-    /** A name can be spelled in many ways, so it counts only for a bank that has no registered code. */
-    private static List<String> creditorsBank(ParsedElement payment) {
-        boolean hasCode = !bank(payment, "CdtrAgt", BANK_CODES).isEmpty();
-        return bank(
-                payment,
-                "CdtrAgt",
-                BANK_IDS.stream().filter(path -> !hasCode || !path.equals("Nm")).toList());
-    }
-
     /** Returns the agent's identifiers, or none if the agent is left out or is the customary {@code NOTPROVIDED}. */
-    private static List<String> bank(ParsedElement parent, String agent, List<String> paths) {
-        return paths.stream()
+    private static List<String> bank(ParsedElement parent, String agent) {
+        return Stream.of("BIC", "BICFI", "ClrSysMmbId/MmbId", "LEI", "Nm", "Othr/Id")
                 .flatMap(path -> parent.text(agent + "/FinInstnId/" + path).stream())
                 .filter(name -> !name.equals(PaymentReference.NOT_PROVIDED))
                 .toList();
