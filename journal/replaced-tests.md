@@ -928,7 +928,7 @@ as it must if the folder has lost its journal. Each test's ids now begin with it
 ## A cut inside a write
 
 `CurrentLogTest.aCutWhileAWriteIsSyncedIsNoticed` wrote text in place of records, which the fix of [B579](bugs/B579-a-cut-inside-a-write.md) rightly takes for a broken log. It now has a real store write them.
-It still cuts 16 bytes, and into the write before, and has more cases. It demands that the first look notices, where the second one used to be enough.
+It still cuts 16 bytes, and into the write before, and has more cases. It demands that the first look notices, where the second one used to be enough. A second reader found it **stricter**.
 
 ## Ids that all of a member's journals of keys can find
 
@@ -958,7 +958,8 @@ That reader then added steps to the same test, for [B645](bugs/B645-a-key-used-e
 ## Answers that name a lane's earlier batches
 
 Since [B569](bugs/B569-turns-to-be-signed-alone.md), a holder's answer to `SignAlone` also names the lane's earlier batches. The scripted holders of that bug's test in `CertificateRoomTest` now do so too, and
-`HoldingTest` shows that real ones do. Its load, timing and limit are the same. `DelayJumpTest` lost its mark, and gained four cases. Nobody else has checked the scripted holders yet.
+`HoldingTest` shows that real ones do. Its load, timing and limit are the same. `DelayJumpTest` lost its mark, and gained four cases. A second reader found it **as strict**: its holders match the real ones, and both cases fail with the old classes.
+The same reader found the new `soIsARunOfTwoProcesses` too lenient, since its holders sign twice a tick. `ScatteredJunkTest` has that load with real holders, for [B640](bugs/B640-two-processes-behind-full-blocks.md).
 
 ## A run with neither file nor manifest
 
@@ -989,11 +990,11 @@ A second reader found it **as strict.** The inputs are the same, the list is sti
 ## A working folder that becomes a link
 
 `JournalPlaceTest.aStandInSharesANameThoughTheWorkingFolderWasNoLinkAtFirst` was marked, and demanded that two folders share a name. The fix of [B664](bugs/B664-a-working-folder-that-becomes-a-link.md) reads a name without noting it.
-So `ReplacedWorkingFolderTest` replaces it, with the same folders, and demands the outcome: the journal that comes back is not trusted. Nobody else has checked this yet.
+So `ReplacedWorkingFolderTest` replaces it, with the same folders, and demands the outcome: the journal that comes back is not trusted. A second reader found it **as strict**, since sharing a name was only a means to that.
 
 ## An IBAN that has moved
 
-With the partial fix of [B652](bugs/B652-forgotten-by-number-then-a-moved-iban.md), its test lost its mark, kept its assertion and gained four. A new case carries the mark, and the shared setup has one more IBAN and payment for it. Nobody else has checked this yet.
+With the partial fix of [B652](bugs/B652-forgotten-by-number-then-a-moved-iban.md), its test lost its mark, kept its assertion and gained four. A new case carries the mark, and the shared setup has one more IBAN and payment for it. A second reader found it **as strict**.
 
 ## A late blame for a forwarded piece
 
@@ -1007,3 +1008,4 @@ That is stricter within the 2 s. After them it admits one blame for each forward
 
 The fix of [B651](bugs/B651-another-name-for-a-bank.md) was undone for [B673](bugs/B673-equal-codes-of-two-banks.md). `Pain001Test.aBanksNameCountsOnlyIfItHasNoCode` keeps its four cases and what each demands.
 The one with an equal BIC and another name is now the last, and is expected to fail. The other three are controls, which must pass.
+A second reader agreed that the old rule was wrong, and found the new one as strict as it can be while a blame names no message.

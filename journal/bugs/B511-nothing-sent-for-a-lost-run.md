@@ -32,3 +32,5 @@ So do a mistyped `pay` and a bank file that cannot be read, in every folder that
 
 On real processes, a tester then tried a lost run that was refused. It held, but `pay` still ended with 2 if the file was missing and an option was mistyped as well.
 The rule for the time before the journal is open came of that. The tester's script was run again, and now gets 3, though its race for a refusal was not won this time, so the lost run had paid. Nobody else has tried to break that rule.
+
+A later tester's 13 broken commands, with `payments/` or the whole folder gone, ended with 3, except a bare `pay`.

@@ -43,3 +43,5 @@ In `RestoredJournalsIT.onACopyOfTheJournalsAloneWhatTheyHaveIsServedAtOnceAndThe
 
 By the author of the second fix, on real processes. The testers' scripts paid once in all their cases. With the new journal in another folder the retry got `key-used-elsewhere`.
 So it did after a restore of the whole folder, with the machine's notes of the choice deleted in place of a reboot. A copy of the later journal still gave the first outcome.
+
+Another tester's plain, bulk and routed retries held, and that tester found [B645](B645-a-key-used-elsewhere-was-missed.md).

@@ -44,3 +44,5 @@ A view that could not end began a new round at every step, so rounds now have a 
 Liars that answer at once, with one honest peer that is near, can keep a round short, and so bring back the old gap.
 
 On real processes, with four orderers and 3.1 s on every link, a transfer was saved, and so was one after the delay had ended. The gap between blocks was not measured there.
+
+A tester on real processes then found [B635](B635-a-lost-round-of-echoes.md).

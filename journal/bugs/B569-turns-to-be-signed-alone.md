@@ -42,3 +42,5 @@ A second developer read a first version, in which the orderer named up to eight 
 - Eight batches a turn are too few for two processes. Their wait passed the bound after three seconds, and kept growing.
 
 Its author attacked the present version with junk at alternate halves of the holders, which left the wait at 0.7 s. A tester then tried two processes, with the results above. Lying shared lanes were not tried.
+
+A tester then found [B640](B640-two-processes-behind-full-blocks.md), which is older. Real processes hardly reached this code.

@@ -41,5 +41,7 @@ With both away it forked and lost the transfer before the second fix, and ended 
 
 ## Attempts to break it
 
-None yet by another person. A reader suspected that `node report` takes no lock. It is refused beside a running node, on real processes, since each read holds the data folder's lock.
+A reader suspected that `node report` takes no lock. It is refused beside a running node, on real processes, since each read holds the data folder's lock.
 The cancelling write of the mark came between two reads, and is now made under that lock.
+
+Another tester saw the guard hold after a simulated reboot, and found [B655](B655-report-claimed-a-cancelling.md).

@@ -23,3 +23,7 @@ Each new key reads 32 bytes of a file, and at most one in a millisecond writes t
 
 `GatewayTest.aFolderThatSignedLastMayTakeThePathOfATrial` failed before the fix. `aJournalThatStillSignsDoesNotTakeBackALaterChoice` guards the condition.
 In the tester's script the gateway now starts.
+
+## Attempts to break it
+
+A tester only read the fix.

@@ -28,4 +28,4 @@ The tester's script was run again on real processes, and the command refuses.
 
 ## Attempts to break it
 
-None yet by another person.
+Another tester ran its case once with the mark deleted, and it held.

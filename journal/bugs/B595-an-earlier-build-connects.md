@@ -21,3 +21,7 @@ Nodes and clients of earlier builds cannot connect to this one's, so all must be
 ## Tests
 
 `LinkCredentialTest.aBuildWithEarlierLayoutsOfIdsIsNotEvenChallenged`. It failed without the fix. On real processes, `3051ce88` now gets no link to a new ledger.
+
+## Attempts to break it
+
+A tester only read this entry.

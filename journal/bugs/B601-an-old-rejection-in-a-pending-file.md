@@ -26,4 +26,4 @@ A stored file with rejections, of which nothing reached the ledger, opens the jo
 
 ## Attempts to break it
 
-None yet by another person.
+A tester's own case of it, with `--check` during a recovery, was run again on the fix and held. Another tester only read it.

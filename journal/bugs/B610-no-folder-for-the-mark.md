@@ -26,5 +26,7 @@ The operator must still make the folder. Until then the node has no `/health`, a
 
 ## Attempts to break it
 
-By the fix's author only, with the unit's mounts and restarts done by a script, and not under systemd. A first version looked only for the folder, and still halted when that was made between the mounts and the check.
+By the fix's author, with the unit's mounts and restarts done by a script, and not under systemd. A first version looked only for the folder, and still halted when that was made between the mounts and the check.
 With the final one the orderer ended with 2 until the folder was made, and then became ready by itself.
+
+Another tester's run under the unit's mounts held.

@@ -32,4 +32,6 @@ This holds for transfers, bulks and `/v1/operations`, and for an expiry that the
 
 ## Attempts to break it
 
-By its author's reading only. The tester's script was run again on real processes, and every retry got its first outcome.
+By its author's reading. The tester's script was run again on real processes, and every retry got its first outcome.
+
+Another tester's two restores in turn held for a transfer, a changed body, bulks, a rekey, a refusal and a true expiry. `/v1/operations` was not tried.

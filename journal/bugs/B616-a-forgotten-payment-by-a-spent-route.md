@@ -30,4 +30,6 @@ After a change that cannot be undone, such a file never has a report again, and 
 
 ## Attempts to break it
 
-By its author's reading only. The tester's script was run again on real processes, and every retry got its first outcome.
+By its author's reading. The tester's script was run again on real processes, and every retry got its first outcome.
+
+Another tester's spent route held for files, a bulk and refused payments.

@@ -26,3 +26,5 @@ None.
 ## Attempts to break it
 
 The tester's case was run again on real processes. `inspect` and `node report` refused the running node, and the orderer started again after the survey.
+
+Another tester emptied a node of each layer twice and deleted its lock file, and it held.

@@ -26,3 +26,5 @@ None. The state is only reported, and the node goes on when the write returns.
 ## Attempts to break it
 
 The tester's case was run again on real processes, and `status` showed `halted` and no margin.
+
+Another tester saw it hold for a vote mark and a storage node. An orderer whose syncs take 8 s each stays `ready`. An executor whose syncs were set to hang stayed `ready` for 26 s, and it was not checked whether it had tried one.

@@ -26,4 +26,4 @@ Both failed without the fix. In the tester's script the earlier journal is now r
 
 ## Attempts to break it
 
-None by anybody else.
+Another tester made 13 starts with old, unused and succeeding journals, and each was admitted or refused rightly.

@@ -27,4 +27,4 @@ It failed without the fix. In the tester's script the gateway now starts, and th
 
 ## Attempts to break it
 
-None by anybody else.
+Another tester made 13 starts with old, unused and succeeding journals, and each was admitted or refused rightly.

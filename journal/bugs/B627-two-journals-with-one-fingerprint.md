@@ -29,4 +29,6 @@ The ids have changed again, within format 4 of the journal, which no release has
 
 ## Attempts to break it
 
-None by anybody else. No key with equal fingerprints was tried on real processes.
+No key with equal fingerprints was tried on real processes.
+
+Another tester's restores in turn held.

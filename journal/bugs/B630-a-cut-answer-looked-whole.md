@@ -32,4 +32,6 @@ Both tests of `ResponseBodyTest` fail without the fix. They try short, long and 
 
 ## Attempts to break it
 
-By its author only, on real processes: pauses of 34 s in the middle of answers, readers that stall, and a stop, under HTTP/1.1, `Connection: close` and HTTP/1.0. Every cut was an error for the caller. TLS was not tried.
+By its author, on real processes: pauses of 34 s in the middle of answers, readers that stall, and a stop, under HTTP/1.1, `Connection: close` and HTTP/1.0. Every cut was an error for the caller.
+
+Another tester cut 28 answers, in four modes of HTTP, with and without TLS, and every cut showed.

@@ -26,4 +26,6 @@ An orderer sends one more request for each link that comes back, and only while 
 
 ## Attempts to break it
 
-By the fix's author only. The original case was run again on real processes. In all four of its variants the deadline was 0.15 s two seconds after the heal, and no later payment took over 0.3 s.
+By the fix's author. The original case was run again on real processes. In all four of its variants the deadline was 0.15 s two seconds after the heal, and no later payment took over 0.3 s.
+
+In another tester's six outages the deadline fell within 3 s five times. Once, after 11 s, one orderer kept a deadline of 8 s, and payments waited 4 s. That was not repeated or traced.

@@ -31,4 +31,6 @@ With thirteen executors, 15 of the 26 links answered no read, before the fix and
 
 ## Attempts to break it
 
-By the fix's author only. The original case ran three times on real processes. Each time 12 single transfers and 4 to 6 bulks were answered, and 94% of the reads or more. The check of all answers and `audit` passed.
+By the fix's author. The original case ran three times on real processes. Each time 12 single transfers and 4 to 6 bulks were answered, and 94% of the reads or more. The check of all answers and `audit` passed.
+
+For another tester, a link that narrowed after a burst answered all 960 reads, and a far one 92%.

@@ -28,4 +28,4 @@ The tester's script was run again with a read-only `/dev/shm`, and both reports 
 
 ## Attempts to break it
 
-None yet by another person.
+Another tester's reports with a bad `--out`, with `--json`, on a backup and with no mark all answered rightly.
