@@ -953,7 +953,7 @@ A third reader compared those two edits of `RestoredJournalsIT` with what was th
   The one gain of 10 and the transaction's id are still demanded. A right gateway fails only if both keys' fingerprints agree, once in 17 million runs.
 - The move to accounts 130 to 133 is **as strict**. Amounts, keys and expected gains are the same, the two payers still differ, and no other test of the class uses those accounts.
 
-That reader then added steps to the same test, for [B645](bugs/B645-a-key-used-elsewhere-was-missed.md), on accounts 134 to 138. No earlier assertion has changed.
+That reader then added steps to the same test, for [B645](bugs/B645-a-key-used-elsewhere-was-missed.md), on accounts 134 to 138. No earlier assertion has changed, and another reader found the test **stricter**.
 
 ## Answers that name a lane's earlier batches
 
@@ -980,7 +980,7 @@ A second reader found that **weaker,** since the old assertion was P68's. It is 
 
 ## Two processes behind full blocks
 
-With the partial fix of [B640](bugs/B640-two-processes-behind-full-blocks.md), its test in `ScatteredJunkTest` lost its mark. Its load, timing and limit are the same. A new case with a stall carries the mark.
+With the partial fix of [B640](bugs/B640-two-processes-behind-full-blocks.md), its test in `ScatteredJunkTest` lost its mark. Its load, timing and limit are the same. A new case with a stall carries the mark. A second reader found it **as strict**.
 
 ## One more name for a folder behind a link
 

@@ -33,3 +33,5 @@ After a change that cannot be undone, such a file never has a report again, and 
 By its author's reading. The tester's script was run again on real processes, and every retry got its first outcome.
 
 Another tester's spent route held for files, a bulk and refused payments.
+
+A third saw two things once each, which were not followed up. Another creditor under a forgotten `MsgId`, with the same `EndToEndId` and amount, got 3 and "was paid" until the first file was sent again. And a forgotten `AM04` became `AG01` after a rekey.

@@ -31,4 +31,4 @@ An unused key still gets `missing-signer`. The drained route was tried only by t
 
 ## Attempts to break it
 
-None by anybody else.
+Another tester's six retries got `key-used-elsewhere`, also after a drained route, a rekey and a refusal. `/v1/operations` was not tried.

@@ -26,4 +26,4 @@ Nobody has been able to repeat the logged error on real processes.
 
 ## Attempts to break it
 
-None by anybody else.
+Another tester's 20 stops under load gave no 500 and no logged error, and 2,727 keys and 100 files were each paid once.

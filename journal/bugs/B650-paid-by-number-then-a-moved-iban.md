@@ -26,4 +26,6 @@ A payment that the journal has lost has no such notes: that is [B652](B652-forgo
 
 ## Attempts to break it
 
-By its author only. The test has two IBANs of one account, one that is added later, and a refused payment of the next holder, which must not hide the first. The tester's script was run again, with and without its second file.
+By its author. The test has two IBANs of one account, one that is added later, and a refused payment of the next holder, which must not hide the first. The tester's script was run again, with and without its second file.
+
+For another tester the fixed cases held. That tester once saw a payment by one IBAN made again by a second, which was given to the same debtor later and had then moved. The two files shared neither an IBAN nor an account. That was not followed up.

@@ -24,4 +24,6 @@ It waits for the restore. If one table or a key is gone for good, it waits and s
 
 ## Attempts to break it
 
-A restore that does not drop the tables is [B663](B663-entries-restored-without-their-cursor.md). Nobody else has tried to break the fix.
+A restore that does not drop the tables is [B663](B663-entries-restored-without-their-cursor.md).
+
+Another tester made nine restores, five of them parallel, and no row was doubled.

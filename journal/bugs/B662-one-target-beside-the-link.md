@@ -24,4 +24,6 @@ One more note in the machine's memory for each linked working folder. A journal 
 
 ## Attempts to break it
 
-A working folder that was no link at first is [B664](B664-a-working-folder-that-becomes-a-link.md). Nobody else has tried to break the fix.
+A working folder that was no link at first is [B664](B664-a-working-folder-that-becomes-a-link.md).
+
+Another tester's one run paid once.

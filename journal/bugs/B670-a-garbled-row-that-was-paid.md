@@ -24,4 +24,4 @@ A new file with a mistyped row ends with 3, and not 2, if an earlier run was rea
 
 ## Attempts to break it
 
-None yet.
+For another tester the case held. A paid row that is changed into a readable one, to an account that does not exist, still ends with 2. That was seen once, and not followed up.
