@@ -1003,9 +1003,9 @@ A blame for a bad piece now needs a piece that really is bad, which this accuser
 That is stricter within the 2 s. After them it admits one blame for each forwarded forgery that has not been blamed, and cannot tell whether the blame is for that forgery.
 
 `CheckersTest.blameOfAReclaimedNodeOnceItsLiesHaveBeenChecked` demanded that an empty answer excuse a blame for a bad piece. It now demands that this blame is caught, and shows the 2 s with another fault. Its other assertions stand.
+A second reader agreed that the old rule was wrong, and found the new one as strict as it can be while a blame names no message.
 
 ## A bank's name counts again
 
 The fix of [B651](bugs/B651-another-name-for-a-bank.md) was undone for [B673](bugs/B673-equal-codes-of-two-banks.md). `Pain001Test.aBanksNameCountsOnlyIfItHasNoCode` keeps its four cases and what each demands.
-The one with an equal BIC and another name is now the last, and is expected to fail. The other three are controls, which must pass.
-A second reader agreed that the old rule was wrong, and found the new one as strict as it can be while a blame names no message.
+The one with an equal BIC and another name is now the last, and is expected to fail. The other three are controls, which must pass. A second reader found it **as strict**.
