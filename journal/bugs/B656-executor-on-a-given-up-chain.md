@@ -16,7 +16,7 @@ An executor took its checkpoint for final, so a lower tip counted as reached. It
 The checkpoint with which an executor starts counts only once a final block extends it, or more than f orderers name it as their tip (`StartCheck`). Until then the executor is `catching-up`, answers no reads, sends and shows no attestation, and takes no snapshot.
 If a later final block at the next height has another parent, it halts, and tells its operator to empty its data folder. That takes a quorum's finalization, and the node deletes nothing.
 
-If only blocks above the checkpoint were given up, the executor runs the new ones in their place, as it did before. It now shows no attestation above the height that it has reached, and a snapshot deletes those that it would have skipped.
+If only blocks above the checkpoint were given up, an executor with no index runs the new ones in their place, as it did before. An indexer kept the old ones' entries, and now halts unless a snapshot skips them ([B676](B676-given-up-blocks-in-the-index.md)). An executor now shows no attestation above the height that it has reached, and a snapshot deletes those that it would have skipped.
 
 ## Cost
 
@@ -26,9 +26,9 @@ An executor on a given-up checkpoint does not mend itself, and `audit` gets no r
 
 ## Tests
 
-Three tests in `GivenUpCheckpointTest` fail without the fix. The fourth restarts a healthy executor at each height of a chain that stands still.
+Three tests in `GivenUpCheckpointTest` fail without the fix. Another restarts a healthy executor at each height of a chain that stands still.
 On real processes, with the tester's script, the executor said `catching-up` and then `halted`, and there was no evidence against it. With its disk from before those blocks it became `ready`.
 
 ## Attempts to break it
 
-None yet by another person. By reading, more than f lying orderers could name a given-up block as their tip, and whoever kept an attestation from before the recovery can still show it, as in B551.
+A tester found that the index keeps the entries of given-up blocks above the checkpoint, which is [B676](B676-given-up-blocks-in-the-index.md). By reading, more than f lying orderers could name a given-up block as their tip, and whoever kept an attestation from before the recovery can still show it, as in B551.

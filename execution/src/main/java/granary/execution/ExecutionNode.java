@@ -54,8 +54,8 @@ import org.slf4j.LoggerFactory;
  *   <li><b>Loading</b> to <b>running</b>, once a ledger has been restored from the disk. Only a running node has a
  *       replica.
  *   <li><b>Running</b> to <b>loading</b>, when it adopts a snapshot.
- *   <li><b>Running</b> to <b>halted</b>, when a quorum of executors signs another root, or when its checkpoint
- *       proves to have been given up in a joint recovery. It stays halted until it is restarted.
+ *   <li><b>Running</b> to <b>halted</b>, when a quorum of executors signs another root, or when its checkpoint or
+ *       an indexed block proves to have been given up in a joint recovery. It stays halted until it is restarted.
  * </ul>
  */
 public final class ExecutionNode implements NodeMachine {
@@ -115,7 +115,18 @@ public final class ExecutionNode implements NodeMachine {
         reports = new ExecutionReporter(genesis, host);
         voidBatches = new VoidBatchReporter(genesis, host.network());
         replicaContext = new Replica.Context(
-                identity, host, tuning, reports, archive, index, follower, supply, attestor, timeCheck, startCheck);
+                identity,
+                host,
+                tuning,
+                reports,
+                archive,
+                index,
+                follower,
+                supply,
+                attestor,
+                timeCheck,
+                startCheck,
+                () -> halt("its index holds a block that the orderers' chain has replaced"));
         earlyWatches = new EarlyWatches(genesis);
     }
 

@@ -45,7 +45,8 @@ final class Replica {
             ExecutionQueue supply,
             Attestor attestor,
             TimeCheck timeCheck,
-            StartCheck startCheck) {}
+            StartCheck startCheck,
+            Runnable onIndexGivenUp) {}
 
     private record Running(ReadyBlock block, BlockExecution run) {}
 
@@ -156,6 +157,10 @@ final class Replica {
         ReadyBlock block = pollIfDue();
         if (!node.supply.isFull()) {
             node.follower.resume();
+        }
+        if (block != null && node.index.holdsAnotherBlockThan(block.header())) {
+            node.onIndexGivenUp.run();
+            return null;
         }
         return block == null ? null : new Running(block, ledger.begin(block.header(), block.batches()));
     }

@@ -64,6 +64,11 @@ public final class StoredBlocks {
         return UnreadableDataException.decodeStored(require(ArchiveTable.RECORD.key(height)), BlockRecord::read);
     }
 
+    public Optional<BlockRecord> findRecord(long height) {
+        return Optional.ofNullable(disk.get(ArchiveTable.RECORD.key(height)))
+                .map(stored -> UnreadableDataException.decodeStored(stored, BlockRecord::read));
+    }
+
     /** Returns the record of the highest block that has been run or fetched, which may lie above the checkpoint. */
     public Optional<BlockRecord> lastRecord() {
         return Optional.ofNullable(disk.last(ArchiveTable.RECORD.key(), ArchiveTable.RECORD.key(Long.MAX_VALUE)))

@@ -3,12 +3,14 @@ package granary.execution.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.message.ChainMessage.Blocks;
+import granary.protocol.message.ClientMessage;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage;
 import granary.protocol.register.LeafRange;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
+import granary.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -84,6 +86,52 @@ class GivenUpCheckpointTest {
                 .as("roots that it shows")
                 .allMatch(root -> root.statement()
                         .equals(layer.blockAt(root.statement().height()).attestation()));
+    }
+
+    @Test
+    void anIndexerHaltsBeforeItRunsABlockInPlaceOfOneThatItHasIndexed() {
+        SimDisk.Copy old = diskOfAnotherChainAfter(100);
+        layer.setLoad(20);
+        world.runFor(1000);
+
+        node.rollBack(old);
+        world.runFor(3000);
+        assertThat(node.status().state()).isEqualTo(NodeStatus.State.HALTED);
+        assertThat(client.rootsOf(node))
+                .allMatch(root -> root.statement()
+                        .equals(layer.blockAt(root.statement().height()).attestation()));
+
+        node.restart();
+        world.runFor(500);
+        assertThat(node.status().state()).isEqualTo(NodeStatus.State.HALTED);
+    }
+
+    @Test
+    @KnownBug(value = "B676", failsWith = "the feed through the replaced blocks")
+    void aSnapshotDoesNotLeaveEntriesOfGivenUpBlocksInTheIndex() {
+        SimDisk.Copy old = diskOfAnotherChainAfter(100);
+        layer.setLoad(20);
+        world.runFor(1000);
+        layer.setLoad(0);
+        world.runFor(20_000);
+        var noReplay = world.links().drop(message -> message.to().equals(node) && message.carries(Blocks.class));
+
+        node.rollBack(old);
+        world.runUntil(() -> node.height() > 20);
+        noReplay.lift();
+        world.runFor(20_000);
+
+        assertThat(servesFeed(layer.executor(1))).isTrue();
+        assertThat(node.status().state() == NodeStatus.State.HALTED || servesFeed(node))
+                .as("it halts, or serves the feed through the replaced blocks")
+                .isTrue();
+    }
+
+    private boolean servesFeed(SimNode executor) {
+        client.puppet.forgetReceived();
+        client.puppet.send(executor.id(), new ClientMessage.FeedRequest(1, 0, 0, 0, 0));
+        world.runFor(2000);
+        return !client.puppet.received(ClientMessage.Feed.class).isEmpty();
     }
 
     private static SimDisk.Copy diskOfAnotherChainAfter(long millis) {
