@@ -28,4 +28,4 @@ Both cases of `Pain001Test.aBankWithAnEqualCodeAndAnotherNameIsAnotherBank` fail
 ## Attempts to break it
 
 By its author only. The tester's script was run again on real processes, and all three files got `AC03`.
-Two banks with equal codes are still taken for one if `CdtrAgt` has no name, as they were before B651.
+Reading it showed [B681](B681-one-number-in-two-clearing-systems.md), which is older.

@@ -251,10 +251,25 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B640](B640-two-processes-behind-full-blocks.md) | A member with two processes waits behind full blocks | **open** |
 | [B645](B645-a-key-used-elsewhere-was-missed.md) | Another journal's payment was missed if the retry could not be signed, and its refusal was always missed | fixed |
 | [B646](B646-a-stopping-gateway-blamed-itself.md) | A gateway that was being stopped answered `internal`, or logged that its journal had failed | fixed |
+| [B650](B650-paid-by-number-then-a-moved-iban.md) | A payment that was made by number was made again once its debtor's IBAN had moved | fixed |
+| [B651](B651-another-name-for-a-bank.md) | A paid file got `DU01` when it was sent again with another name for a bank (open) | **open** |
+| [B652](B652-forgotten-by-number-then-a-moved-iban.md) | A forgotten payment by number is made again by an IBAN that has moved (open) | **open** |
 | [B655](B655-report-claimed-a-cancelling.md) | `node report` said that a recovery was cancelled although it could not cancel it | fixed |
 | [B656](B656-executor-on-a-given-up-chain.md) | An executor was `ready` on a chain that a recovery had given up, and was then convicted | fixed |
 | [B660](B660-two-ways-round-a-rival-run.md) | `pay` still paid twice after a stand-in, if the file was edited or only the journal was restored | fixed |
+| [B661](B661-a-restore-beside-a-follower.md) | `pg_restore --clean` beside a running follower doubled every row | fixed |
+| [B662](B662-one-target-beside-the-link.md) | `pay --dir ../folder` paid twice if only one of a link's targets lay beside the link | fixed |
+| [B663](B663-entries-restored-without-their-cursor.md) | Entries that are restored without their cursor stop the follower | **open** |
+| [B664](B664-a-working-folder-that-becomes-a-link.md) | A stand-in is missed if the working folder was no link at first | fixed |
+| [B665](B665-a-caught-holder-is-not-replaced.md) | A holder that one fetch had caught was not replaced in the others | fixed |
+| [B666](B666-a-backlog-behind-silent-holders.md) | After a stall, a flood's backlog takes longer to run than the bound allows | **open** |
 | [B670](B670-a-garbled-row-that-was-paid.md) | `pay` ended with 2 for a paid file whose paid rows were garbled | fixed |
+| [B671](B671-two-large-files-share-a-tag.md) | A large file with nothing in common with a forgotten one escaped `DU01` | fixed |
+| [B672](B672-advice-that-pays-a-run-again.md) | `pay` advised an earlier run's name for a run that was half paid | fixed |
+| [B673](B673-equal-codes-of-two-banks.md) | A number at another bank was paid to a stranger in the ledger | fixed |
+| [B675](B675-a-late-check-of-a-forwarded-piece.md) | The simulator took a late check of a forwarded bad piece for an unjust blame | fixed |
+| [B680](B680-an-attestation-of-a-given-up-block.md) | An attestation of a block that a recovery gave up can convict an honest executor | **open** |
+| [B681](B681-one-number-in-two-clearing-systems.md) | Two banks with one number in different clearing systems were taken for one | fixed |
 
 ## What the fixes cost together
 

@@ -119,7 +119,15 @@ public final class Pain001 {
 
     /** Returns the agent's identifiers, or none if the agent is left out or is the customary {@code NOTPROVIDED}. */
     private static List<String> bank(ParsedElement parent, String agent) {
-        return Stream.of("BIC", "BICFI", "ClrSysMmbId/MmbId", "LEI", "Nm", "Othr/Id")
+        return Stream.of(
+                        "BIC",
+                        "BICFI",
+                        "ClrSysMmbId/MmbId",
+                        "ClrSysMmbId/ClrSysId/Cd",
+                        "ClrSysMmbId/ClrSysId/Prtry",
+                        "LEI",
+                        "Nm",
+                        "Othr/Id")
                 .flatMap(path -> parent.text(agent + "/FinInstnId/" + path).stream())
                 .filter(name -> !name.equals(PaymentReference.NOT_PROVIDED))
                 .toList();
