@@ -25,4 +25,4 @@ The order of two runs is read from their ids, so a stand-in could be missed if t
 
 ## Attempts to break it
 
-The tester's case was run again on real processes, and paid once. Nobody else has tried.
+The tester's case was run again on real processes, and paid once. Another tester found [B682](B682-advice-names-another-months-run.md).

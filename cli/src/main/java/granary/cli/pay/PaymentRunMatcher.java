@@ -44,8 +44,9 @@ final class PaymentRunMatcher {
     /** The stored record of a run's payments, as its file last listed them. */
     private record Manifest(String name, String source, long writtenMillis, boolean finished, List<Payment> payments) {}
 
-    /** How an earlier run compares with the file. */
-    private record Likeness(String name, String source, long writtenMillis, boolean finished, boolean same) {}
+    /** How an earlier run compares with the file, of whose payments it has {@code shared}. */
+    private record Likeness(
+            String name, String source, long writtenMillis, boolean finished, boolean same, long shared) {}
 
     private record Pair(long from, long to) {
         Pair(Payment payment) {
@@ -127,7 +128,8 @@ final class PaymentRunMatcher {
         var nearestLast = new ArrayList<>(alike());
         nearestLast.sort(Comparator.comparing(Likeness::same)
                 .thenComparing(run -> !run.finished())
-                .thenComparingLong(Likeness::writtenMillis));
+                .thenComparingLong(Likeness::writtenMillis)
+                .thenComparingLong(Likeness::shared));
         if (nearestLast.isEmpty()) {
             return STAMP.format(Instant.now());
         }
@@ -148,22 +150,24 @@ final class PaymentRunMatcher {
 
     /**
      * Another copy of the journal, which did not know the nearest run, may have paid the same file under a name of its own.
-     * But it would have found a run that had paid anything, and a run that has signed knew of all that came before it.
+     * But it would have found a run that had paid any of it, and a run that has signed knew of all that came before it.
      */
     private void requireNoRival(Likeness nearest) {
         List<PaymentAttempt> own = journalledNames().stream()
                 .filter(name -> isOneRun(name, nearest.name()))
                 .flatMap(this::attemptsOf)
                 .toList();
-        if (!forgottenPayments(nearest.name()).isEmpty()
-                || own.stream().anyMatch(attempt -> attempt.state() == PaymentAttempt.State.SETTLED)) {
+        Set<Payment> asked = Set.copyOf(payments);
+        if (forgottenPayments(nearest.name()).stream().anyMatch(asked::contains)
+                || own.stream()
+                        .anyMatch(attempt ->
+                                attempt.state() == PaymentAttempt.State.SETTLED && asked.contains(attempt.payment()))) {
             return;
         }
         long beganMillis = own.stream()
                 .mapToLong(attempt -> attempt.key().id().timeMillis())
                 .min()
                 .orElse(0);
-        Set<Payment> asked = Set.copyOf(payments);
         Stream<String> onLedger = forgotten.stream()
                 .flatMap(runs -> runs.names().stream().filter(other -> runs.signedSince(other, beganMillis)))
                 .filter(other -> forgottenPayments(other).stream().anyMatch(asked::contains)
@@ -237,7 +241,9 @@ final class PaymentRunMatcher {
                             .anyMatch(payment -> counts.containsKey(payment)
                                     || (mayBeEdited && pairs.contains(new Pair(payment))))) {
                 boolean same = counted(run.payments()).equals(counts) && !mayBeChance(run.name());
-                found.add(new Likeness(run.name(), run.source(), run.writtenMillis(), run.finished(), same));
+                long shared =
+                        run.payments().stream().filter(counts::containsKey).count();
+                found.add(new Likeness(run.name(), run.source(), run.writtenMillis(), run.finished(), same, shared));
             }
         });
         return found;

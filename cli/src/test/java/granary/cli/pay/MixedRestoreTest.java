@@ -157,6 +157,25 @@ class MixedRestoreTest {
         assertThatThrownBy(matcher(FIRST, SECOND)::recognise).hasMessageContaining("If that was this file too");
     }
 
+    /** Every month's file has one row that recurs, and one between the same accounts with a reference of its own. */
+    @Test
+    void ofManyForgottenRunsTheOneThatPaidMostOfTheFileIsAdvised() {
+        List<String> months = List.of("january", "february", "march", "april");
+        List<Payment> own = months.stream()
+                .map(month -> new Payment(SECOND.transfer(), month, Bytes.EMPTY))
+                .toList();
+        for (Payment payment : own) {
+            forget(payment.reference(), FIRST);
+            forget(payment.reference(), payment);
+        }
+
+        for (Payment payment : own) {
+            String advice = "add --run recovered-%012x:".formatted(shown().fingerprintOf(payment.reference()));
+            assertThatThrownBy(matcher(payment, THIRD)::recognise).hasMessageContaining(advice);
+            assertThatThrownBy(matcher(FIRST, payment, THIRD)::recognise).hasMessageContaining(advice);
+        }
+    }
+
     @Test
     void aManifestDoesNotOutrankARunThatTheJournalOfAnotherCopyHasPaid() {
         matcher(FIRST).note("first-try", false);
@@ -224,7 +243,7 @@ class MixedRestoreTest {
                 0,
                 0,
                 0,
-                "")));
+                payment.reference())));
     }
 
     private TransactionKey key(String run, Payment payment) {
