@@ -224,3 +224,26 @@ stale and now look for the new lines: `holder-counted-twice`, `junk-acknowledgem
 
 `spare-shared-by-batches` counted batches in place of weight within a block. Once leaders also remembered each lane's weight from block to block, that
 memory made up for it, the spare was still shared equally, and the plant survived. It now takes the memory away too. Its test did not change, and catches it.
+
+## All of them again, on 8128c273 (named tests only)
+
+All 163 were planted with `SEEDS=0`, so no chaos run was made. 160 failed a named test, none was stale, and with no bug planted all of
+those tests pass. Three survived. No production code and no existing test was changed for them.
+
+- **`holder-counted-twice`.** `CertificatePrices` now takes one acknowledgement from each holder, so a repeat no longer reaches a
+  certificate, which is all that the named test looked at. The plant is still a bug: one holder that names a batch f + 1 times makes
+  voters expect a block that the leader knows nothing of. It now names a new test of that.
+- **`junk-acknowledgements-preferred`.** `CertificatePrices` now picks the cheapest quorum before `CertificateBuilder` sees any, which
+  made up for the plant in the scenario. It now names the builder's own test. The scenario gets a new plant in `CertificatePrices`,
+  `junk-acknowledgements-quoted`, which makes 164.
+- **`lost-vote-never-repeated`.** The named test counts blocks under random loss, and cannot tell the difference: it wants over 30, and
+  gets 36 without the plant and 39 with it. A new test loses the first vote to notarize on each link, and wants that same view finalized.
+
+Only these four were planted again afterwards. With no bug planted, their tests pass.
+
+| Bug | Named tests that fail |
+|---|---|
+| holder-counted-twice | `AcknowledgementTest.holderThatRepeatsItselfToTheVotersCannotMakeTheLeadersViewFail` |
+| junk-acknowledgements-preferred | `CertificateBuilderTest.aTicksBatchesShareOneQuorumOfSignaturesAndTheJunkOfTwentyHoldersIsLeftOut` |
+| junk-acknowledgements-quoted | `AcknowledgementTest.acknowledgementsPaddedWithJunkAreLeftOutWhenHonestOnesWillDo` |
+| lost-vote-never-repeated | `CrashTest.bareQuorumThatLosesItsVotesOnceStillFinalizesThatView` |

@@ -91,6 +91,22 @@ class AcknowledgementTest {
                 .isTrue();
     }
 
+    /** If each repeat counted, the voters would think that an honest holder had told the leader, and expect a block. */
+    @Test
+    void holderThatRepeatsItselfToTheVotersCannotMakeTheLeadersViewFail() {
+        List<NodeId> voters = cluster.world.genesis().ordering().nodesExcept(NodeId.ordering(0));
+        cluster.every(330, () -> {
+            List<SignedHeader> batch = cluster.batches.several(1, LYING_MEMBER, 16);
+            IntStream.rangeClosed(0, cluster.world.genesis().storage().faults())
+                    .forEach(_ -> tell(voters, FIRST_LIAR, batch));
+        });
+
+        cluster.world.runFor(5000);
+
+        assertThat(cluster.chain()).hasSizeGreaterThan(10);
+        assertThat(cluster.orderers()).allMatch(node -> node.monitor().metric("views.timed_out") == 0);
+    }
+
     @Test
     void acknowledgementsPaddedWithJunkAreLeftOutWhenHonestOnesWillDo() {
         for (int viewState = 0; viewState < 8; viewState++) {

@@ -9,7 +9,9 @@ import granary.testbed.sim.SimConditions;
 import granary.testbed.sim.SimMessage;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -82,6 +84,28 @@ class CrashTest {
         cluster.world.runFor(15_000);
 
         assertThat(cluster.chain().size() - height).isGreaterThan(30);
+    }
+
+    /** Each link loses its first vote to notarize, so nobody has a certificate to show until the votes are repeated. */
+    @Test
+    void bareQuorumThatLosesItsVotesOnceStillFinalizesThatView() {
+        var cluster = new Cluster(1, 4);
+        cluster.awaitOrdered(cluster.offer());
+        cluster.world.runFor(50);
+        long view = cluster.view();
+        cluster.nextLeaders(4).getLast().crash();
+        var lossyLinks = new HashSet<List<SimProcess>>();
+        cluster.world
+                .links()
+                .drop(envelope -> envelope.message() instanceof OrderingMessage.Cast(var vote)
+                        && vote.statement().choice() == Vote.Choice.NOTARIZE
+                        && lossyLinks.add(List.of(envelope.from(), envelope.to())));
+
+        cluster.awaitOrdered(cluster.offer());
+
+        assertThat(lossyLinks).isNotEmpty();
+        assertThat(cluster.chain().getLast().header().view()).isEqualTo(view);
+        assertThat(cluster.orderers()).allMatch(node -> node.monitor().metric("views.timed_out") == 0);
     }
 
     @Test
