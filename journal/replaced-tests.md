@@ -1009,3 +1009,8 @@ A second reader agreed that the old rule was wrong, and found the new one as str
 
 The fix of [B651](bugs/B651-another-name-for-a-bank.md) was undone for [B673](bugs/B673-equal-codes-of-two-banks.md). `Pain001Test.aBanksNameCountsOnlyIfItHasNoCode` keeps its four cases and what each demands.
 The one with an equal BIC and another name is now the last, and is expected to fail. The other three are controls, which must pass. A second reader found it **as strict**.
+
+## The warning about a vote mark that was rolled back
+
+*no-false-loss* of `scripts/nemesis` took any line with the word "damaged" for a claim of damage. So it failed when the run itself had rolled back an orderer's vote mark, and the orderer said that the mark was "missing, damaged or old".
+That warning is now judged by itself, and is lawful only if the last harm to that node rolled its mark back. It used to pass after damage to the data alone, and no longer does. A forged record shows that the check can fail.

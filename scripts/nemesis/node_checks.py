@@ -6,6 +6,7 @@ from collections import defaultdict
 BUGS = "NullPointer|IllegalState|IllegalArgument|IndexOutOfBounds|Arithmetic|ConcurrentModification|NoSuchElement|Assertion|OutOfMemory"
 # What a node must not say of itself unless its disk was touched. A torn tail does not count as touching it.
 LOSS = "lost its disk|older than|rolled back"
+OLD_MARK = r"WARN the vote mark \S+ is missing, damaged or old, "
 
 
 def judge_nodes(events, verdicts):
@@ -26,6 +27,10 @@ class NodeJudge:
 
     def harms_before(self, name, moment):
         return [event["how"] for event in self.events["disk"] if event["node"] == name and event["done"] <= moment]
+
+    def mark_went_back(self, name, moment):
+        harms = [event for event in self.events["disk"] if event["node"] == name and event["done"] <= moment]
+        return any(str(last.get("detail")).startswith("data and mark") for last in harms[-1:])
 
     def is_gateway_full(self, event):
         return any(name == "gateway" and 0 < event["done"] - when < 60 for name, when in self.fillings)
@@ -67,6 +72,8 @@ class NodeJudge:
             harms = self.harms_before(name, event.get("started") or event["done"])
             if accused := re.search(r"(\w+:\d+) misbehaved", line):
                 self.check("only-liars-blamed", accused[1] in self.liars, name, line)
+            elif re.search(OLD_MARK, line):
+                self.check("no-false-loss", self.mark_went_back(name, event.get("started") or event["done"]), name, line)
             elif "damaged" in line:
                 self.check("no-false-loss", harms[-1:] == ["damage"], name, line)
             elif re.search(LOSS, line):
