@@ -25,4 +25,4 @@ None.
 
 ## Attempts to break it
 
-None by anybody else.
+The tester ran that case again, and it paid once. Another tester found [B683](B683-one-run-advised-among-several.md).

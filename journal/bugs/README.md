@@ -272,6 +272,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B680](B680-an-attestation-of-a-given-up-block.md) | An attestation of a block that a recovery gave up can convict an honest executor | **open** |
 | [B681](B681-one-number-in-two-clearing-systems.md) | Two banks with one number in different clearing systems were taken for one | fixed |
 | [B682](B682-advice-names-another-months-run.md) | After a restore, `pay` advised another month's run for a half-paid file | fixed |
+| [B683](B683-one-run-advised-among-several.md) | `pay` still chose one run where several had paid rows of a file | fixed |
 
 ## What the fixes cost together
 
@@ -300,3 +301,18 @@ The later fixes were timed in the same way, as 161867cf against 4a2c7f4e. In the
 | Orderers' cores | 6.0 (5.8 to 6.9) | 6.3 (6.1 to 7.1) |
 
 So on a quiet machine they cost orderers about 5% more work. Whether they also make a starved machine slower was not separated from the host's noise.
+
+The whole round was then timed in the same way. The host kept back processors in the first pair (359 and 15 s of waiting, against about 2), which gives the high ends of the ranges.
+
+    ./granary bench --size full --accounts 2000000 --rate 10000 --duration 30 --signing shared
+
+| Median of three, and range | c6cf5506 | a00e6986 |
+|---|---:|---:|
+| Median wait, ms | 196 (195 to 344) | 214 (207 to 356) |
+| p99, ms | 258 (256 to 870) | 507 (281 to 1,040) |
+| Worst member's p99, ms | 310 (282 to 1,460) | 589 (365 to 1,630) |
+| Orderers' cores | 5.3 (5.3 to 6.3) | 7.0 (6.6 to 8.6) |
+| Storage's cores | 4.5 (4.5 to 5.0) | 4.9 (4.9 to 5.1) |
+| Executors' cores | 5.5 (5.4 to 7.1) | 5.8 (5.5 to 6.7) |
+
+Every transfer was saved, with no violation. So the fixes cost orderers about 30% more work, and the median wait was higher in each pair, by 3 to 10%. The p99 was higher in each too, by 9 to 98%, which three runs cannot narrow.

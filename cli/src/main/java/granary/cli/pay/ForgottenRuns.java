@@ -198,8 +198,12 @@ final class ForgottenRuns {
         return rows.stream().map(row -> row.payment().from()).collect(Collectors.toSet());
     }
 
+    List<PaymentAttempt> attemptsOf(String name) {
+        return of(name, List.of());
+    }
+
     List<Payment> paymentsOf(String name) {
-        return of(name, List.of()).stream().map(PaymentAttempt::payment).toList();
+        return attemptsOf(name).stream().map(PaymentAttempt::payment).toList();
     }
 
     /**

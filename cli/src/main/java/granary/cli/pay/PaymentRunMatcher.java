@@ -7,6 +7,7 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.References;
+import granary.protocol.transaction.TransactionKey;
 import granary.runtime.SetupException;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PaymentRunMatcher {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+    private static final int MAX_RIVALS_SHOWN = 12;
     private static final String SUFFIX = ".run";
     private static final DateTimeFormatter STAMP =
             DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss-SSS").withZone(ZoneOffset.UTC);
@@ -47,6 +50,21 @@ final class PaymentRunMatcher {
     /** How an earlier run compares with the file, of whose payments it has {@code shared}. */
     private record Likeness(
             String name, String source, long writtenMillis, boolean finished, boolean same, long shared) {}
+
+    /** The file's payments that a run has made or still may, and when it signed first and last, or 0 if it never has. */
+    private record Share(String name, List<PaymentAttempt> sent, long firstMillis, long lastMillis) {
+        List<PaymentAttempt> paid() {
+            return sent.stream()
+                    .filter(attempt -> attempt.state() == PaymentAttempt.State.SETTLED)
+                    .toList();
+        }
+
+        String inWords() {
+            String when = lastMillis == 0 ? "" : " It last signed at " + Instant.ofEpochMilli(lastMillis) + ".";
+            return "To go on with a run, add --run %s: of these rows it has sent %,d, and is known to have paid %,d.%s"
+                    .formatted(name, sent.size(), paid().size(), when);
+        }
+    }
 
     private record Pair(long from, long to) {
         Pair(Payment payment) {
@@ -149,47 +167,69 @@ final class PaymentRunMatcher {
     }
 
     /**
-     * Another copy of the journal, which did not know the nearest run, may have paid the same file under a name of its own.
-     * But it would have found a run that had paid any of it, and a run that has signed knew of all that came before it.
+     * Other runs may have sent the file's payments too: earlier ones with rows that recur, or one of another copy of the
+     * journal. Only the user knows which of them was this file, so all are shown and none is advised.
      */
     private void requireNoRival(Likeness nearest) {
-        List<PaymentAttempt> own = journalledNames().stream()
-                .filter(name -> isOneRun(name, nearest.name()))
-                .flatMap(this::attemptsOf)
-                .toList();
         Set<Payment> asked = Set.copyOf(payments);
-        if (forgottenPayments(nearest.name()).stream().anyMatch(asked::contains)
-                || own.stream()
-                        .anyMatch(attempt ->
-                                attempt.state() == PaymentAttempt.State.SETTLED && asked.contains(attempt.payment()))) {
-            return;
-        }
-        long beganMillis = own.stream()
-                .mapToLong(attempt -> attempt.key().id().timeMillis())
-                .min()
-                .orElse(0);
-        Stream<String> onLedger = forgotten.stream()
-                .flatMap(runs -> runs.names().stream().filter(other -> runs.signedSince(other, beganMillis)))
-                .filter(other -> forgottenPayments(other).stream().anyMatch(asked::contains)
-                        || (!nearest.finished() && wasOnlyRefused(other)));
-        Stream<String> inJournal = journalledNames().stream()
-                .filter(_ -> own.isEmpty() && !nearest.finished())
-                .filter(other ->
-                        attemptsOf(other).anyMatch(attempt -> attempt.binds() && asked.contains(attempt.payment())));
-        Optional<String> rival = Stream.concat(onLedger, inJournal)
+        Share own = shareOf(nearest.name(), asked);
+        List<Share> rivals = Stream.concat(
+                        journalledNames().stream(), forgotten.stream().flatMap(runs -> runs.names().stream()))
                 .filter(other -> !isOneRun(other, nearest.name()))
                 .map(this::filedAs)
-                .findFirst();
-        if (rival.isPresent()) {
+                .distinct()
+                .map(other -> shareOf(other, asked))
+                .filter(other -> isRival(other, nearest, own))
+                .sorted(Comparator.comparingLong(Share::lastMillis).reversed())
+                .limit(MAX_RIVALS_SHOWN)
+                .toList();
+        if (!rivals.isEmpty()) {
             throw new SetupException("""
-                    this file is like that of the run %s, but the run %s may have sent some of its payments, so nothing more was signed.
-                    If that was this file too, add --run %s: what it paid is not paid again.
-                    Only if its payments are to be made once more, add --run %s, or a new name.""".formatted(nearest.name(), rival.get(), rival.get(), nearest.name()));
+                    this file is like more than one run, so nothing more was signed. Name the one that has paid it, or a new one.
+                    Rows that only other runs have paid are then paid once more.
+                    """
+                    + Stream.concat(rivals.stream(), Stream.of(own))
+                            .map(Share::inWords)
+                            .collect(Collectors.joining("\n")));
         }
     }
 
-    private Stream<PaymentAttempt> attemptsOf(String name) {
-        return journalled.stream().flatMap(runs -> runs.transactions(name).map(runs::attempt));
+    /** A run of exactly this file knew, when it began to sign, of all that came before it. */
+    private boolean isRival(Share other, Likeness nearest, Share own) {
+        long sinceMillis = nearest.same() ? own.firstMillis() : 0;
+        if (wasOnlyRefused(other.name())) {
+            return !nearest.finished()
+                    && own.paid().isEmpty()
+                    && forgotten.orElseThrow().signedSince(other.name(), own.firstMillis());
+        }
+        Set<Payment> settled = nearest.same()
+                ? own.paid().stream().map(PaymentAttempt::payment).collect(Collectors.toSet())
+                : Set.of();
+        return other.sent().stream()
+                .anyMatch(attempt ->
+                        attempt.key().id().timeMillis() >= sinceMillis && !settled.contains(attempt.payment()));
+    }
+
+    private Share shareOf(String name, Set<Payment> asked) {
+        var byKey = new LinkedHashMap<TransactionKey, PaymentAttempt>();
+        journalled.ifPresent(runs -> runs.names().stream()
+                .filter(other -> isOneRun(other, name))
+                .flatMap(runs::transactions)
+                .forEach(transaction -> byKey.put(transaction.key(), runs.attempt(transaction))));
+        forgotten.ifPresent(runs -> runs.attemptsOf(name).forEach(attempt -> byKey.put(attempt.key(), attempt)));
+        return new Share(
+                name,
+                byKey.values().stream()
+                        .filter(attempt -> attempt.binds() && asked.contains(attempt.payment()))
+                        .toList(),
+                byKey.keySet().stream()
+                        .mapToLong(key -> key.id().timeMillis())
+                        .min()
+                        .orElse(0),
+                byKey.keySet().stream()
+                        .mapToLong(key -> key.id().timeMillis())
+                        .max()
+                        .orElse(0));
     }
 
     private boolean isOneRun(String first, String second) {

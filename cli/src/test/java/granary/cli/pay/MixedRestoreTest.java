@@ -154,7 +154,9 @@ class MixedRestoreTest {
 
         nowMillis += 1000;
         forget("stand-in", SECOND);
-        assertThatThrownBy(matcher(FIRST, SECOND)::recognise).hasMessageContaining("If that was this file too");
+        assertThatThrownBy(matcher(FIRST, SECOND)::recognise)
+                .hasMessageContaining("add --run recovered-%012x: of these rows it has sent 1"
+                        .formatted(shown().fingerprintOf("stand-in")));
     }
 
     /** Every month's file has one row that recurs, and one between the same accounts with a reference of its own. */
@@ -172,8 +174,32 @@ class MixedRestoreTest {
         for (Payment payment : own) {
             String advice = "add --run recovered-%012x:".formatted(shown().fingerprintOf(payment.reference()));
             assertThatThrownBy(matcher(payment, THIRD)::recognise).hasMessageContaining(advice);
-            assertThatThrownBy(matcher(FIRST, payment, THIRD)::recognise).hasMessageContaining(advice);
+            assertThatThrownBy(matcher(FIRST, payment, THIRD)::recognise)
+                    .hasMessageContaining(advice + " of these rows it has sent 2");
         }
+    }
+
+    @Test
+    void aRunThatWasNeverAnsweredIsNotResumedOnceALaterOneInItsJournalHasSentTheFile() {
+        matcher(FIRST).note("first-try", false);
+        sign("first-try", 0, FIRST);
+        nowMillis += 1000;
+        sign("stand-in", 0, FIRST);
+        matcher(FIRST).note("stand-in", true);
+
+        assertThatThrownBy(matcher(FIRST)::recognise).hasMessageContaining("add --run stand-in:");
+    }
+
+    @Test
+    void noRunIsAdvisedAloneForAnEditedFileIfAnotherHasPaidSomeOfIt() {
+        forget("march", FIRST);
+        forget("march", SECOND);
+        nowMillis += 1000;
+        forget("april", THIRD);
+
+        assertThatThrownBy(matcher(FIRST, SECOND, THIRD, payment(7, 8))::recognise)
+                .hasMessageContainingAll("is known to have paid 2.", "is known to have paid 1.", "paid once more")
+                .hasMessageNotContaining("not paid again");
     }
 
     @Test
