@@ -1,58 +1,89 @@
 # The promises, checked on real processes
 
-These are the verdicts on [the frozen list](../docs/promise-list.md) for the code of **`4a2c7f4e`**. Somebody who wrote none of that code, nor the check,
-recorded and judged them with [`scripts/nemesis`](../scripts/nemesis/README.md) of the same commit.
+These are the verdicts on [the frozen list](../docs/promise-list.md) for the code of **`8128c273`**. Somebody who wrote none of that code recorded and judged them with [`scripts/nemesis`](../scripts/nemesis/README.md).
+One change of production code came later: `a00e6986`, which mends the choice of a run in `pay` ([B682](bugs/B682-advice-names-another-months-run.md)). These runs did not have it.
 
-**Two runs found no wrong answer, and no payment that was lost or made twice. The run of seven passed every check, and the run of four failed two:** see [what failed](#what-failed).
-They are little evidence, since each had minutes of faults at about a hundred transactions a second. A promise that
-[a known issue](../README.md#known-issues) breaks is broken, whatever these runs show.
+**The runs found no wrong answer, and no payment that was lost or made twice. But the [known issues](../README.md#known-issues) break 24 of the 80 promises.** Another 55 held, P11 only in part, and P13 was not checked.
+*Held* means only that these runs did not break it. They had minutes of faults, beside other work at a load of up to 140. Which promise a known issue breaks was decided by reading.
 
-```sh
-run --seed 90417 --minutes 6 --size 7 --liars --sql --clocks --doctor
-run --seed 90418 --minutes 3 --liars --cuts --clocks --roll wipe --doctor
-```
+| Run | Verdicts | Result |
+|---|---:|---|
+| `run --seed 940401 --minutes 4 --size 7 --liars --sql --clocks --doctor` | 100,744 | **It failed one check.** All 92 forgeries were caught |
+| `run --seed 940402 --minutes 3 --liars --cuts --clocks --doctor --roll wipe` | 89,123 | **It failed the same check.** All 90 forgeries were caught. The roll reached only executors |
+| `drill --seed 940403` | | It passed, and all 17 forgeries were caught |
 
-They ran side by side, on 32 cores with a load of up to 170. The counts here are of both, which placed 220,293 transactions that were judged one by one.
-Processes got 177 SIGKILLs. There were 17 empty, 4 old and 4 damaged disks, 4 folders swapped under a running node, 10 rounds of torn tails, and 16 spells of wrong clocks.
+That check, *no-false-loss*, was wrong, and [was replaced](replaced-tests.md#the-warning-about-a-vote-mark-that-was-rolled-back). Neither run was repeated. The new check passes on both kept records.
 
-## What failed
+The counts are of both runs together.
 
-No check was loosened, and neither run was repeated. Both bugs are new and open, and cost only time.
+| Promises | Verdict | Open bugs that break it | In these runs |
+|---|---|---|---|
+| P1, P36 | Held | | 85 true and altered files |
+| **P2, P16** | **Broken** | B40, B75, B421 | Held on 360,359 entries, 4,171 final values and 6 disks mounted late. No real power cut, and no turn through all disks of storage or ordering |
+| **P3** | **Broken** | B75 | Held on 189,867 places |
+| **P4** | **Broken** | B75, by its fork | Held: both audits agree with every executor, over 17,022 blocks |
+| P5, P78 | Held | | Both audits exit with 0: 15,800 batches, of which 345 were void |
+| P6, P32, P56 | Held | | 42,625 values, 45,705 floors and 47,394 ages. For reads that time out, see P18 |
+| **P7** | **Broken** | B75 | Held on 689 transactions made without a quorum. No long outage |
+| P8, P10 | Held | | Under `withhold`, `corrupt`, `sign-without-storing`, `bad-encoding`, `false-root`, `stale-read`, `false-entries` and `bad-snapshot`; `uncertified` in the drills |
+| P9 | Held | | 28 cases |
+| P11 | Held in part | | Minutes of history; the longest wait for `ready` was 54 s. **A day, and the others' waits, were not checked** |
+| P12 | Held | | 107 cases in the drills |
+| P13 | **Not checked** | | These runs were small. The documents' full-size runs, of an earlier commit, miss their latency target with a signature on each transfer |
+| P14 | Held | | No wrong answer under 270 kills, with pauses, cuts and wrong clocks |
+| **P15** | **Broken** | B40, B75, B181, B421 | Held on 15 empty, 4 old and 7 damaged disks, and 3,137 cases in the drills. Both orderers whose marks went back noticed it |
+| P17 | Held | | The first payment with bare quorums took at most 18 s |
+| **P18** | **Broken** | B40; for reads B452, B453, B637 | Held on 156 demands; every request ended. A transfer was saved with 3.7 s on every link with four. Eight callers on freshly restored journals were cut short by the runs' ends |
+| **P19** | **Broken** | B640, B666 | Held with a third of each layer silent: the slowest of 65 first tries took 1.05 s with seven (2.62 allowed) and 1.09 s with four (2.42). Liars were not tried |
+| P20 | Held | | 410 cases of starts and stops, with no exit unasked; 117 cases of logs; the drills |
+| P21, P63 | Held | | 170 cases of others being served, and the other ordeals |
+| **P22** | **Broken** | B75, B86 | Held on 322,696 answers |
+| P23, P24 | Held | | 567 conflicts never ordered, and 812 expiries |
+| P25 to P29 | Held | | 189,867 verdicts, 120 cases of whole refusal and 80 of wrong keys |
+| P30 | Held | | 537 expiries. Its limits were not reached |
+| P31 | Held | | 189,866 transactions and 15,210 blocks, with wrong clocks; 909 cases in the drills |
+| **P33, P34, P35** | **Broken** | B676: pages are not served, after a step that the manual forbids | Held on 1,793 pages and 1,287 statements; the indexes were whole at the end |
+| P37, P38, P39 | Held | | 29, 26 and 45 cases |
+| P40, P41, P43, P44 | Held | | 65 exit codes, 63,756 statuses and 20,739 cases of imports |
+| **P42** | **Broken** | B85 | Held on 2,284 cases of restored `pay`, and in 193,258 of `paid-once` |
+| P45, P46 | Held | | 2,466 cases of legs, and 50 of netting |
+| P47, P48, P49 | Held | | 8 cases of strangers, 6,020 through a lying proxy, 46 logs, and 272 cases with a failing SoftHSM |
+| **P50** | **Broken** | B85, B86, B555, B627 | Held on 122,687 signings and 14,992 cases of restored journals |
+| P51, P54, P55, P58 | Held | | The same signings, and 1,343 cases of unsigned requests |
+| **P52** | **Broken** | B86, B627 | Held on 63,756 statuses, with no `internal` |
+| **P53** | **Broken** | B86 | Held on 812 expiries, and in the drills. No outage outlasted the id window |
+| P57 | Held | | 9,591 events, and 12 cases of the 15 s |
+| P59 | Held | | 48 cases, and 36 in the drills |
+| P60, P62, P64 | Held | | 390, 121,263 and 36 cases |
+| **P61** | **Broken** | B169 | Held on 48 cases |
+| P65 | Held | | 1,059 answers, 16 cases of timed probes, 384 of the console, and a browser in the drills |
+| **P66** | **Broken** | B85, B652 | Held on 6,447 cases of restored files, and in `paid-once` |
+| **P67** | **Broken** | B86, B651 | Held on the same |
+| **P68** | **Broken** | B631, B651 | Held among the 120 cases of whole refusal |
+| P69 | Held | | 555 `camt.053` |
+| **P70** | **Broken** | B663 | Held on 10,923 cases, with seven |
+| P71 | Held | | 521 cases, with seven |
+| P72 | Held, but **its check failed twice** | | 270 kills, with torn tails. Both objections are true warnings of orderers whose vote marks the harness had rolled back. No untouched disk was called lost or damaged |
+| **P73** | **Broken** | B181, B676 | Held on 193 starts and 17 inspections |
+| P74 | Held | | 7 damaged disks, with no exit |
+| P75 | Held | | 9 spells of a limit on file size. A really full file system and a failing `fsync` were not tried |
+| **P76** | **Broken** | B40, B421: final blocks are lost or given up | Held on both audits from genesis, and 11 checks that unordered pieces go |
+| **P77** | **Broken** | B75, B680 | Held on 239 cases; evidence names only liars. That every lie leaves evidence was not checked |
+| P79, P80 | Held | | 34 and 49 cases |
 
-| Check | What happened | Bug |
-|---|---|---|
-| *reads-are-not-starved* | A gateway that had just started on 2 Mbit/s answered 23 of 45 reads with 503 after 30 s. The run of seven passed, but its slowest such read took 23 s | [B325](bugs/B325-copies-of-pages-fill-a-slow-link.md) |
-| *ready-in-time* | Beside 300 strangers, 2 of 12 probes of `/ready` took 5.2 and 5.5 s | [B326](bugs/B326-ready-is-late-beside-strangers.md) |
+B40 and B75 need more lost disks and liars together than the brief allows. They count because P15 has no exceptions. These runs do not reach snapshots of memory, joint recovery, real power cuts or an outage longer than the id window.
 
-## Verdicts
+## On `169ed080`
 
-| Promises | In these runs |
+Another tester's runs had no wrong answer either, and no payment that was lost or made twice.
+
+| Run | Result |
 |---|---|
-| P1, P36 to P38 | Held on 60 true and altered files that `verify` judged, on payees' receipts, and on hostile references |
-| P2, P3, P25 to P31 | Held on every place and verdict, about 4,200 final balances, about 419,000 entries and 593 expiries of holds |
-| P4, P5, P76, P78 | Held: two audits from genesis agree with every honest executor. Deletion was not checked |
-| P6, P32 to P35, P56, P57 | Held on 39,667 reads, 1,659 pages, 1,226 statements and 10,848 events, and on the first reads of 19 restored gateways |
-| P7 | Held on 2,747 transactions that were made without a quorum |
-| P8, P10 | Held under lies, with their slow and selective variants |
-| P9, P12, P13, P19 | Not checked |
-| P11 | Held on minutes of history. The others' waits were not checked |
-| P14 | Held, also for 16 gateways of one member whose disperser restarted, and for a partly suspended lane |
-| P15, P16, P72 to P75, P80 | Held on those disks, on 154 starts and on 50 inspections. In the run of four, every disk of storage and execution was wiped in turn. Those of ordering were not, since it had a liar |
-| P17 | Held. The first new payment took at most 14 s |
-| P18 | **Broken** by B325, on a narrow link. After the storms it held, and no wait for `ready` took over 45 s. A transfer was saved with 3.4 s on every link |
-| P20, P21 | Held. No node exited by itself. A gateway did only when its journal could not be written |
-| P22 to P24, P50 to P55, P58 | Held on every answer, 547 conflicts that were never ordered, and 825 expiries. No outage outlasted the id window |
-| P39 to P44, P66 to P69 | Held, also on restored and damaged journals. All 34 callers that the end of a run waited for got their answers, and 10 were cut short |
-| P45, P46, P79 | Held. A slow route still paid both legs once. Two of four nettings were given up because a draft's window had closed, so they were judged only in part |
-| P47 to P49 | Held for strangers, on 6,142 checks of reads through a lying proxy, and on every log. No HSM was used |
-| P59 to P62, P64 | Held, with 455 checks of tokens' limits |
-| P63 | Held in every ordeal, though `crowded_memory` [is weaker than it was](replaced-tests.md#the-gateways-shares) |
-| P65 | **Broken** by B326. No answer was a false 200. The console was not checked |
-| P70, P71 | Held on about 11,100 rows |
-| P77 | Held. No honest node or member was blamed or convicted |
-
-The end of a run [waits longer than it once did](replaced-tests.md#the-check-of-the-promises-waits-from-the-time-that-a-journal-names). These verdicts do not rest on the longer wait for journals, since every story ended within 154 s of the 240.
-Of the requests that the storms left open, 25 ended over 200 s into the ordeals. The 18 latest were read, and each was of a caller that stays away for five minutes on purpose, and was answered within seconds of its return.
+| Four with `--cuts`, `--roll rollback` and all nodes down for six minutes, seed 840401 | It passed, with 113,287 verdicts |
+| Seven with liars and SQL, seed 840403 | **It failed *clean-logs*,** which is [B646](bugs/B646-a-stopping-gateway-blamed-itself.md). It had 97,430 verdicts |
+| The drills, seed 840402 | They passed |
+| That tester's own model of holds at their limits, with orderers wiped in turn | 19,266 verdicts and 610,290 entries agreed. Two `unknown-hold` answers were taken for evicted holds, without proof |
+| 21 spells of really full disks; and over 160 hot, overlaid or partial restores | 311,638 transfers, with no objection. Every node became `ready` unaided |
 
 ## On `8b0c89d3`
 
@@ -85,6 +116,62 @@ Five testers also read the code of that commit, and aimed faults at real process
 [B500](bugs/README.md) on. Their own checkers of loads under faults, over more than 800,000 transfers, found nothing.
 
 On `57904867`, which has some of those fixes, the simulator ran 14,000 new seeds from 3,000,000 on, at mixed sizes, with no violation.
+
+## On `4a2c7f4e`
+
+Somebody who wrote none of that code, nor the check,
+recorded and judged them with [`scripts/nemesis`](../scripts/nemesis/README.md) of the same commit.
+
+**Two runs found no wrong answer, and no payment that was lost or made twice. The run of seven passed every check, and the run of four failed two:** see [what failed](#what-failed).
+They are little evidence, since each had minutes of faults at about a hundred transactions a second. A promise that
+[a known issue](../README.md#known-issues) breaks is broken, whatever these runs show.
+
+```sh
+run --seed 90417 --minutes 6 --size 7 --liars --sql --clocks --doctor
+run --seed 90418 --minutes 3 --liars --cuts --clocks --roll wipe --doctor
+```
+
+They ran side by side, on 32 cores with a load of up to 170. The counts here are of both, which placed 220,293 transactions that were judged one by one.
+Processes got 177 SIGKILLs. There were 17 empty, 4 old and 4 damaged disks, 4 folders swapped under a running node, 10 rounds of torn tails, and 16 spells of wrong clocks.
+
+### What failed
+
+No check was loosened, and neither run was repeated. Both bugs are new and open, and cost only time.
+
+| Check | What happened | Bug |
+|---|---|---|
+| *reads-are-not-starved* | A gateway that had just started on 2 Mbit/s answered 23 of 45 reads with 503 after 30 s. The run of seven passed, but its slowest such read took 23 s | [B325](bugs/B325-copies-of-pages-fill-a-slow-link.md) |
+| *ready-in-time* | Beside 300 strangers, 2 of 12 probes of `/ready` took 5.2 and 5.5 s | [B326](bugs/B326-ready-is-late-beside-strangers.md) |
+
+### Verdicts
+
+| Promises | In these runs |
+|---|---|
+| P1, P36 to P38 | Held on 60 true and altered files that `verify` judged, on payees' receipts, and on hostile references |
+| P2, P3, P25 to P31 | Held on every place and verdict, about 4,200 final balances, about 419,000 entries and 593 expiries of holds |
+| P4, P5, P76, P78 | Held: two audits from genesis agree with every honest executor. Deletion was not checked |
+| P6, P32 to P35, P56, P57 | Held on 39,667 reads, 1,659 pages, 1,226 statements and 10,848 events, and on the first reads of 19 restored gateways |
+| P7 | Held on 2,747 transactions that were made without a quorum |
+| P8, P10 | Held under lies, with their slow and selective variants |
+| P9, P12, P13, P19 | Not checked |
+| P11 | Held on minutes of history. The others' waits were not checked |
+| P14 | Held, also for 16 gateways of one member whose disperser restarted, and for a partly suspended lane |
+| P15, P16, P72 to P75, P80 | Held on those disks, on 154 starts and on 50 inspections. In the run of four, every disk of storage and execution was wiped in turn. Those of ordering were not, since it had a liar |
+| P17 | Held. The first new payment took at most 14 s |
+| P18 | **Broken** by B325, on a narrow link. After the storms it held, and no wait for `ready` took over 45 s. A transfer was saved with 3.4 s on every link |
+| P20, P21 | Held. No node exited by itself. A gateway did only when its journal could not be written |
+| P22 to P24, P50 to P55, P58 | Held on every answer, 547 conflicts that were never ordered, and 825 expiries. No outage outlasted the id window |
+| P39 to P44, P66 to P69 | Held, also on restored and damaged journals. All 34 callers that the end of a run waited for got their answers, and 10 were cut short |
+| P45, P46, P79 | Held. A slow route still paid both legs once. Two of four nettings were given up because a draft's window had closed, so they were judged only in part |
+| P47 to P49 | Held for strangers, on 6,142 checks of reads through a lying proxy, and on every log. No HSM was used |
+| P59 to P62, P64 | Held, with 455 checks of tokens' limits |
+| P63 | Held in every ordeal, though `crowded_memory` [is weaker than it was](replaced-tests.md#the-gateways-shares) |
+| P65 | **Broken** by B326. No answer was a false 200. The console was not checked |
+| P70, P71 | Held on about 11,100 rows |
+| P77 | Held. No honest node or member was blamed or convicted |
+
+The end of a run [waits longer than it once did](replaced-tests.md#the-check-of-the-promises-waits-from-the-time-that-a-journal-names). These verdicts do not rest on the longer wait for journals, since every story ended within 154 s of the 240.
+Of the requests that the storms left open, 25 ended over 200 s into the ordeals. The 18 latest were read, and each was of a caller that stays away for five minutes on purpose, and was answered within seconds of its return.
 
 ## On `3051ce88` and `637b3980`
 

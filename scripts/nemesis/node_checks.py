@@ -6,6 +6,7 @@ from collections import defaultdict
 BUGS = "NullPointer|IllegalState|IllegalArgument|IndexOutOfBounds|Arithmetic|ConcurrentModification|NoSuchElement|Assertion|OutOfMemory"
 # What a node must not say of itself unless its disk was touched. A torn tail does not count as touching it.
 LOSS = "lost its disk|older than|rolled back"
+SECONDS_TO_REWRITE_MARK = 10
 OLD_MARK = r"WARN the vote mark \S+ is missing, damaged or old, "
 
 
@@ -29,8 +30,12 @@ class NodeJudge:
         return [event["how"] for event in self.events["disk"] if event["node"] == name and event["done"] <= moment]
 
     def mark_went_back(self, name, moment):
-        harms = [event for event in self.events["disk"] if event["node"] == name and event["done"] <= moment]
-        return any(str(last.get("detail")).startswith("data and mark") for last in harms[-1:])
+        """Only the first process after such a rollback may find the mark old, or a later one if those before it were cut short."""
+        rollbacks = [event["done"] for event in self.events["disk"] if event["node"] == name and event["done"] <= moment and str(event.get("detail")).startswith("data and mark")]
+        if not rollbacks:
+            return False
+        starts = [event["done"] for event in self.events["process"] if event["name"] == name and event["state"] == "up" and rollbacks[-1] <= event["done"] < moment - 0.5]
+        return not starts or moment - starts[0] < SECONDS_TO_REWRITE_MARK
 
     def is_gateway_full(self, event):
         return any(name == "gateway" and 0 < event["done"] - when < 60 for name, when in self.fillings)
