@@ -34,4 +34,6 @@ In `RestoredJournalsIT.WhenAnotherCopyHasPaid`, `aForgottenPaymentByNumberIsARep
 
 ## Attempts to break it
 
-By its author only. The next holder's own payment and another debtor's equal one are still paid, and the forgotten file keeps its outcome. The marked test breaks it.
+By its author. The next holder's own payment and another debtor's equal one are still paid, and the forgotten file keeps its outcome. The marked test breaks it.
+
+For another tester, a repeat by a moved IBAN got `DU04`, and a new payment was made.

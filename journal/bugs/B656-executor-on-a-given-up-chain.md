@@ -32,3 +32,5 @@ On real processes, with the tester's script, the executor said `catching-up` and
 ## Attempts to break it
 
 A tester found that the index keeps the entries of given-up blocks above the checkpoint, which is [B676](B676-given-up-blocks-in-the-index.md). By reading, more than f lying orderers could name a given-up block as their tip, and whoever kept an attestation from before the recovery can still show it, as in B551.
+
+Another tester restarted executors while ordering was halted, fenced, down, recovered or lying, and all 19,299 transfers and 1,970 reads were right.

@@ -29,5 +29,7 @@ The command was also run on real processes, with the indexers up: the first jour
 
 ## Attempts to break it
 
-By its author only. The test switches twice, and uses both folders side by side, which must not make them recover in turn.
+By its author. The test switches twice, and uses both folders side by side, which must not make them recover in turn.
 A gateway's choice among journals of keys uses the same names as before, so there a stand-in is still [B555](B555-an-earlier-journal-of-keys-comes-back.md).
+
+For another tester a plain link caused no recovery, and after a stand-in nothing was paid twice.

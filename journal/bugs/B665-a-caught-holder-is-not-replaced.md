@@ -32,4 +32,6 @@ No message or format changed. Replacements are asked for sooner, and the traced 
 
 ## Attempts to break it
 
-Holders that fall silent give the fetcher nothing to react to, and the same attack then takes 4.41 s. That is [B666](B666-a-backlog-behind-silent-holders.md), which is open. Nothing here was run on real processes.
+Holders that fall silent give the fetcher nothing to react to, and the same attack then takes 4.41 s. That is [B666](B666-a-backlog-behind-silent-holders.md), which is open.
+
+A tester then ran three lies of a storage node on real processes, and payments resumed within a second of each. A stall that this tester saw came of two faults among four nodes, and 169ed080 has it too.

@@ -24,4 +24,4 @@ A few reads of the journal for each payment whose tag matches. If nothing of the
 
 ## Attempts to break it
 
-None yet.
+Another tester ran the first case again, and all five files got `DU01`.

@@ -29,8 +29,8 @@ An indexer reads one stored record for each block that it runs again after a res
 ## Tests
 
 `GivenUpCheckpointTest.anIndexerHaltsBeforeItRunsABlockInPlaceOfOneThatItHasIndexed` fails without the fix, with the executor `ready`. `aSnapshotDoesNotLeaveEntriesOfGivenUpBlocksInTheIndex` shows the open part, and is marked `@KnownBug`.
-The tester's case was not run again on real processes.
 
 ## Attempts to break it
 
-None yet by another person.
+Another tester ran that case on real processes, and the indexer halted. After a later restart it was `ready` with feeds at 503, which is the open part. No healthy indexer halted through kills, old disks, a joint recovery and a lying orderer.
+The first tester also saw a request for a feed stop such an executor with 65. The open part probably still allows that.

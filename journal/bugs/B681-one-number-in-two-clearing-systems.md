@@ -24,4 +24,4 @@ If `CdtrAgt` names a clearing system and `DbtrAgt` does not, the payment gets `A
 
 ## Attempts to break it
 
-None. It was not run on real processes.
+Another tester ran it on real processes. Different systems got `AC03`, and the same system was paid.
