@@ -21,7 +21,7 @@ For a file that is not exactly a run's, any other run that has sent one of its r
 
 ## Cost
 
-Somebody with rows that recur sees a list of up to 13 runs, and must know which was this file. The wrong name still pays rows again, as the message says.
+Somebody with rows that recur sees a list of runs, and must know which was this file. The wrong name still pays rows again, as the message says.
 
 ## Tests
 
@@ -29,4 +29,4 @@ In `MixedRestoreTest`, `aRunThatWasNeverAnsweredIsNotResumedOnceALaterOneInItsJo
 
 ## Attempts to break it
 
-None yet.
+Another tester found [B684](B684-two-gaps-in-the-list-of-runs.md).

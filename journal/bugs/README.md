@@ -273,6 +273,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B681](B681-one-number-in-two-clearing-systems.md) | Two banks with one number in different clearing systems were taken for one | fixed |
 | [B682](B682-advice-names-another-months-run.md) | After a restore, `pay` advised another month's run for a half-paid file | fixed |
 | [B683](B683-one-run-advised-among-several.md) | `pay` still chose one run where several had paid rows of a file | fixed |
+| [B684](B684-two-gaps-in-the-list-of-runs.md) | `pay`'s list of runs was cut short, and rows that are alike hid a run from it | fixed |
 
 ## What the fixes cost together
 

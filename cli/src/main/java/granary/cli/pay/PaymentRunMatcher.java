@@ -39,7 +39,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PaymentRunMatcher {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
-    private static final int MAX_RIVALS_SHOWN = 12;
     private static final String SUFFIX = ".run";
     private static final DateTimeFormatter STAMP =
             DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss-SSS").withZone(ZoneOffset.UTC);
@@ -181,7 +180,6 @@ final class PaymentRunMatcher {
                 .map(other -> shareOf(other, asked))
                 .filter(other -> isRival(other, nearest, own))
                 .sorted(Comparator.comparingLong(Share::lastMillis).reversed())
-                .limit(MAX_RIVALS_SHOWN)
                 .toList();
         if (!rivals.isEmpty()) {
             throw new SetupException("""
@@ -202,12 +200,19 @@ final class PaymentRunMatcher {
                     && own.paid().isEmpty()
                     && forgotten.orElseThrow().signedSince(other.name(), own.firstMillis());
         }
-        Set<Payment> settled = nearest.same()
-                ? own.paid().stream().map(PaymentAttempt::payment).collect(Collectors.toSet())
-                : Set.of();
+        Set<Payment> settled = nearest.same() ? paidInFull(own) : Set.of();
         return other.sent().stream()
                 .anyMatch(attempt ->
                         attempt.key().id().timeMillis() >= sinceMillis && !settled.contains(attempt.payment()));
+    }
+
+    /** Rows that are alike are separate payments, so one that is paid does not stand for the rest. */
+    private Set<Payment> paidInFull(Share run) {
+        Map<Payment, Long> asked = counted(payments);
+        Map<Payment, Long> paid =
+                counted(run.paid().stream().map(PaymentAttempt::payment).toList());
+        paid.entrySet().removeIf(row -> row.getValue() < asked.getOrDefault(row.getKey(), 0L));
+        return paid.keySet();
     }
 
     private Share shareOf(String name, Set<Payment> asked) {

@@ -203,6 +203,29 @@ class MixedRestoreTest {
     }
 
     @Test
+    void onePaidRowDoesNotHideALaterRunOfTheRowsThatAreAlike() {
+        matcher(FIRST, FIRST).note("whole", false);
+        forget("whole", FIRST);
+        nowMillis += 1000;
+        sign("rest", 0, FIRST);
+        matcher(FIRST).note("rest", true);
+
+        assertThatThrownBy(matcher(FIRST, FIRST)::recognise).hasMessageContaining("add --run rest:");
+    }
+
+    @Test
+    void everyRunThatHasSentARowIsListed() {
+        for (int day = 0; day < 20; day++) {
+            nowMillis += 1000;
+            sign("day" + day, 0, FIRST);
+        }
+
+        for (int day = 0; day < 20; day++) {
+            assertThatThrownBy(matcher(FIRST, SECOND)::recognise).hasMessageContaining("add --run day" + day + ":");
+        }
+    }
+
+    @Test
     void aManifestDoesNotOutrankARunThatTheJournalOfAnotherCopyHasPaid() {
         matcher(FIRST).note("first-try", false);
         sign("stand-in", 0, FIRST);
