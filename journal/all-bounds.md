@@ -61,7 +61,12 @@ It fails unless the register is full and the window four fifths so. The honest m
 - The lying storage node is wiped and comes back honest, and must become `ready` while the lying orderer answers it with junk (B46).
 - At the end one orderer is killed, and the liar votes for all but finality. After that run another orderer is restarted, the first comes back, and payments must go on (B44).
 
-It was run twice, for 350 s at a capacity of 20,000, on 32 cores with a load of 70 to 190. **Both runs failed, and it has not been run on a quiet machine.** In neither did an honest process die.
+**On dbafd86d it passed,** for 350 s at a capacity of 20,000, on 32 cores with a load of 20 to 50. The register was full, and the window had 6,020,514 ids of 6,182,944. No honest process died, and the paused executor took a snapshot.
+All 36,080 payments during the attacks were answered within 3.5 s, and all 1,100 after 2,012 views without finality within 25 s. Executors had at most 2,597 MiB live, storage nodes 54, orderers 55 and the gateway 27.
+
+A run on 169ed080, at a load of over 200, had failed: it filled only 78% of the window, and too few views passed without finality. It answered every call, within 53 s.
+
+Before that it was run twice, for as long and at that capacity, with a load of 70 to 190. **Both runs failed.** In neither did an honest process die.
 
 | | First run | Second run |
 |---|---|---|
@@ -80,7 +85,7 @@ Their main threads had between 3 and 31% of a core meanwhile. Both runs also dem
 
 **Are the waits a bug?** In part. While the window filled, no payment took over 4 s. They took 9 to 28 s once the members asked for too much and an executor was paused, so that every seal needed both of the others.
 Members' reads then took at least two fifths of those executors' main threads, in long runs, which is [B393](bugs/B393-reads-keep-the-thread.md). The rest cannot be told from the machine: the same threads waited for a processor for longer than they ran.
-The whole trial has not been run since that fix. A shortened one, which filled neither the register nor the window, answered every call: within 12 s during the attacks, and within 25 s after 595 views without finality.
+A shortened trial after that fix, which filled neither the register nor the window, answered every call: within 12 s during the attacks, and within 25 s after 595 views without finality.
 Its paused executor stopped cleanly, as on a signal, in the second in which the shell that had started the trial ended. The signal's sender was not found.
 **The standard window has still not been filled on a running network.**
 

@@ -1,7 +1,8 @@
 # The promises, checked on real processes
 
 These are the verdicts on [the frozen list](../docs/promise-list.md) for the code of **`8128c273`**. Somebody who wrote none of that code recorded and judged them with [`scripts/nemesis`](../scripts/nemesis/README.md).
-One change of production code came later: `a00e6986`, which mends the choice of a run in `pay` ([B682](bugs/B682-advice-names-another-months-run.md)). These runs did not have it.
+Three changes of production code came later, up to `ee8ab338`. All mend how `pay` chooses a run: [B682](bugs/B682-advice-names-another-months-run.md), [B683](bugs/B683-one-run-advised-among-several.md) and [B684](bugs/B684-two-gaps-in-the-list-of-runs.md).
+These runs did not have them, and did not find them, so P42 was broken in more ways than the table says.
 
 **The runs found no wrong answer, and no payment that was lost or made twice. But the [known issues](../README.md#known-issues) break 24 of the 80 promises.** Another 55 held, P11 only in part, and P13 was not checked.
 *Held* means only that these runs did not break it. They had minutes of faults, beside other work at a load of up to 140. Which promise a known issue breaks was decided by reading.
@@ -72,6 +73,8 @@ The counts are of both runs together.
 | P79, P80 | Held | | 34 and 49 cases |
 
 B40 and B75 need more lost disks and liars together than the brief allows. They count because P15 has no exceptions. These runs do not reach snapshots of memory, joint recovery, real power cuts or an outage longer than the id window.
+
+On the same commit, 20,000 new seeds of the simulator, from 9,000,000, had no violation. **The campaign at full size was not run on it.**
 
 ## On `169ed080`
 

@@ -1014,8 +1014,9 @@ The one with an equal BIC and another name is now the last, and is expected to f
 
 *no-false-loss* of `scripts/nemesis` took any line with the word "damaged" for a claim of damage. So it failed when the run itself had rolled back an orderer's vote mark, and the orderer said that the mark was "missing, damaged or old".
 That warning is now judged by itself, and is lawful only from the first process after that node's mark was rolled back, or one that started within 10 s of it. It used to pass after damage to the data alone, and no longer does. A forged record shows that the check can fail.
-A second reader agreed that the old check was wrong, and found a first replacement **weaker**, since its excuse lasted until the next harm. The limit of 10 s came of that.
+A second reader agreed that the old check was wrong, and found a first replacement **weaker**, since its excuse lasted until the next harm. The limit of 10 s came of that, and another reader saw it reject the later restarts of the real records.
 
 ## The list of runs
 
 Two assertions of `MixedRestoreTest` follow the message of [B683](bugs/B683-one-run-advised-among-several.md). One named a phrase, and now names the rival run and its count. The other named a run, and now its count too.
+A second reader found the first **stricter**, and the second **as strict** for the new behaviour. It no longer guards the ranking of B682, since the right run is listed either way.

@@ -29,4 +29,4 @@ In `MixedRestoreTest`, `aRunThatWasNeverAnsweredIsNotResumedOnceALaterOneInItsJo
 
 ## Attempts to break it
 
-Another tester found [B684](B684-two-gaps-in-the-list-of-runs.md).
+Another tester ran all the earlier cases again, choosing the run that signed last, and each paid once. Plain use was unchanged. That tester also found [B684](B684-two-gaps-in-the-list-of-runs.md).

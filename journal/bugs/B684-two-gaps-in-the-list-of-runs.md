@@ -25,4 +25,6 @@ In `MixedRestoreTest`, `everyRunThatHasSentARowIsListed` and `onePaidRowDoesNotH
 
 ## Attempts to break it
 
-Nobody else has tried.
+Both cases were run again on real processes, and paid once. Nobody else has tried.
+
+Each of the five fixes before this one was broken by its tester. One lead is untried: a row whose amount was edited does not make its old run a rival. Naming every run with `--run` avoids the choice altogether.

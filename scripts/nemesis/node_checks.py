@@ -30,7 +30,7 @@ class NodeJudge:
         return [event["how"] for event in self.events["disk"] if event["node"] == name and event["done"] <= moment]
 
     def mark_went_back(self, name, moment):
-        """Only the first process after such a rollback may find the mark old, or a later one if those before it were cut short."""
+        """Only the first process after such a rollback may find the mark old, or one that starts within seconds of it."""
         rollbacks = [event["done"] for event in self.events["disk"] if event["node"] == name and event["done"] <= moment and str(event.get("detail")).startswith("data and mark")]
         if not rollbacks:
             return False
