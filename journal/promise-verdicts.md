@@ -74,7 +74,7 @@ The counts are of both runs together.
 
 B40 and B75 need more lost disks and liars together than the brief allows. They count because P15 has no exceptions. These runs do not reach snapshots of memory, joint recovery, real power cuts or an outage longer than the id window.
 
-On the same commit, 20,000 new seeds of the simulator, from 9,000,000, had no violation. **The campaign at full size was not run on it.**
+On the same commit, 20,000 new seeds of the simulator, from 9,000,000, had no violation. **The whole campaign at full size was not run.** Two of its scenarios, `together-kill` and `kill-everything`, passed on `5908ddcf` at 5,000 a second, with 717,436 transfers. Only its own checker judged them.
 
 ## On `169ed080`
 
