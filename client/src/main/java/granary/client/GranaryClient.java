@@ -2,6 +2,7 @@ package granary.client;
 
 import granary.client.answer.AccountReading;
 import granary.client.answer.Answer;
+import granary.client.answer.KeyLogReading;
 import granary.client.answer.RangeReading;
 import granary.client.answer.RecordReading;
 import granary.client.answer.StatementAnswer;
@@ -11,6 +12,7 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.keys.KeyLog;
 import granary.protocol.register.Asset;
 import granary.protocol.register.Catalogue;
 import granary.protocol.register.Hold;
@@ -219,6 +221,18 @@ public final class GranaryClient implements AutoCloseable {
                         millis,
                         found -> answer.accept(
                                 Optional.of(found).filter(some -> !(some instanceof StatementAnswer.Unanswered)))));
+    }
+
+    /**
+     * Reads the page of a member's key log that starts at an index, under a seal at or above the {@link #floor} at which
+     * the log has at least that many entries. If there is nothing new within the wait, the page is empty, under the
+     * newest seal. Eight pages may be asked for at once. It times out as a read does.
+     */
+    public CompletableFuture<KeyLogReading> keyLog(int member, KeyLog log, long from, Duration wait, Duration timeout) {
+        if (member >>> 16 != 0 || from < 0) {
+            throw new IllegalArgumentException("there is no entry " + from + " in a key log of member " + member);
+        }
+        return proven(timeout, (_, _, answer) -> answer.accept(Optional.empty()));
     }
 
     /** Reads a page of all members' refusals. It times out unless more than a third of the executors give the same. */

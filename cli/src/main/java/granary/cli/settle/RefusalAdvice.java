@@ -22,6 +22,8 @@ final class RefusalAdvice {
             case OVERFLOW -> "a balance would pass the largest that there can be";
             case MISSING_SIGNER -> "somebody who had to sign did not. If keys have changed since, draft it again";
             case CONFLICT -> "another transaction has used this id";
+            case NOT_CLAIMANT -> "its claim on a payment key was not signed with the member's present key";
+            case KEY_TAKEN -> "another transaction has used its payment key";
             case WRONG_KEY -> "it was not signed with the account's present keys. Give them with --key";
             case WRONG_ASSET ->
                 "the accounts hold different assets. To pay from one bank's money into another's, add a route. See: granary route --help";

@@ -35,6 +35,8 @@ public final class ErrorCatalogue {
             case CONFLICT -> "Another transaction has used this id: see what that one did";
             case WRONG_KEY -> "The origin's keys have not signed";
             case UNKNOWN_ORIGIN -> "The origin does not exist";
+            case NOT_CLAIMANT -> "The member's key has not signed the claim on the payment key";
+            case KEY_TAKEN -> "Another transaction has used this payment key: see what that one did";
             case WRONG_ASSET -> "An account holds another asset";
             case UNKNOWN_ASSET -> "An asset does not exist";
             case NOT_ISSUER -> "The asset's issuer has not signed";

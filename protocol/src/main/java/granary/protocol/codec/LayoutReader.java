@@ -45,6 +45,12 @@ public final class LayoutReader {
         return Byte.toUnsignedInt(bytes[skip(Byte.BYTES)]);
     }
 
+    /** Returns the next byte, and leaves it to be read. */
+    public int peek() {
+        need(Byte.BYTES);
+        return Byte.toUnsignedInt(bytes[position]);
+    }
+
     public boolean flag() {
         int value = u8();
         MalformedException.require(value <= 1, "a flag is 0 or 1");

@@ -21,6 +21,8 @@ public interface Signable extends Encodable {
         DESCRIPTION(8),
         DISPLACEMENT(9),
         LINK(10),
+        /** A claim on payment keys, which grants none of the member's other powers. */
+        CLAIMS(11),
         /** This signature is a secret, which never leaves its member's process. */
         JOURNAL_SECRET(16);
 

@@ -44,7 +44,11 @@ public enum Outcome {
     HOLD_SPENT(19, true),
     HOLD_EXPIRED(20, true),
     /** The member has as many records in the register as it may. */
-    REGISTER_FULL(21, true);
+    REGISTER_FULL(21, true),
+    /** The claim was not signed with its member's present key. */
+    NOT_CLAIMANT(22, false),
+    /** One of the claim's keys has been used since the time up to which the payer knew its log. */
+    KEY_TAKEN(23, false);
 
     private static final List<Outcome> BY_CODE = List.of(values());
 

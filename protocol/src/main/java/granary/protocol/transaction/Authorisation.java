@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 public record Authorisation(Signature signature, int index, int bodies, MerklePath path) implements Encodable {
     public static final int MAX_BODIES = 128;
 
+    /** Keeps the place of a claim's authorisation. Its path is too short for its tree, so it never verifies. */
+    static final Authorisation BLANK =
+            new Authorisation(Signature.of(new byte[Signature.BYTES]), 0, 2, MerklePath.EMPTY);
+
     public Authorisation {
         MalformedException.require(
                 index >= 0 && index < bodies && bodies <= MAX_BODIES, "one signature covers 1 to 128 transactions");
@@ -30,8 +34,17 @@ public record Authorisation(Signature signature, int index, int bodies, MerklePa
 
     /** Signs once, and returns an authorisation for each body, in order. */
     public static List<Authorisation> sign(Genesis genesis, Signer signer, List<Hash> bodyHashes) {
+        return sign(Signable.Kind.TRANSACTIONS, genesis, signer, bodyHashes);
+    }
+
+    /** Signs the claims of those bodies with their member's key, once, and returns an authorisation for each. */
+    public static List<Authorisation> signClaims(Genesis genesis, Signer signer, List<Hash> bodyHashes) {
+        return sign(Signable.Kind.CLAIMS, genesis, signer, bodyHashes);
+    }
+
+    private static List<Authorisation> sign(Signable.Kind kind, Genesis genesis, Signer signer, List<Hash> bodyHashes) {
         var tree = new MerkleTree(bodyHashes);
-        Signature signature = signer.sign(genesis.bytesToSign(statement(tree.root())));
+        Signature signature = signer.sign(genesis.bytesToSign(new Signable.About(kind, tree.root())));
         return IntStream.range(0, bodyHashes.size())
                 .mapToObj(index -> new Authorisation(signature, index, bodyHashes.size(), tree.path(index)))
                 .toList();
@@ -52,8 +65,12 @@ public record Authorisation(Signature signature, int index, int bodies, MerklePa
 
     /** Returns what must have been signed for this to authorise the body, or null if the path has the wrong length. */
     public @Nullable Signable statementFor(Hash bodyHash, MerkleJoinCache joins) {
-        Hash root = path.rootFrom(bodyHash, index, bodies, joins);
-        return root == null ? null : statement(root);
+        return statement(Signable.Kind.TRANSACTIONS, bodyHash, joins);
+    }
+
+    /** Returns what the member must have signed for this to authorise the body's claim, or null likewise. */
+    public @Nullable Signable claimStatementFor(Hash bodyHash, MerkleJoinCache joins) {
+        return statement(Signable.Kind.CLAIMS, bodyHash, joins);
     }
 
     @Override
@@ -61,7 +78,8 @@ public record Authorisation(Signature signature, int index, int bodies, MerklePa
         out.put(signature).u8(index).u8(bodies).put(path);
     }
 
-    private static Signable statement(Hash root) {
-        return new Signable.About(Signable.Kind.TRANSACTIONS, root);
+    private @Nullable Signable statement(Signable.Kind kind, Hash bodyHash, MerkleJoinCache joins) {
+        Hash root = path.rootFrom(bodyHash, index, bodies, joins);
+        return root == null ? null : new Signable.About(kind, root);
     }
 }

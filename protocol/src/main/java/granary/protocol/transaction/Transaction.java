@@ -14,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A signed transaction: a body followed by one authorisation for each of its signers. It is well formed, but its
+ * A signed transaction: a body followed by one authorisation for each of its signers, and one more if it has a claim. It is well formed, but its
  * signatures may not have been verified.
  */
 public final class Transaction {
@@ -28,6 +28,7 @@ public final class Transaction {
     private final TransactionBody body;
     private final TransactionKey key;
     private final List<Authorisation> authorisations;
+    private final @Nullable Authorisation claimAuthorisation;
 
     private Transaction(
             byte[] array,
@@ -35,18 +36,28 @@ public final class Transaction {
             int length,
             TransactionBody body,
             Hash bodyHash,
-            List<Authorisation> authorisations) {
+            List<Authorisation> authorisations,
+            @Nullable Authorisation claimAuthorisation) {
         this.array = array;
         this.offset = offset;
         this.length = length;
         this.body = body;
         this.key = new TransactionKey(body.origin(), body.id(), bodyHash);
         this.authorisations = authorisations;
+        this.claimAuthorisation = claimAuthorisation;
     }
 
+    /**
+     * Joins a body and its signers' authorisations. A body with a claim gets a blank one for that, so it is not valid
+     * until {@link #withClaimAuthorisation}.
+     */
     public static Transaction of(TransactionBody body, List<Authorisation> authorisations) {
-        return parse(
-                Bytes.wrap(new LayoutWriter(512).put(body).each(authorisations).toArray()));
+        return of(body, authorisations, body.claim() == null ? List.of() : List.of(Authorisation.BLANK));
+    }
+
+    private static Transaction of(TransactionBody body, List<Authorisation> ofSigners, List<Authorisation> ofClaim) {
+        return parse(Bytes.wrap(
+                new LayoutWriter(512).put(body).each(ofSigners).each(ofClaim).toArray()));
     }
 
     /** Signs a body that has this one signer, with a signature of its own. */
@@ -85,8 +96,9 @@ public final class Transaction {
         TransactionBody body = TransactionBody.read(in);
         Hash bodyHash = HashDomain.LEAF.hash(array, offset, in.position() - offset);
         List<Authorisation> authorisations = in.each(body.signers().size(), Authorisation::read);
+        Authorisation ofClaim = body.claim() == null ? null : Authorisation.read(in);
         MalformedException.require(in.remaining() == 0, "bytes are left over");
-        return new Transaction(array, offset, length, body, bodyHash, authorisations);
+        return new Transaction(array, offset, length, body, bodyHash, authorisations, ofClaim);
     }
 
     public Bytes bytes() {
@@ -102,8 +114,20 @@ public final class Transaction {
         return key;
     }
 
+    /** Returns one authorisation for each of the body's signers. */
     public List<Authorisation> authorisations() {
         return authorisations;
+    }
+
+    /** Returns the member's authorisation of the claim, or null if the body has no claim. */
+    public @Nullable Authorisation claimAuthorisation() {
+        return claimAuthorisation;
+    }
+
+    /** Completes a transaction that has a claim, with what {@link Authorisation#signClaims} made for its body. */
+    public Transaction withClaimAuthorisation(Authorisation ofClaim) {
+        MalformedException.require(body.claim() != null, "the transaction has no claim");
+        return of(body, authorisations, List.of(ofClaim));
     }
 
     @Override

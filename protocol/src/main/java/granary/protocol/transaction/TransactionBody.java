@@ -9,8 +9,11 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.keys.Claim;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a transaction, without its signatures. Its hash names the transaction, however it comes to be signed.
@@ -20,6 +23,7 @@ import java.util.Set;
  * @param origin the account or member whose ids this transaction draws on, and which must sign: see {@link Origins}
  * @param reference what every entry of this transaction carries to its account's feed and statement: see {@link References}
  * @param memo any bytes. They are signed and stored with the transaction, and go no further
+ * @param claim a member's claim on payment keys, which is written as one more operation after the others
  */
 public record TransactionBody(
         int networkTag,
@@ -28,7 +32,8 @@ public record TransactionBody(
         List<PublicKey> signers,
         List<Operation> operations,
         String reference,
-        Bytes memo)
+        Bytes memo,
+        @Nullable Claim claim)
         implements Encodable {
     public static final int MAX_SIGNERS = 16;
     public static final int MAX_OPERATIONS = 32;
@@ -41,8 +46,24 @@ public record TransactionBody(
         MalformedException.require(
                 signers.size() == 1 || Set.copyOf(signers).size() == signers.size(), "a signer is named twice");
         MalformedException.require(
-                !operations.isEmpty() && operations.size() <= MAX_OPERATIONS, "a transaction has 1 to 32 operations");
+                (claim != null || !operations.isEmpty()) && operations.size() <= MAX_OPERATIONS,
+                "a transaction has 1 to 32 operations");
+        MalformedException.require(
+                claim == null || !operations.isEmpty() || origin == Origins.ofMember(claim.member()),
+                "a note's origin is the member that claims");
         References.require(reference);
+    }
+
+    /** Creates a body with no claim. */
+    public TransactionBody(
+            int networkTag,
+            TransactionId id,
+            long origin,
+            List<PublicKey> signers,
+            List<Operation> operations,
+            String reference,
+            Bytes memo) {
+        this(networkTag, id, origin, signers, operations, reference, memo, null);
     }
 
     /** Creates a body with no reference. */
@@ -61,27 +82,48 @@ public record TransactionBody(
         return new TransactionBody(networkTag(genesis), id, transfer.from(), List.of(payer), List.of(transfer), memo);
     }
 
+    /** Creates a note: a body that only uses the claim's keys. The member's key is its signer. */
+    public static TransactionBody note(Genesis genesis, TransactionId id, Claim claim) {
+        long origin = Origins.ofMember(claim.member());
+        return new TransactionBody(
+                networkTag(genesis), id, origin, List.of(claim.memberKey()), List.of(), "", Bytes.EMPTY, claim);
+    }
+
     public static int networkTag(Genesis genesis) {
         return (int) (genesis.network().word0() >>> 32);
     }
 
     public static TransactionBody read(LayoutReader in) {
+        int networkTag = in.i32();
+        TransactionId id = TransactionId.read(in);
+        long origin = in.i64();
+        List<PublicKey> signers = in.each(in.u8(), PublicKey::read);
+        int count = in.u8();
+        MalformedException.require(count > 0, "a transaction has 1 to 32 operations");
+        List<Operation> operations = in.each(count - 1, Operation::read);
+        Claim claim = in.peek() == Claim.TAG ? Claim.read(in) : null;
+        if (claim == null) {
+            operations = with(operations, Operation.read(in));
+        }
         return new TransactionBody(
-                in.i32(),
-                TransactionId.read(in),
-                in.i64(),
-                in.each(in.u8(), PublicKey::read),
-                in.each(in.u8(), Operation::read),
-                References.read(in),
-                Bytes.wrap(in.raw(in.u16())));
+                networkTag, id, origin, signers, operations, References.read(in), Bytes.wrap(in.raw(in.u16())), claim);
+    }
+
+    /** Whether this body has a claim and nothing else. */
+    public boolean isNote() {
+        return operations.isEmpty();
+    }
+
+    public TransactionBody withClaim(Claim other) {
+        return new TransactionBody(networkTag, id, origin, signers, operations, reference, memo, other);
     }
 
     public TransactionBody withReference(String other) {
-        return new TransactionBody(networkTag, id, origin, signers, operations, other, memo);
+        return new TransactionBody(networkTag, id, origin, signers, operations, other, memo, claim);
     }
 
     public TransactionBody withMemo(Bytes other) {
-        return new TransactionBody(networkTag, id, origin, signers, operations, reference, other);
+        return new TransactionBody(networkTag, id, origin, signers, operations, reference, other, claim);
     }
 
     /** The hash is also this body's leaf in the tree that a signer signs. */
@@ -93,8 +135,20 @@ public record TransactionBody(
     public void write(LayoutWriter out) {
         out.i32(networkTag).put(id).i64(origin);
         out.u8(signers.size()).each(signers);
-        out.u8(operations.size()).each(operations);
+        out.u8(operations.size() + (claim == null ? 0 : 1)).each(operations);
+        if (claim != null) {
+            out.put(claim);
+        }
         References.write(out, reference);
         out.u16(memo.length()).raw(memo.array());
+    }
+
+    private static List<Operation> with(List<Operation> earlier, Operation last) {
+        if (earlier.isEmpty()) {
+            return List.of(last);
+        }
+        var all = new ArrayList<>(earlier);
+        all.add(last);
+        return all;
     }
 }

@@ -1,0 +1,59 @@
+package granary.protocol.keys.log;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.LayoutReader;
+import granary.protocol.codec.LayoutWriter;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.keys.Claim;
+import granary.protocol.keys.Fingerprint;
+import granary.protocol.keys.PaymentKey;
+import granary.protocol.state.Outcome;
+import granary.protocol.transaction.TransactionKey;
+import java.util.List;
+
+/**
+ * One entry of a key log: the keys that a transaction used, and how that transaction ended.
+ *
+ * @param keys the claim's first key, and its guards too if the transaction settled
+ * @param note whether the transaction had a claim and nothing else
+ * @param position the index of its result in its block
+ * @param timeMillis its block's ledger time
+ */
+public record KeyUse(
+        List<PaymentKey> keys,
+        Fingerprint fingerprint,
+        Bytes detail,
+        boolean note,
+        TransactionKey transaction,
+        Outcome outcome,
+        long height,
+        int position,
+        long timeMillis)
+        implements Encodable {
+    public KeyUse {
+        keys = List.copyOf(keys);
+        MalformedException.require(!keys.isEmpty() && keys.size() <= Claim.MAX_KEYS, "a use has 1 to 8 keys");
+        MalformedException.require(detail.length() <= Claim.MAX_DETAIL_BYTES, "a use's detail has at most 96 bytes");
+    }
+
+    public static KeyUse read(LayoutReader in) {
+        return new KeyUse(
+                in.each(in.u8(), PaymentKey::read),
+                Fingerprint.read(in),
+                Bytes.wrap(in.raw(in.u8())),
+                in.flag(),
+                TransactionKey.read(in),
+                Outcome.ofCode(in.u8()),
+                in.i64(),
+                in.i32(),
+                in.i64());
+    }
+
+    @Override
+    public void write(LayoutWriter out) {
+        out.u8(keys.size()).each(keys).put(fingerprint);
+        out.u8(detail.length()).raw(detail.array()).flag(note);
+        out.put(transaction).u8(outcome.code()).i64(height).i32(position).i64(timeMillis);
+    }
+}
