@@ -6,7 +6,7 @@
   <parent>
     <groupId>org.granary</groupId>
     <artifactId>granary</artifactId>
-    <version>0.2.0-SNAPSHOT</version>
+    <version>0.3.0-SNAPSHOT</version>
   </parent>
 
   <artifactId>execution</artifactId>
