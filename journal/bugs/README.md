@@ -274,6 +274,9 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B682](B682-advice-names-another-months-run.md) | After a restore, `pay` advised another month's run for a half-paid file | fixed |
 | [B683](B683-one-run-advised-among-several.md) | `pay` still chose one run where several had paid rows of a file | fixed |
 | [B684](B684-two-gaps-in-the-list-of-runs.md) | `pay`'s list of runs was cut short, and rows that are alike hid a run from it | fixed |
+| [B740](B740-two-spellings-of-a-key.md) | Two spellings of an idempotency key paid twice | fixed |
+| [B741](B741-the-servers-defaults-changed-requests.md) | The HTTP server's defaults changed what a request meant | fixed |
+| [B742](B742-accounts-opened-at-once.md) | Of 32 accounts that were opened at once, 31 were refused | fixed |
 
 ## What the fixes cost together
 

@@ -88,6 +88,38 @@ class GatewayIT extends GatewayFixture {
     }
 
     @Test
+    void everySpellingOfAKeyIsThatKeyOrIsRefused() {
+        String order = transfer(12, 13, "7");
+        JsonNode paid = gateway.signed(TRANSFERS, "a\\b", order).join().ok();
+
+        assertThat(gist(gateway.signed(TRANSFERS, "\"a\\\\b\"", order).join().ok()))
+                .isEqualTo(gist(paid));
+        gateway.signed(TRANSFERS, "\"a\\\\b\";try=2", order).join().problem("bad-idempotency-key");
+        assertThat(gateway.balance(13)).isEqualTo("1000007");
+        assertThat(gist(gateway.signed(TRANSFERS, "a\\\\b", order).join().ok())).isNotEqualTo(gist(paid));
+    }
+
+    @Test
+    void accountsThatAreOpenedAtOnceGetTheNextNumbers() {
+        long next = gateway.get("/v1/members/7").ok().get("next_account").longValue();
+        String opening = "{'operations': [{'type': 'open-account', 'member': 7, 'asset': '%s', 'keys': ['%s']}]}";
+        gateway.signed("/v1/operations", opening.formatted("NONE@0", keyOf(7))).problem("unknown-asset");
+
+        List<CompletableFuture<Reply>> replies = IntStream.range(0, 32)
+                .mapToObj(
+                        each -> gateway.signed("/v1/operations", "open " + each, opening.formatted("UNIT@0", keyOf(7))))
+                .toList();
+
+        int members = network.genesis().members().size();
+        assertThat(replies)
+                .map(reply -> reply.join().ok().at("/accounts/0").longValue())
+                .containsExactlyInAnyOrderElementsOf(LongStream.range(0, 32)
+                        .map(each -> next + each * members)
+                        .boxed()
+                        .toList());
+    }
+
+    @Test
     void aPayeeFindsItsReceiptThroughItsFeedAndTheStatementVerifies() {
         long cursor = gateway.get("/v1/members/21").ok().get("entries").longValue();
         gateway.signed(TRANSFERS, transfer(20, 21, "70")).ok();

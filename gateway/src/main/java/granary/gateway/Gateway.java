@@ -28,6 +28,7 @@ import granary.gateway.api.TransactionRoutes;
 import granary.gateway.console.ConsoleRoutes;
 import granary.gateway.http.ConnectionTable;
 import granary.gateway.http.ErrorMapper;
+import granary.gateway.http.HeaderRules;
 import granary.gateway.http.OriginPolicy;
 import granary.gateway.http.RequestAdmission;
 import granary.gateway.http.RouteGroup;
@@ -259,6 +260,7 @@ public final class Gateway implements AutoCloseable {
             HostAndPort listen,
             Optional<TlsIdentity> tls,
             ConnectionTable connections) {
+        HeaderRules.applyTo(http);
         var plain = new HttpConnectionFactory(http);
         ServerConnector connector = tls.map(identity -> new ServerConnector(jetty, identity.wrapping(plain), plain))
                 .orElseGet(() -> new ServerConnector(jetty, plain));

@@ -48,11 +48,11 @@ final class KeyIds {
     private Set<Hash> bodiesThatRan = Set.of();
     private Set<Long> namedPayers = Set.of();
 
-    KeyIds(GatewayServices services, ApiCall call) {
+    KeyIds(GatewayServices services, ApiCall call, String key) {
         this.services = services;
         this.call = call;
         ids = services.recovery().ids();
-        KeyMark mark = KeyMark.of(call.idempotencyKey(), ids, services.journal().secretIds());
+        KeyMark mark = KeyMark.of(key, ids, services.journal().secretIds());
         fingerprint = mark.fingerprint();
         firstSerial = mark.firstSerial();
     }

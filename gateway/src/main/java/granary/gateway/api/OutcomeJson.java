@@ -9,6 +9,7 @@ import granary.gateway.http.Problem;
 import granary.gateway.http.ProblemException;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.state.OutcomeProof;
+import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import java.util.List;
@@ -71,7 +72,7 @@ final class OutcomeJson {
             json.set("receipt", Json.tree(new ReceiptFile(transaction, saved.proof()).toJson(genesis)));
         }
         switch (answer) {
-            case Answer.Settled _ -> call.answer(json);
+            case Answer.Settled _ -> call.answer(withOpenedAccounts(json, transaction));
             case Answer.Unknown(TransactionKey key) -> {
                 call.context()
                         .header("Location", "/v1/transactions/" + key.origin() + "/" + key.id() + "/" + key.bodyHash());
@@ -87,6 +88,15 @@ final class OutcomeJson {
             case Answer.Invalid invalid ->
                 throw Problem.BAD_TRANSACTION.because(invalid.fault().explanation());
         }
+    }
+
+    private static ObjectNode withOpenedAccounts(ObjectNode json, Transaction transaction) {
+        for (Operation operation : transaction.body().operations()) {
+            if (operation instanceof Operation.OpenAccount opening) {
+                json.withArrayProperty("accounts").add(opening.account());
+            }
+        }
+        return json;
     }
 
     private static ObjectNode putProof(ObjectNode json, OutcomeProof proof) {

@@ -13,6 +13,7 @@ import granary.gateway.access.NotGrantedException;
 import granary.gateway.access.SpendingTotal;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.ErrorMapper;
+import granary.gateway.http.IdempotencyKey;
 import granary.gateway.http.Json;
 import granary.gateway.http.MemoryCosts;
 import granary.gateway.http.Problem;
@@ -60,6 +61,7 @@ public final class PaymentRoutes implements RouteGroup {
     private final PayerReader payers;
     private final AssetScaleCache scales;
     private final RouteFile routeFile;
+    private final AccountNumbers accountNumbers = new AccountNumbers();
 
     private record Sent(List<Transaction> signed, List<Answer> answers) {
         /** Whether something has expired, and nothing is known to have run. */
@@ -87,7 +89,7 @@ public final class PaymentRoutes implements RouteGroup {
     private void transfer(ApiCall call) {
         report(call, pay(call, TransferOrder.FIELDS, (fields, ids) -> {
             TransferOrder order = TransferOrder.read(fields, services.genesis(), call.grant());
-            ChosenIds.requireNamedBy(call.idempotencyKey(), List.of(order.labels()));
+            ChosenIds.requireNamedBy(call.idempotencyKey().text(), List.of(order.labels()));
             ids.notePayers(List.of(order.from()));
             PayerReader.Payer payer = Objects.requireNonNull(
                     payers.of(List.of(order.from()), call).get(order.from()));
@@ -99,11 +101,22 @@ public final class PaymentRoutes implements RouteGroup {
     }
 
     private void operations(ApiCall call) {
-        report(call, pay(call, List.of("operations", "reference", "memo", "id"), (fields, ids) -> {
+        try (AccountNumbers.Reservation numbers = accountNumbers.reservation()) {
+            Sent sent = operations(call, numbers);
+            if (!(sent.answers().getFirst() instanceof Answer.Refused)) {
+                numbers.use();
+            }
+            report(call, sent);
+        }
+    }
+
+    private Sent operations(ApiCall call, AccountNumbers.Reservation numbers) {
+        return pay(call, List.of("operations", "reference", "memo", "id"), (fields, ids) -> {
             TransactionLabels labels = TransactionLabels.of(fields, services.genesis());
-            ChosenIds.requireNamedBy(call.idempotencyKey(), List.of(labels));
+            ChosenIds.requireNamedBy(call.idempotencyKey().text(), List.of(labels));
             ProofBundle proofBundle = services.proofBundle(call);
-            List<Operation> operations = OperationJson.read(fields.list("operations"), proofBundle);
+            List<Operation> operations =
+                    OperationJson.read(numbers.fillIn(fields.list("operations"), proofBundle), proofBundle);
             Function<TransactionId, Draft> drafting =
                     id -> Draft.of(id, operations, labels.reference(), labels.memo(), proofBundle, wallet, List.of());
             // The id depends on the origin, which only a draft can tell.
@@ -112,7 +125,7 @@ public final class PaymentRoutes implements RouteGroup {
             new SpendingTotal(call.grant()).add(draft.body(), draft.proofBundle());
             ids.notePayers(List.of(origin));
             return List.of(draft.signedBy(wallet).transaction());
-        }));
+        });
     }
 
     private void bulk(ApiCall call) {
@@ -151,7 +164,7 @@ public final class PaymentRoutes implements RouteGroup {
             return order;
         });
         ChosenIds.requireNamedBy(
-                call.idempotencyKey(),
+                call.idempotencyKey().text(),
                 orders.stream().map(TransferOrder::labels).toList());
         List<Long> from = orders.stream().map(TransferOrder::from).toList();
         ids.notePayers(from);
@@ -187,11 +200,11 @@ public final class PaymentRoutes implements RouteGroup {
      * and a reused key would tell the caller to pay under a new one.
      */
     private Sent pay(ApiCall call, List<String> known, BiFunction<RequestFields, KeyIds, List<Transaction>> sign) {
-        String key = call.idempotencyKey();
+        String key = filedName(call.idempotencyKey());
         RequestFields fields = call.body(known);
         call.holdWithBody(memoryFor(call, fields.json()));
         Function<KeyIds, List<Transaction>> signing = ids -> sign.apply(fields, ids);
-        var ids = new KeyIds(services, call);
+        var ids = new KeyIds(services, call, key);
         try {
             Sent sent = send(call, signOnce(call, key, fields, () -> ids.signed(signing)));
             if (!sent.hasOnlyExpired()) {
@@ -207,7 +220,15 @@ public final class PaymentRoutes implements RouteGroup {
         }
         return send(
                 call,
-                signOnce(call, key + SECOND_ENTRY, fields, () -> new KeyIds(services, call).signedAgain(signing)));
+                signOnce(call, key + SECOND_ENTRY, fields, () -> new KeyIds(services, call, key).signedAgain(signing)));
+    }
+
+    /** A key that needs escapes is filed with a tab before it, so that it is never taken for another's old spelling. */
+    private String filedName(IdempotencyKey key) {
+        return key.oldSpellings().stream()
+                .filter(old -> services.journal().firstKeyFrom(old).equals(Optional.of(old)))
+                .findFirst()
+                .orElseGet(() -> key.text().matches(".*[\"\\\\].*") ? "\t" + key.text() : key.text());
     }
 
     private List<Transaction> signOnce(

@@ -22,6 +22,7 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.util.Fields;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -31,7 +32,6 @@ public final class ApiCall {
     private static final int USUAL_WAIT_SECONDS = 30;
     private static final int MAX_WAIT_SECONDS = 120;
     private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
-    private static final Pattern KEY = Pattern.compile("[ -~]{1,255}");
 
     private static final int HASH_DIGITS = 64;
     private static final int ROUTE_HASH_DIGITS = 16;
@@ -40,6 +40,7 @@ public final class ApiCall {
     private static final long STORED_BYTES = 1024;
 
     private final Context context;
+    private final Fields query;
     private final int maxBodyBytes;
     private final RequestShare share;
     private final RequestAdmission admission;
@@ -66,12 +67,13 @@ public final class ApiCall {
         this.share = share;
         beganNanos = beganNanos(context);
         // A mistyped 'floor' that was ignored would quietly give a stale answer.
-        context.queryParamMap().forEach((name, values) -> {
-            if (!parameters.contains(name) || values.size() != 1) {
-                throw Problem.BAD_REQUEST.because(
-                        "the parameter '%s' is unknown or repeated; this route takes %s".formatted(name, parameters));
+        query = HeaderRules.queryOf(context);
+        for (Fields.Field field : query) {
+            if (!parameters.contains(field.getName()) || field.hasMultipleValues()) {
+                throw Problem.BAD_REQUEST.because("the parameter '%s' is unknown or repeated; this route takes %s"
+                        .formatted(field.getName(), parameters));
             }
-        });
+        }
         var _ = timeLeft();
         var _ = floor();
     }
@@ -135,7 +137,7 @@ public final class ApiCall {
     }
 
     public Optional<String> query(String name) {
-        return Optional.ofNullable(context.queryParam(name));
+        return Optional.ofNullable(query.getValue(name));
     }
 
     public Optional<Long> queryNumber(String name) {
@@ -170,20 +172,20 @@ public final class ApiCall {
 
     /** Returns what remains of the caller's {@code wait}, which is never negative. */
     public Duration timeLeft() {
-        return timeLeft(context, beganNanos);
+        return timeLeft(query, beganNanos);
     }
 
     /** Does the same for a request that has not been admitted yet. */
     static Duration timeLeft(Context context) {
-        return timeLeft(context, beganNanos(context));
+        return timeLeft(HeaderRules.queryOf(context), beganNanos(context));
     }
 
     private static long beganNanos(Context context) {
         return ServletContextRequest.getServletContextRequest(context.req()).getHeadersNanoTime();
     }
 
-    private static Duration timeLeft(Context context, long beganNanos) {
-        String wait = context.queryParam("wait");
+    private static Duration timeLeft(Fields query, long beganNanos) {
+        String wait = query.getValue("wait");
         long seconds = wait == null ? USUAL_WAIT_SECONDS : number("wait", wait);
         if (seconds < 1 || seconds > MAX_WAIT_SECONDS) {
             throw Problem.BAD_REQUEST.because("'wait' must be 1 to " + MAX_WAIT_SECONDS + " seconds");
@@ -192,15 +194,9 @@ public final class ApiCall {
         return left.isNegative() ? Duration.ZERO : left;
     }
 
-    /** Reads the Idempotency-Key header, with or without the quotes that its draft standard asks for. */
-    public String idempotencyKey() {
+    public IdempotencyKey idempotencyKey() {
         List<String> given = Collections.list(context.req().getHeaders("Idempotency-Key"));
-        String key = given.size() == 1 ? given.getFirst().replaceFirst("^\"(.*)\"$", "$1") : "";
-        if (!KEY.matcher(key).matches()) {
-            throw Problem.BAD_IDEMPOTENCY_KEY.because(
-                    "give one Idempotency-Key of 1 to 255 ASCII characters, and use it again for every retry");
-        }
-        return key;
+        return IdempotencyKey.ofHeader(given.size() == 1 ? given.getFirst() : "");
     }
 
     public RequestFields body(List<String> known) {

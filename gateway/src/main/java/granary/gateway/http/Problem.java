@@ -16,11 +16,9 @@ public enum Problem {
     FOREIGN_ORIGIN(403, RetryAdvice.CORRECTED, "Pages from that origin may not make this request"),
     NOT_FOUND(404, RetryAdvice.CORRECTED, "There is no such thing"),
     WRONG_METHOD(405, RetryAdvice.CORRECTED, "The route does not take that method"),
-    KEY_FORGOTTEN(409, RetryAdvice.CORRECTED, "The Idempotency-Key has paid, and the journal was restored without it"),
+    KEY_FORGOTTEN(409, RetryAdvice.LOOK_UP, "The Idempotency-Key has paid, and the journal was restored without it"),
     KEY_USED_ELSEWHERE(
-            409,
-            RetryAdvice.CORRECTED,
-            "Another of the member's journals has used the Idempotency-Key for this account"),
+            409, RetryAdvice.LOOK_UP, "Another of the member's journals has used the Idempotency-Key for this account"),
     TOO_LARGE(413, RetryAdvice.CORRECTED, "The request is too large"),
     WRONG_HOST(421, RetryAdvice.CORRECTED, "The gateway does not answer to that name"),
     KEY_REUSED(422, RetryAdvice.CORRECTED, "The Idempotency-Key was first used for another request"),

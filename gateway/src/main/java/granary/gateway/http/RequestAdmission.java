@@ -67,6 +67,7 @@ public final class RequestAdmission {
         javalin.routes.before(context -> {
             strangers.admit(
                     context, RequestLogContext.of(context, authenticator).caller());
+            HeaderRules.inspect(context);
             browsers.inspect(context);
         });
         javalin.requestLogger.http((context, millis) -> ended(context, Math.round(millis)));

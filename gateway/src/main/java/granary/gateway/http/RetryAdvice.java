@@ -10,10 +10,7 @@ public enum RetryAdvice {
     CORRECTED,
     /** The outcome is final, and nothing moved. Another attempt needs a new idempotency key. */
     NEW_KEY,
-    /**
-     * This transaction is refused for good, but its id was not its to use. Another under that id may have made the same
-     * payment, so the caller must look the id up before it tries again.
-     */
+    /** Another transaction under this key or id may have made the same payment. The caller must look it up first. */
     LOOK_UP;
 
     @Override

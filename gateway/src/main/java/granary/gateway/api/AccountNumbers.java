@@ -1,0 +1,77 @@
+package granary.gateway.api;
+
+import granary.client.trade.ProofBundle;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Gives different numbers to requests that ask for a member's next account at the same time. The ledger's next number
+ * does not count the openings that are still on their way. This class is thread-safe.
+ */
+final class AccountNumbers {
+    private final Set<Long> reserved = new HashSet<>();
+
+    /** By member. A request may have read the ledger's next number before another's opening settled. */
+    private final Map<Integer, Long> highestOpened = new HashMap<>();
+
+    /** The numbers of one request. Closing gives back those that it has not used. */
+    final class Reservation implements AutoCloseable {
+        private final Map<Long, Integer> memberByNumber = new HashMap<>();
+
+        /** Returns the operations with a number in place of each opening's member. Mistakes are left for their reader. */
+        JsonNode fillIn(JsonNode operations, ProofBundle proofBundle) {
+            int members = proofBundle.genesis().members().size();
+            Set<Long> named = operations
+                    .valueStream()
+                    .filter(AccountNumbers::isOpening)
+                    .map(opening -> opening.path("account").asLong(-1))
+                    .collect(Collectors.toSet());
+            JsonNode filled = operations.deepCopy();
+            for (JsonNode item : filled) {
+                int member = item.path("member").isInt() ? item.get("member").intValue() : -1;
+                if (isOpening(item) && !item.has("account") && member >= 0 && member < members) {
+                    long number = reserve(member, proofBundle.nextAccount(member), members, named);
+                    memberByNumber.put(number, member);
+                    ((ObjectNode) item).put("account", number).remove("member");
+                }
+            }
+            return filled;
+        }
+
+        /** Says that the openings have settled, or may yet. */
+        void use() {
+            synchronized (AccountNumbers.this) {
+                memberByNumber.forEach((number, member) -> highestOpened.merge(member, number, Math::max));
+            }
+        }
+
+        @Override
+        public void close() {
+            synchronized (AccountNumbers.this) {
+                reserved.removeAll(memberByNumber.keySet());
+            }
+            memberByNumber.clear();
+        }
+    }
+
+    Reservation reservation() {
+        return new Reservation();
+    }
+
+    private synchronized long reserve(int member, long lowest, int step, Set<Long> named) {
+        long number = Math.max(lowest, highestOpened.getOrDefault(member, (long) -step) + step);
+        while (named.contains(number) || !reserved.add(number)) {
+            number += step;
+        }
+        return number;
+    }
+
+    private static boolean isOpening(JsonNode operation) {
+        return operation.path("type").asString("").equals("open-account");
+    }
+}

@@ -1,0 +1,6 @@
+# B742: of 32 accounts that were opened at once, 31 were refused
+
+Each request read the member's next number from the ledger, which does not count openings that are on their way. `AccountNumbers` now reserves a number
+for each request in progress, and gives it back if the request fails.
+
+Test: `GatewayIT.accountsThatAreOpenedAtOnceGetTheNextNumbers`.
