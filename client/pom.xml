@@ -21,7 +21,7 @@
       <groupId>org.granary</groupId>
       <artifactId>runtime</artifactId>
     </dependency>
-    <!-- An application that uses granary.client.journal adds this itself. -->
+    <!-- An application that uses granary.client.keys adds this itself. -->
     <dependency>
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>

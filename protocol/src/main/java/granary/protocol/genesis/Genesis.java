@@ -36,6 +36,7 @@ public final class Genesis implements Encodable {
     private final OpeningAccountsDigest accounts;
     private final Hash network;
     private final List<NodeId> dispersers;
+    private final boolean predatesPaymentKeys;
 
     /** Creates a genesis with the standard capacity. */
     public Genesis(
@@ -56,6 +57,19 @@ public final class Genesis implements Encodable {
             List<Member> members,
             List<Committee> committees,
             OpeningAccountsDigest accounts) {
+        this(name, createdMillis, timing, capacity, members, committees, accounts, false);
+    }
+
+    private Genesis(
+            String name,
+            long createdMillis,
+            Timing timing,
+            Capacity capacity,
+            List<Member> members,
+            List<Committee> committees,
+            OpeningAccountsDigest accounts,
+            boolean predatesPaymentKeys) {
+        this.predatesPaymentKeys = predatesPaymentKeys;
         this.capacity = capacity;
         this.name = name;
         this.createdMillis = createdMillis;
@@ -75,6 +89,17 @@ public final class Genesis implements Encodable {
                 .distinct()
                 .map(NodeId::storage)
                 .toList();
+    }
+
+    /** Returns this genesis as one that release 0.2 wrote. It names the same network. */
+    public Genesis fromBeforePaymentKeys() {
+        return new Genesis(
+                name, createdMillis, timing, capacity, members, List.copyOf(committees.values()), accounts, true);
+    }
+
+    /** Whether payers may have used keys that the ledger did not see. The file says so, and the hash does not cover it. */
+    public boolean predatesPaymentKeys() {
+        return predatesPaymentKeys;
     }
 
     public String name() {

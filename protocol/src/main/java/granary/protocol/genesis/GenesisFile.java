@@ -24,6 +24,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -32,6 +33,10 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class GenesisFile {
     private static final String SIGNATURES = "signatures";
+
+    /** The files of release 0.2 lack this field. */
+    private static final String PAYMENT_KEYS = "payment_keys";
+
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(SerializationFeature.INDENT_OUTPUT)
@@ -106,7 +111,11 @@ public final class GenesisFile {
                 throw new MalformedException("it is not a JSON object");
             }
             JsonNode signatures = fields.remove(SIGNATURES);
-            Genesis genesis = toGenesis(JSON.treeToValue(fields, Document.class));
+            JsonNode paymentKeys = fields.remove(PAYMENT_KEYS);
+            MalformedException.require(
+                    paymentKeys == null || paymentKeys.equals(BooleanNode.TRUE), PAYMENT_KEYS + " can only be true");
+            Genesis read = toGenesis(JSON.treeToValue(fields, Document.class));
+            Genesis genesis = paymentKeys == null ? read.fromBeforePaymentKeys() : read;
             return signatures == null
                     ? SignedGenesis.byNobody(genesis)
                     : new SignedGenesis(genesis, signatures(JSON.treeToValue(signatures, SignatureEntry[].class)));
@@ -140,6 +149,9 @@ public final class GenesisFile {
                 entries(genesis.storage()),
                 entries(genesis.execution()));
         ObjectNode fields = JSON.valueToTree(document);
+        if (!genesis.predatesPaymentKeys()) {
+            fields.put(PAYMENT_KEYS, true);
+        }
         signed.signatures()
                 .forEach((member, signature) ->
                         fields.withArray(SIGNATURES).addPOJO(new SignatureEntry(member, signature.toString())));

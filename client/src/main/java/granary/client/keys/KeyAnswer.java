@@ -1,0 +1,30 @@
+package granary.client.keys;
+
+import granary.client.answer.Answer;
+import granary.protocol.keys.log.KeyUse;
+import granary.protocol.transaction.Transaction;
+import java.util.Optional;
+
+/** What became of a payment key. */
+public sealed interface KeyAnswer {
+    /**
+     * The key has its one use, which is proven and final. It may be another request's, so compare the fingerprint.
+     *
+     * @param own is there if this very call sent the transaction. Otherwise {@link granary.client.GranaryClient#outcome}
+     *     gets the receipt of {@link KeyUse#transaction}
+     */
+    record Used(KeyUse use, Optional<Own> own) implements KeyAnswer {
+        public Optional<Note> note() {
+            return Note.in(use);
+        }
+    }
+
+    /**
+     * The time ran out. The key may have been used, or may be yet: ask again under the same key.
+     *
+     * @param attempt the last that this call sent. Another may be the one that uses the key
+     */
+    record Unknown(Optional<Transaction> attempt) implements KeyAnswer {}
+
+    record Own(Transaction transaction, Answer.Saved answer) {}
+}

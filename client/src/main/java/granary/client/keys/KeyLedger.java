@@ -1,0 +1,39 @@
+package granary.client.keys;
+
+import granary.client.GranaryClient;
+import granary.client.answer.Answer;
+import granary.client.answer.KeyLogReading;
+import granary.protocol.keys.KeyLog;
+import granary.protocol.transaction.Transaction;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** All that {@link PaymentKeys} asks of the ledger. Each method is as {@link GranaryClient}'s of the same name. */
+public interface KeyLedger {
+    CompletableFuture<KeyLogReading> keyLog(int member, KeyLog log, long from, Duration wait, Duration timeout);
+
+    void submit(Transaction transaction, Duration timeout, Consumer<Answer> listener);
+
+    long floor();
+
+    static KeyLedger of(GranaryClient client) {
+        return new KeyLedger() {
+            @Override
+            public CompletableFuture<KeyLogReading> keyLog(
+                    int member, KeyLog log, long from, Duration wait, Duration timeout) {
+                return client.keyLog(member, log, from, wait, timeout);
+            }
+
+            @Override
+            public void submit(Transaction transaction, Duration timeout, Consumer<Answer> listener) {
+                client.submit(transaction, timeout, listener);
+            }
+
+            @Override
+            public long floor() {
+                return client.floor();
+            }
+        };
+    }
+}

@@ -1,0 +1,266 @@
+package granary.client.keys;
+
+import granary.client.answer.KeyLogReading;
+import granary.client.trade.TradeException;
+import granary.runtime.SetupException;
+import granary.runtime.disk.DiskFailedException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a {@link KeyCache} up with its log, on a thread of its own, and rebuilds one that is damaged. */
+final class KeyLogFollower implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(KeyLogFollower.class);
+
+    /** A view that has not been borne out for this long is not handed out, since its claims might never run. */
+    private static final Duration STALE_AFTER = Duration.ofSeconds(10);
+
+    private static final Duration LONG_POLL = Duration.ofSeconds(1);
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration PAUSE_AFTER_NOTHING = Duration.ofMillis(25);
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
+    private static final int PAGES_AT_ONCE = 7;
+
+    private final KeyLedger ledger;
+    private final Claimant claimant;
+    private final CacheFolder folder;
+    private final Thread thread;
+
+    /** Whether views are held back until the log has {@link PaymentKeys#UPGRADED}. */
+    private volatile boolean gated;
+
+    /** Wakes the thread, for a caller that needs a later view or for the long poll's answer. */
+    private final Semaphore wake = new Semaphore(0);
+
+    private volatile Published published = new Published(null, false, 0, new CompletableFuture<>());
+    private volatile long read;
+    private volatile long size;
+    private volatile boolean wanted;
+    private volatile boolean closed;
+    private @Nullable CompletableFuture<KeyLogReading> longPoll;
+
+    /** The latest view, if the cache has the whole log, and a future that completes when another takes its place. */
+    private record Published(
+            @Nullable KeyView view, boolean gated, long provenNanos, CompletableFuture<Void> replaced) {
+        Optional<KeyView> usable() {
+            return fresh().filter(_ -> !gated);
+        }
+
+        Optional<KeyView> fresh() {
+            return Optional.ofNullable(view).filter(_ -> System.nanoTime() - provenNanos < STALE_AFTER.toNanos());
+        }
+    }
+
+    KeyLogFollower(KeyLedger ledger, Claimant claimant, CacheFolder folder, boolean gated) {
+        this.gated = gated;
+        this.ledger = ledger;
+        this.claimant = claimant;
+        this.folder = folder;
+        KeyCache first = openOrRebuild();
+        thread = Thread.ofPlatform().daemon().name("key-log").start(() -> run(first));
+    }
+
+    KeyProgress progress() {
+        Published now = published;
+        boolean current = now.fresh().isPresent();
+        return new KeyProgress(current && !now.gated(), current && now.gated(), read, Math.max(read, size));
+    }
+
+    Optional<KeyView> latest() {
+        return published.usable();
+    }
+
+    /** Waits for a view that will do, and has the log polled without pause meanwhile. */
+    Optional<KeyView> await(Predicate<KeyView> willDo, Supplier<Duration> timeLeft) {
+        while (true) {
+            Published now = published;
+            Optional<KeyView> found = now.usable().filter(willDo);
+            long nanos = TimeUnit.NANOSECONDS.convert(timeLeft.get());
+            if (found.isPresent() || nanos <= 0 || closed || progress().awaitsUpgrade()) {
+                return found;
+            }
+            wanted = true;
+            wake.release();
+            now.replaced()
+                    .copy()
+                    .completeOnTimeout(null, Math.min(nanos, LONG_POLL.toNanos()), TimeUnit.NANOSECONDS)
+                    .join();
+        }
+    }
+
+    /** Says why {@link #await} found nothing. */
+    TradeException unanswered() {
+        KeyProgress now = progress();
+        if (now.awaitsUpgrade()) {
+            return new TradeException(
+                    TradeException.Reason.UNANSWERED,
+                    ("this ledger was founded by release 0.2, and member %d has not yet put its old payment keys on it."
+                                    + " Run 'granary upgrade' in the member's folder")
+                            .formatted(claimant.member()));
+        }
+        return new TradeException(
+                TradeException.Reason.UNANSWERED,
+                now.read() < now.size()
+                        ? "the member's payment keys are still being read: %,d of %,d".formatted(now.read(), now.size())
+                        : "no executor proved the member's payment keys in time");
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        thread.interrupt();
+        try {
+            thread.join();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        folder.close();
+    }
+
+    private KeyCache openOrRebuild() {
+        try {
+            return new KeyCache(folder.path());
+        } catch (RuntimeException e) {
+            LOG.warn("the cache of payment keys in {} does not open, and is read anew: {}", folder, e.getMessage());
+        }
+        try {
+            folder.empty();
+            return new KeyCache(folder.path());
+        } catch (DiskFailedException | UncheckedIOException e) {
+            throw new SetupException("cannot keep the cache of payment keys in " + folder + ": " + e.getMessage(), e);
+        }
+    }
+
+    private void run(KeyCache first) {
+        Supplier<KeyCache> next = () -> first;
+        while (!closed) {
+            try (KeyCache cache = next.get()) {
+                follow(cache);
+            } catch (RuntimeException e) {
+                boolean damaged = !(e instanceof DiskFailedException || e instanceof SetupException);
+                next = () -> reopen(damaged);
+                if (!closed) {
+                    LOG.warn("the cache of payment keys in {} has failed: {}", folder, e.getMessage());
+                    pause(PAUSE_AFTER_FAILURE);
+                }
+            }
+        }
+    }
+
+    private KeyCache reopen(boolean damaged) {
+        if (damaged) {
+            folder.empty();
+        }
+        return openOrRebuild();
+    }
+
+    private void follow(KeyCache cache) {
+        read = cache.cursor().size();
+        longPoll = null;
+        try {
+            while (!closed) {
+                cache.requireIntact();
+                try {
+                    step(cache);
+                } catch (CompletionException _) {
+                    // No executor answered in time. The view goes stale, and callers are told.
+                    pause(PAUSE_AFTER_NOTHING);
+                }
+            }
+        } catch (InterruptedException _) {
+            // Only close() interrupts.
+        } finally {
+            publish(null, 0);
+        }
+    }
+
+    private void step(KeyCache cache) throws InterruptedException {
+        KeyLogReading first = nextPage(cache.cursor().size());
+        long provenNanos = System.nanoTime();
+        size = Math.max(size, first.size());
+        cache.add(first.uses());
+        long next = first.from() + first.uses().size();
+        // Each later page is under a seal at or above the first one's, so it is whole up to that one's size.
+        LongStream.iterate(next, from -> from < first.size(), from -> from + KeyLogReading.PAGE)
+                .boxed()
+                .gather(Gatherers.mapConcurrent(PAGES_AT_ONCE, from -> load(cache, from, first.size())))
+                .forEachOrdered(end -> advance(cache, end, cache.cursor()));
+        if (first.height() > cache.cursor().height()) {
+            advance(cache, first.size(), new KeyCursor(first.size(), first.height(), first.timeMillis()));
+        } else if (wanted) {
+            pause(PAUSE_AFTER_NOTHING);
+        }
+        gated = gated && cache.find(PaymentKeys.UPGRADED).isEmpty();
+        publish(new KeyView(cache), provenNanos);
+    }
+
+    private long load(KeyCache cache, long from, long until) {
+        KeyLogReading page = ask(from, Duration.ZERO).join();
+        long end = from + page.uses().size();
+        if (end < Math.min(until, from + KeyLogReading.PAGE)) {
+            throw new CompletionException("a page is older than the one before it", null);
+        }
+        cache.add(page.uses());
+        return end;
+    }
+
+    private void advance(KeyCache cache, long end, KeyCursor through) {
+        read = Math.max(end, cache.cursor().size());
+        cache.advance(new KeyCursor(read, through.height(), through.timeMillis()));
+    }
+
+    /** A long poll stays open while a caller that cannot wait for it is served by a short one. */
+    private KeyLogReading nextPage(long from) throws InterruptedException {
+        while (true) {
+            CompletableFuture<KeyLogReading> poll = longPoll;
+            if (poll != null && poll.isDone()) {
+                longPoll = null;
+                return poll.join();
+            } else if (wanted || published.view() == null) {
+                wanted = false;
+                return interruptibly(ask(from, Duration.ZERO));
+            } else if (poll == null) {
+                longPoll = ask(from, LONG_POLL);
+                var _ = longPoll.whenComplete((_, _) -> wake.release());
+            }
+            wake.acquire();
+            wake.drainPermits();
+        }
+    }
+
+    private KeyLogReading interruptibly(CompletableFuture<KeyLogReading> answer) throws InterruptedException {
+        var done = new Semaphore(0);
+        var _ = answer.whenComplete((_, _) -> done.release());
+        done.acquire();
+        return answer.join();
+    }
+
+    private CompletableFuture<KeyLogReading> ask(long from, Duration wait) {
+        return ledger.keyLog(claimant.member(), claimant.log(), from, wait, READ_TIMEOUT);
+    }
+
+    private void publish(@Nullable KeyView view, long provenNanos) {
+        Published before = published;
+        published = new Published(view, gated, provenNanos, new CompletableFuture<>());
+        before.replaced().complete(null);
+    }
+
+    private static void pause(Duration time) {
+        try {
+            Thread.sleep(time);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package granary.client.keys;
+
+import granary.client.trade.TradeException;
+import granary.protocol.keys.PaymentKey;
+import granary.protocol.keys.log.KeyUse;
+import java.util.Optional;
+
+/** A key log as of a sealed block. It has every key that was used through that block, and may have later ones too. */
+public final class KeyView {
+    private final KeyCache cache;
+    private final KeyCursor cursor;
+
+    KeyView(KeyCache cache) {
+        this.cache = cache;
+        cursor = cache.cursor();
+    }
+
+    /** Returns the key's one use, if it had been used. Throws a {@link TradeException} if the cache must be rebuilt. */
+    public Optional<KeyUse> find(PaymentKey key) {
+        try {
+            return cache.find(key);
+        } catch (RuntimeException e) {
+            throw new TradeException(
+                    TradeException.Reason.UNANSWERED,
+                    "the cache of payment keys has failed, and is being opened anew: " + e.getMessage());
+        }
+    }
+
+    public long height() {
+        return cursor.height();
+    }
+
+    public long timeMillis() {
+        return cursor.timeMillis();
+    }
+}

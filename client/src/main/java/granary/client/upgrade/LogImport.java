@@ -1,0 +1,79 @@
+package granary.client.upgrade;
+
+import granary.client.keys.KeyAnswer;
+import granary.client.keys.KeyedNote;
+import granary.client.keys.PaymentKeys;
+import granary.client.keys.PaymentSecret;
+import granary.client.trade.TradeException;
+import granary.protocol.keys.log.KeyUse;
+import granary.protocol.transaction.TransactionKey;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * What an {@link OldPayer} imports its keys with. Each step throws a {@link TradeException} if the ledger does not
+ * answer, and the upgrade must then be run again.
+ */
+public final class LogImport {
+    private static final int NOTES_AT_ONCE = 4096;
+
+    private final PaymentKeys keys;
+    private final PaymentSecret secret;
+    private final OldIds ids;
+    private final OldHistory history;
+
+    LogImport(PaymentKeys keys, PaymentSecret secret, OldIds ids, OldHistory history) {
+        this.keys = keys;
+        this.secret = secret;
+        this.ids = ids;
+        this.history = history;
+    }
+
+    /** Returns the log, for notes with guards. */
+    public PaymentKeys keys() {
+        return keys;
+    }
+
+    public PaymentSecret secret() {
+        return secret;
+    }
+
+    public OldIds ids() {
+        return ids;
+    }
+
+    /** Returns the time that one call of {@link #keys} may take. */
+    public Supplier<Duration> patience() {
+        return PaymentKeys.within(OldHistory.PATIENCE);
+    }
+
+    /** Returns how each transaction ended, by the journal, or else by the ledger. None can still run. */
+    public List<OldOutcome> outcomes(OldJournal journal, List<TransactionKey> transactions) {
+        return history.outcomes(transactions, journal::outcome);
+    }
+
+    /** Writes each note whose key is unused. Of notes with one key, the first counts. */
+    public void write(Stream<KeyedNote> notes) {
+        notes.gather(Gatherers.windowFixed(NOTES_AT_ONCE)).forEachOrdered(some -> {
+            var seen = new HashSet<>();
+            var _ = requireUsed(keys.write(
+                    some.stream().filter(note -> seen.add(note.key())).toList(), patience()));
+        });
+    }
+
+    public static List<KeyUse> requireUsed(List<KeyAnswer> answers) {
+        var uses = new ArrayList<KeyUse>();
+        for (KeyAnswer answer : answers) {
+            if (!(answer instanceof KeyAnswer.Used used)) {
+                throw new TradeException(TradeException.Reason.UNANSWERED, "the ledger saved no note in time");
+            }
+            uses.add(used.use());
+        }
+        return uses;
+    }
+}
