@@ -7,6 +7,7 @@ import granary.cli.operate.InspectCommand;
 import granary.cli.operate.NodeCommand;
 import granary.cli.operate.StatusCommand;
 import granary.cli.operate.UpCommand;
+import granary.cli.operate.UpgradeCommand;
 import granary.cli.pay.PayCommand;
 import granary.cli.prove.AuditCommand;
 import granary.cli.prove.BalanceCommand;
@@ -61,6 +62,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             NodeCommand.class,
             GatewayCommand.class,
             CeremonyCommand.class,
+            UpgradeCommand.class,
             TransferCommand.class,
             BalanceCommand.class,
             KeyCommand.class,

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * only a few nodes, and hedges with all of them if those have not answered soon. Every request is safe to repeat.
  */
 public final class ClientSession implements AutoCloseable {
+    /** The folder, in a member's, where commands cache its payment keys. */
+    public static final String KEY_CACHE = "key-cache";
+
     private static final Duration FIRST_TRY = Duration.ofMillis(2500);
     private static final Duration PAUSE = Duration.ofMillis(200);
 

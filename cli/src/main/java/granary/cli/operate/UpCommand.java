@@ -94,6 +94,7 @@ public final class UpCommand extends BaseCommand implements Callable<Integer> {
                 new PaymentsFolder(network.dir()).prepare(network.genesis());
             }
             StartupWatcher.await(network, !resumed || network.isTrial(), common::progress);
+            UpgradeCommand.onLocalNetwork(new DemoLedgerAccess(network), common::progress);
             gateway.ifPresent(LocalGateway::awaitListening);
             common.progress("Sending a first transfer.");
             return report(network, SmokeTransfer.send(network));

@@ -4649,7 +4649,7 @@ function committee(seats, quorum) {
 function readFounding(file) {
   const layers = ["ordering", "storage", "execution"];
   const header = ["protocol_version", "network", "name", "created_millis", "timing", "accounts", "accounts_hash"];
-  allowOnly(file, ...header, "capacity", "members", ...layers, "signatures");
+  allowOnly(file, ...header, "capacity", "members", ...layers, "payment_keys", "signatures");
   const timing = objectIn(file, "timing");
   allowOnly(timing, "id_window_millis", "id_skew_millis", "batch_lifetime_millis", "tick_millis", "delay_millis");
   return {

@@ -1,0 +1,84 @@
+package granary.cli.operate;
+
+import granary.cli.folder.ClientSession;
+import granary.cli.folder.LedgerAccess;
+import granary.cli.terminal.BaseCommand;
+import granary.cli.terminal.ExitCode;
+import granary.client.upgrade.OldPayer;
+import granary.client.upgrade.Upgrade;
+import granary.protocol.genesis.Timing;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import picocli.CommandLine.Command;
+
+/** The {@code upgrade} command puts on the ledger the keys, files and runs that a member paid under release 0.2. */
+@Command(
+        name = "upgrade",
+        description = {
+            "Import what this member paid under release 0.2, so that none of it pays again.",
+            "Stop the member's old gateways and 'pay' first, and run this in each of their folders. It pays nothing,"
+                    + " and can be killed and repeated."
+        })
+public final class UpgradeCommand extends BaseCommand implements Callable<Integer> {
+    private static final List<OldPayer> PAYERS = List.of();
+
+    @Override
+    public Integer call() {
+        try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
+            if (!ledger.genesis().predatesPaymentKeys()) {
+                report(new Upgrade.Summary(0, 0), "This ledger has always had payment keys, so nothing is imported.");
+                return ExitCode.DONE;
+            }
+            try (var session = new ClientSession(ledger, ledger.defaultMember());
+                    Upgrade upgrade = begin(ledger, session, common::progress)) {
+                // Any node may have kept an old transaction back, so its whole window must pass.
+                Timing timing = ledger.genesis().timing();
+                Upgrade.Summary done = upgrade.run(
+                        ledger.dir(), PAYERS, Duration.ofMillis(timing.idWindowMillis() + timing.idSkewMillis()));
+                report(
+                        done,
+                        "Imported %d journals, and %,d transactions that they lacked. Member %d's payers can now pay."
+                                .formatted(done.journals(), done.traces(), ledger.defaultMember()));
+            }
+            return ExitCode.DONE;
+        }
+    }
+
+    /**
+     * Upgrades a local network's payers, unless that has been done. All its processes have been restarted, so an old
+     * transaction can be left only in a batch that had been cut.
+     */
+    static void onLocalNetwork(LedgerAccess ledger, Consumer<String> progress) {
+        if (!ledger.genesis().predatesPaymentKeys()) {
+            return;
+        }
+        try (var session = new ClientSession(ledger, ledger.defaultMember());
+                Upgrade upgrade = begin(ledger, session, progress)) {
+            if (!upgrade.isDone()) {
+                progress.accept("Upgrading the gateway and 'pay' from release 0.2.");
+                Timing timing = ledger.genesis().timing();
+                var _ = upgrade.run(
+                        ledger.dir(), PAYERS, Duration.ofMillis(timing.batchLifetimeMillis() + timing.idSkewMillis()));
+            }
+        }
+    }
+
+    private static Upgrade begin(LedgerAccess ledger, ClientSession session, Consumer<String> progress) {
+        int member = ledger.defaultMember();
+        return new Upgrade(
+                ledger.dir().resolve(ClientSession.KEY_CACHE),
+                session.client(),
+                ledger.genesis(),
+                member,
+                ledger.clientKey(member),
+                progress);
+    }
+
+    private void report(Upgrade.Summary done, String inWords) {
+        common.print(new TreeMap<>(Map.of("journals", done.journals(), "found_on_ledger", done.traces())), inWords);
+    }
+}
