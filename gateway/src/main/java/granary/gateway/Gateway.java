@@ -8,6 +8,7 @@ import granary.client.journal.JournalRecovery;
 import granary.client.journal.MemberFeeds;
 import granary.client.journal.PaymentJournal;
 import granary.client.journal.TaggedIds;
+import granary.client.keys.KeyLedger;
 import granary.gateway.access.AccessLog;
 import granary.gateway.access.DiskReserve;
 import granary.gateway.api.AboutRoutes;
@@ -32,6 +33,7 @@ import granary.gateway.http.HeaderRules;
 import granary.gateway.http.OriginPolicy;
 import granary.gateway.http.RequestAdmission;
 import granary.gateway.http.RouteGroup;
+import granary.gateway.keys.KeyLogs;
 import granary.member.node.HostAndPort;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.Genesis;
@@ -81,6 +83,7 @@ public final class Gateway implements AutoCloseable {
     private final PaymentJournal journal;
     private final JournalRecovery recovery;
     private final FileJournalFolder files;
+    private final KeyLogs keys;
     private final ClientRuntime runtime = new ClientRuntime(2);
     private final ErrorMapper errors = new ErrorMapper();
     private final AccessLog accessLog;
@@ -95,6 +98,12 @@ public final class Gateway implements AutoCloseable {
         journal = data.journal();
         var verifier = new Verifier(credentials.genesis(), Ed25519.SCHEME);
         var client = GranaryClient.connect(runtime, verifier, credentials.member(), credentials.clientKey());
+        keys = new KeyLogs(
+                config.keyCache(),
+                KeyLedger.of(client),
+                credentials.genesis(),
+                credentials.member(),
+                credentials.clientKey());
         recovery = new JournalRecovery(
                 credentials.genesis(),
                 MemberFeeds.of(client),
@@ -110,6 +119,7 @@ public final class Gateway implements AutoCloseable {
                 credentials.member(),
                 credentials.clientKey(),
                 client,
+                keys,
                 journal,
                 recovery,
                 new FreshReads(client, journal, recovery),
@@ -196,6 +206,7 @@ public final class Gateway implements AutoCloseable {
         recovery.close();
         files.recovery().close();
         runtime.close();
+        keys.close();
         server.stop();
         journal.close();
         accessLog.close();

@@ -129,6 +129,11 @@ public record GatewayConfig(
         return data.resolve("files");
     }
 
+    /** Returns the folder of the caches of the member's key logs, which may be lost or copied at any time. */
+    public Path keyCache() {
+        return data.resolve("keys");
+    }
+
     public Path accessLog() {
         return data.resolve("access");
     }

@@ -75,7 +75,7 @@ public final class PaymentRouter {
         return found;
     }
 
-    /** Replaces a body's one transfer by the route's two legs. The id, the reference and the memo stay. */
+    /** Replaces a body's one transfer by the route's two legs. The id, the reference, the memo and the claim stay. */
     public TransactionBody through(Route route, TransactionBody direct) {
         return new TransactionBody(
                 direct.networkTag(),
@@ -86,7 +86,8 @@ public final class PaymentRouter {
                         .toList(),
                 route.legs(Route.paymentIn(direct)),
                 direct.reference(),
-                direct.memo());
+                direct.memo(),
+                direct.claim());
     }
 
     /** Returns the other banks' gateways that must sign any of these bodies, in the order of their addresses. */

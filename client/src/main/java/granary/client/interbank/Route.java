@@ -44,9 +44,10 @@ public record Route(long in, AssetId from, long out, AssetId to, Optional<RouteG
                 new Transfer(payment.from(), in, payment.amount()), new Transfer(out, payment.to(), payment.amount()));
     }
 
-    /** Whether the body is one payment by this route and nothing else, under an id of the payer's own. */
+    /** Whether the body is one payment by this route, under an id of the payer's own. A claim commits only its claimant. */
     public boolean carries(TransactionBody body) {
-        return body.operations().stream().allMatch(Transfer.class::isInstance)
+        return !body.isNote()
+                && body.operations().stream().allMatch(Transfer.class::isInstance)
                 && body.operations().equals(legs(paymentIn(body)))
                 && body.origin() == paymentIn(body).from();
     }

@@ -6,6 +6,7 @@ import granary.client.journal.PaymentJournal;
 import granary.client.trade.ProofBundle;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.Problem;
+import granary.gateway.keys.KeyLogs;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.verify.Verifier;
@@ -22,6 +23,7 @@ public record GatewayServices(
         int member,
         Signer clientKey,
         GranaryClient client,
+        KeyLogs keys,
         PaymentJournal journal,
         JournalRecovery recovery,
         FreshReads reads,
