@@ -60,7 +60,7 @@ public final class SampleGenesis {
     }
 
     /** For code that takes its readings as verified. */
-    static Seal unsignedSeal(long height, StateSummary state) {
+    public static Seal unsignedSeal(long height, StateSummary state) {
         var unsigned = new CommitteeSignatures(List.of());
         return new Seal(
                 new Attestation(height, Hash.ZERO, 0, state.root(), Hash.ZERO),

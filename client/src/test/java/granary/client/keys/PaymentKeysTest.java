@@ -1,0 +1,291 @@
+package granary.client.keys;
+
+import static granary.client.SampleGenesis.GENESIS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.client.SampleGenesis;
+import granary.client.trade.TradeException;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Signer;
+import granary.protocol.keys.Claim;
+import granary.protocol.keys.Fingerprint;
+import granary.protocol.keys.KeyLog;
+import granary.protocol.keys.PaymentKey;
+import granary.protocol.keys.log.KeyUse;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionBody;
+import granary.runtime.disk.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class PaymentKeysTest {
+    private static final Signer MEMBER = SampleGenesis.signer("client");
+    private static final Signer FARMER = SampleGenesis.signer("farmer");
+    private static final Claimant CLAIMANT = new Claimant(GENESIS, 0, MEMBER, KeyLog.REQUESTS);
+    private static final PaymentSecret SECRET = PaymentSecret.of(GENESIS, MEMBER);
+    private static final PaymentKey INVOICE = SECRET.key("request", "invoice-1");
+    private static final Fingerprint CONTENT = SECRET.fingerprint("request", out -> out.i32(500));
+
+    private final FakeKeyLedger ledger = new FakeKeyLedger();
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void twoPayersThatRaceForAKeyPayOnceAndAgree() throws Exception {
+        try (var one = open("shared");
+                var other = open("shared")) {
+            ledger.hold();
+            var first = later(() -> pay(one, INVOICE));
+            var second = later(() -> pay(other, INVOICE));
+            ledger.awaitHeld(2);
+            ledger.release();
+
+            assertThat(ledger.usesOf(INVOICE)).containsExactly(first.join()).containsExactly(second.join());
+        }
+    }
+
+    @Test
+    void aRetryAfter400DaysPaysNothingFromAnOldCopyOrFromNoCache() throws Exception {
+        try (var payer = open("live")) {
+            pay(payer, SECRET.key("request", "earlier"));
+            payer.view(patience());
+        }
+        copy(folder.resolve("live"), folder.resolve("backup"));
+        KeyUse first;
+        try (var payer = open("live")) {
+            first = pay(payer, INVOICE);
+        }
+        ledger.pass(Duration.ofDays(400));
+
+        for (String cache : List.of("live", "backup", "empty")) {
+            try (var payer = open(cache)) {
+                assertThat(pay(payer, INVOICE)).isEqualTo(first);
+            }
+        }
+        assertThat(ledger.usesOf(INVOICE)).hasSize(1);
+    }
+
+    @Test
+    void aRestartReadsOnlyWhatItHasMissed() {
+        ledger.fill(keys(0, 30_000));
+        try (var payer = open("cache")) {
+            payer.view(patience());
+        }
+        ledger.fill(keys(30_000, 30_010));
+        long before = ledger.usesServed();
+
+        try (var payer = open("cache")) {
+            KeyView view = payer.view(patience());
+
+            assertThat(keys(0, 30_010)).allMatch(key -> view.find(key).isPresent());
+            assertThat(payer.progress()).isEqualTo(new KeyProgress(true, false, 30_010, 30_010));
+        }
+        assertThat(ledger.usesServed() - before).isEqualTo(10);
+    }
+
+    @Test
+    void noDamageToAFileOfTheCacheMakesAUsedKeyPayAgain() throws Exception {
+        List<PaymentKey> used = keys(0, 2000);
+        for (List<PaymentKey> half : List.of(used.subList(0, 1000), used.subList(1000, 2000))) {
+            ledger.fill(half);
+            try (var payer = open("intact")) {
+                payer.view(patience());
+            }
+        }
+        List<Path> files = filesIn(folder.resolve("intact")).stream()
+                .filter(file -> file.toString().matches(".*(sst|MANIFEST.*|CURRENT)"))
+                .toList();
+        assertThat(files).hasSizeGreaterThanOrEqualTo(4);
+
+        for (Path file : files) {
+            for (String damage : List.of("delete", "cut", "flip")) {
+                Folders.delete(folder.resolve("damaged"));
+                copy(folder.resolve("intact"), folder.resolve("damaged"));
+                damage(
+                        folder.resolve("damaged")
+                                .resolve(folder.resolve("intact").relativize(file)),
+                        damage);
+                try (var payer = open("damaged")) {
+                    assertThat(untilAnswered(() -> payer.use(used, patience(), _ -> {
+                                throw new AssertionError("a key seems unused after: " + damage + " " + file);
+                            })))
+                            .allMatch(KeyAnswer.Used.class::isInstance);
+                }
+            }
+        }
+    }
+
+    @Test
+    void aCancellationDefeatsAnAttemptInFlight() throws Exception {
+        try (var payer = open("payer");
+                var clerk = open("clerk")) {
+            ledger.hold();
+            var cancelled = later(() -> clerk.write(List.of(KeyedNote.cancelling(INVOICE)), patience()));
+            ledger.awaitHeld(1);
+            var paid = later(() -> pay(payer, INVOICE));
+            ledger.awaitHeld(2);
+            ledger.release();
+            cancelled.join();
+
+            assertThat(Note.in(paid.join())).contains(new Note.Cancelled());
+            assertThat(ledger.usesOf(INVOICE)).hasSize(1);
+        }
+    }
+
+    @Test
+    void aClaimThatGrewTooOldInAHaltIsSignedAgain() throws Exception {
+        try (var payer = open("payer")) {
+            ledger.hold();
+            var paid = later(() -> pay(payer, INVOICE));
+            ledger.awaitHeld(1);
+            ledger.pass(Duration.ofMinutes(6));
+            ledger.awaitHeld(2);
+            ledger.release();
+
+            assertThat(ledger.usesOf(INVOICE)).containsExactly(paid.join());
+        }
+    }
+
+    @Test
+    void nothingRunsAfterItsDeadline() throws Exception {
+        long notAfterMillis = ledger.timeMillis() + 60_000;
+        try (var payer = open("payer")) {
+            ledger.hold();
+            var answer = later(() -> payer.use(
+                    List.of(INVOICE),
+                    patience(),
+                    attempt -> attempt.hasLapsed(notAfterMillis)
+                            ? attempt.signNotes(List.of(attempt.note(0, CONTENT, List.of(), new Note.Lapsed())))
+                            : List.of(transfer(attempt, attempt.notAfter(attempt.claim(0, CONTENT), notAfterMillis)))));
+            ledger.awaitHeld(1);
+            ledger.pass(Duration.ofMillis(notAfterMillis - ledger.timeMillis()));
+            ledger.release();
+
+            assertThat(((KeyAnswer.Used) answer.join().getFirst()).note()).contains(new Note.Lapsed());
+        }
+    }
+
+    @Test
+    void aRequestThatHasPaidMeanwhileIsNotCalledAMistake() {
+        try (var payer = open("payer");
+                var sibling = open("sibling")) {
+            List<KeyAnswer> answers = payer.use(List.of(INVOICE), patience(), _ -> {
+                pay(sibling, INVOICE);
+                throw new TradeException(TradeException.Reason.MISSING_SIGNER, "the account has a new key");
+            });
+
+            assertThat(ledger.usesOf(INVOICE)).containsExactly(((KeyAnswer.Used) answers.getFirst()).use());
+        }
+    }
+
+    @Test
+    void theMemberSignsNoClaimOnAGuardThatItKnowsToBeUsed() {
+        PaymentKey guard = SECRET.key("guard", "ticket-1");
+        ledger.fill(List.of(guard));
+        try (var payer = open("payer")) {
+            assertThatThrownBy(() -> payer.use(
+                            List.of(INVOICE),
+                            patience(),
+                            attempt ->
+                                    List.of(transfer(attempt, attempt.claim(0, CONTENT, List.of(guard), Bytes.EMPTY)))))
+                    .hasMessageContaining("guard");
+        }
+        assertThat(ledger.usesOf(INVOICE)).isEmpty();
+    }
+
+    @Test
+    void aLedgerOfTheLastReleasePaysNothingUntilItsKeysAreImported() {
+        var old = new Claimant(GENESIS.fromBeforePaymentKeys(), 0, MEMBER, KeyLog.REQUESTS);
+        try (var payer = PaymentKeys.open(folder, ledger, old);
+                var upgrade = PaymentKeys.openToUpgrade(folder, ledger, old)) {
+            assertThatThrownBy(() -> pay(payer, INVOICE)).hasMessageContaining("granary upgrade");
+            assertThat(payer.progress().ready()).isFalse();
+
+            upgrade.write(List.of(KeyedNote.cancelling(PaymentKeys.UPGRADED)), patience());
+
+            assertThat(untilAnswered(() -> pay(payer, INVOICE)).note()).isFalse();
+        }
+    }
+
+    private PaymentKeys open(String cache) {
+        return PaymentKeys.open(folder.resolve(cache), ledger, CLAIMANT);
+    }
+
+    private static KeyUse pay(PaymentKeys payer, PaymentKey key) {
+        List<KeyAnswer> answers =
+                payer.use(List.of(key), patience(), attempt -> List.of(transfer(attempt, attempt.claim(0, CONTENT))));
+        return ((KeyAnswer.Used) answers.getFirst()).use();
+    }
+
+    private static Transaction transfer(Attempt attempt, Claim claim) {
+        var body = TransactionBody.transfer(
+                GENESIS, attempt.newId(), FARMER.publicKey(), new Operation.Transfer(0, 1, 500), Bytes.EMPTY);
+        return Transaction.signAlone(GENESIS, body.withClaim(claim), FARMER);
+    }
+
+    private static List<PaymentKey> keys(int from, int until) {
+        return IntStream.range(from, until)
+                .mapToObj(index -> SECRET.item(INVOICE, index))
+                .toList();
+    }
+
+    private static Supplier<Duration> patience() {
+        return PaymentKeys.within(Duration.ofMinutes(2));
+    }
+
+    private static <T> CompletableFuture<T> later(Supplier<T> call) {
+        return CompletableFuture.supplyAsync(call, Thread::startVirtualThread);
+    }
+
+    /** Repeats the call as a caller does that is told to try the same again. */
+    private static <T> T untilAnswered(Supplier<T> call) {
+        while (true) {
+            try {
+                return call.get();
+            } catch (TradeException e) {
+                assertThat(e.reason()).isEqualTo(TradeException.Reason.UNANSWERED);
+            }
+        }
+    }
+
+    private static void damage(Path file, String how) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        switch (how) {
+            case "delete" -> Files.delete(file);
+            case "cut" -> Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
+            default -> {
+                bytes[bytes.length / 2] ^= 1;
+                Files.write(file, bytes);
+            }
+        }
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        for (Path file : filesIn(from)) {
+            Path target = to.resolve(from.relativize(file));
+            Files.createDirectories(target.getParent());
+            Files.copy(file, target);
+        }
+    }
+
+    private static List<Path> filesIn(Path folder) throws IOException {
+        try (Stream<Path> paths = Files.walk(folder)) {
+            return paths.filter(Files::isRegularFile).sorted().toList();
+        }
+    }
+}
