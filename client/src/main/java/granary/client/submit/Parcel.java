@@ -6,6 +6,7 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A group of transactions that are submitted, watched and timed together, so that messages and timers are few.
@@ -13,8 +14,8 @@ import java.util.List;
  * <p>A parcel is in one of three states, and leaves any of them for good once all its transactions have answers.
  *
  * <ul>
- *   <li><b>Queued:</b> it waits for room in the send window. It is then launched, by the shortcut if that is in use,
- *       and otherwise in the member's own lane.
+ *   <li><b>Queued:</b> it is filled, and waits for room in the send window. Nobody is sent it or asked about it yet.
+ *       It is then launched, by the shortcut if that is in use, and otherwise in the member's own lane.
  *   <li><b>By the shortcut:</b> the member's disperser has it. It goes into the own lane when its receipts are overdue
  *       or the link to the disperser breaks.
  *   <li><b>In the own lane:</b> the client has dispersed a copy itself. If that copy expires or is too early, another is
@@ -73,23 +74,29 @@ public final class Parcel {
         return contents.size() == ClientMessage.MAX_ITEMS || bytes > FULL_BYTES;
     }
 
-    List<PendingTransaction> open() {
+    /** The transactions whose callers wait at this moment. A queued parcel may still gain more. */
+    List<PendingTransaction> waiting() {
         return contents.stream().filter(PendingTransaction::isOpen).toList();
     }
 
+    /** The transactions to send and to watch. A launched parcel gains no more, so this list can be kept. */
+    List<PendingTransaction> open() {
+        return openOnceLaunched().toList();
+    }
+
     List<TransactionKey> openKeys() {
-        return contents.stream()
-                .filter(PendingTransaction::isOpen)
-                .map(PendingTransaction::key)
-                .toList();
+        return openOnceLaunched().map(PendingTransaction::key).toList();
     }
 
     TransactionKey firstOpenKey() {
-        return contents.stream()
-                .filter(PendingTransaction::isOpen)
-                .findFirst()
-                .orElseThrow()
-                .key();
+        return openOnceLaunched().findFirst().orElseThrow().key();
+    }
+
+    private Stream<PendingTransaction> openOnceLaunched() {
+        if (!isLaunched()) {
+            throw new IllegalStateException("a queued parcel is neither sent nor watched");
+        }
+        return contents.stream().filter(PendingTransaction::isOpen);
     }
 
     int openCount() {

@@ -73,12 +73,15 @@ public final class ReceiptWatcher {
             executors.preferOwn();
         }
         watch(parcel, executors.first(1));
+        if (parcel.watching.closing) {
+            watchEverywhere(parcel);
+        }
     }
 
     /** The parcel's deadline has just come. A watch or its answer may have been dropped, so each deadline asks anew. */
     void onOverdue(Parcel parcel) {
         if (parcel.watching.closing) {
-            watchAgain(parcel, executors.first(executors.size()));
+            watchEverywhere(parcel);
         } else if (parcel.watching.widened) {
             watchAgain(parcel, quorumInTurn());
         } else {
@@ -123,6 +126,10 @@ public final class ReceiptWatcher {
 
     /** The executor that completes a late parcel is asked first from now on. */
     void saved(Parcel parcel, NodeId executor) {
+        if (!parcel.isLaunched()) {
+            // The result is an earlier attempt's, so it does not show that the parcels before this one have run.
+            return;
+        }
         Progress progress = parcel.watching;
         progress.firstSavedMillis =
                 Math.min(progress.firstSavedMillis, host.clock().steadyMillis());
@@ -144,11 +151,16 @@ public final class ReceiptWatcher {
         }
     }
 
-    /** Asks every executor, because one says that an id's window has closed, and proving that takes a quorum. */
+    /**
+     * Asks every executor, because one says that an id's window has closed, and proving that takes a quorum. That may be
+     * a late answer to an earlier attempt, about a parcel that is still queued, which is then asked about at its launch.
+     */
     void askAll(Parcel parcel) {
         if (!parcel.watching.closing) {
             parcel.watching.closing = true;
-            watchAgain(parcel, executors.first(executors.size()));
+            if (parcel.isLaunched()) {
+                watchEverywhere(parcel);
+            }
         }
     }
 
@@ -198,6 +210,10 @@ public final class ReceiptWatcher {
     private void watch(Parcel parcel, List<NodeId> at) {
         addWatchers(parcel, at);
         host.network().sendToAll(at, new ClientMessage.Watch(parcel.openKeys()));
+    }
+
+    private void watchEverywhere(Parcel parcel) {
+        watchAgain(parcel, executors.first(executors.size()));
     }
 
     private void watchAgain(Parcel parcel, List<NodeId> at) {

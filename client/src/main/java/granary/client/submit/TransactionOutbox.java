@@ -223,7 +223,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     private void keepCallersDeadlines(Parcel parcel) {
         long now = clock.steadyMillis();
         if (parcel.takeDeadline(now)) {
-            for (PendingTransaction pending : parcel.open()) {
+            for (PendingTransaction pending : parcel.waiting()) {
                 List<Caller> late = release(pending, caller -> caller.deadlineMillis() <= now, false);
                 pending.callers.forEach(caller -> parcel.dueBy(caller.deadlineMillis()));
                 late.forEach(caller -> caller.answer().accept(new Answer.Unknown(pending.key())));

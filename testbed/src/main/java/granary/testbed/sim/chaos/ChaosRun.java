@@ -40,6 +40,9 @@ public final class ChaosRun {
     /** The seeds up to this one are a fixed test of every other fault, whose budget subtle liars would use up. */
     static final long LAST_SEED_WITHOUT_SUBTLE_LIARS = 100;
 
+    /** Every run ends with retries of expired ids. Above the seeds that tests fix, every third storm has them too. */
+    static final long FIRST_SEED_WITH_RETRIES_IN_THE_STORM = 120;
+
     /** The last takes a snapshot at the least excuse. */
     private static final List<ExecutionTuning> TUNINGS = List.of(
             ExecutionTuning.STANDARD,
@@ -57,6 +60,7 @@ public final class ChaosRun {
 
     private final Optional<TradeWorkload> trading;
     private final boolean hasSubtleLiars;
+    private final boolean hasRetriesInTheStorm;
 
     /** What members do. A seed tells another story with each. */
     public enum WorkloadKind {
@@ -92,6 +96,8 @@ public final class ChaosRun {
         // The seeds that were kept with plain transfers were found without these liars.
         hasSubtleLiars =
                 business == WorkloadKind.EVERYTHING && seed > LAST_SEED_WITHOUT_SUBTLE_LIARS && random.nextInt(3) == 0;
+        hasRetriesInTheStorm =
+                business == WorkloadKind.EVERYTHING && seed >= FIRST_SEED_WITH_RETRIES_IN_THE_STORM && seed % 3 == 0;
     }
 
     /** For adding an observer, or wrapping nodes, before the run. */
@@ -150,6 +156,11 @@ public final class ChaosRun {
             }
         }
         chaos.later(random.nextLong(chaosMillis), () -> ChaosFault.CRASH.strike(chaos));
+        if (hasRetriesInTheStorm) {
+            for (int bursts = 6 * length; bursts > 0; bursts--) {
+                chaos.later(random.nextLong(chaosMillis), workload::retryExpired);
+            }
+        }
         world.runFor(chaosMillis);
     }
 
@@ -212,6 +223,8 @@ public final class ChaosRun {
                                 .filter(node -> !holdsAll(node, last.height()))
                                 .toList() + " to hold all of height " + last.height(),
                 () -> sound.stream().allMatch(node -> holdsAll(node, last.height())));
+        workload.retryExpired();
+        workload.finish();
     }
 
     /** Liars may hold a transfer up for longer than the shortened window, but not every transfer for ever. */

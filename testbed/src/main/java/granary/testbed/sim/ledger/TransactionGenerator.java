@@ -47,6 +47,12 @@ final class TransactionGenerator {
         };
     }
 
+    /** A sound transfer whose id is this old. */
+    Transaction aged(long millis) {
+        long from = account();
+        return signed(TransactionId.at(world.wallMillis() - millis, random), from, List.of(payment(from)), from);
+    }
+
     /** The same body under another signature, as a member's system makes when it signs its queue again. */
     Transaction signedAgain(Transaction transaction) {
         TransactionBody body = transaction.body();

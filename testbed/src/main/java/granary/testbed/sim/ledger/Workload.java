@@ -18,6 +18,9 @@ import java.util.random.RandomGenerator;
  * that they have just used.
  */
 public final class Workload {
+    /** A caller that gives up and submits again would hide a transaction that its client has lost sight of. */
+    private static final long FOR_EVER_MILLIS = 86_400_000;
+
     private final Simulation ledger;
     private final SimWorld world;
     private final RandomGenerator random;
@@ -63,6 +66,35 @@ public final class Workload {
         for (int i = 0; i < count && !concluded.isEmpty(); i++) {
             pursue(concluded.get(random.nextInt(concluded.size())));
         }
+    }
+
+    /**
+     * Acts as one client's callers do after an outage that outlasted their ids. They retry each expired id as soon as it
+     * is answered, while slower executors' answers are still on their way, and then pay under a new id.
+     */
+    public void retryExpired() {
+        CheckedClient client = anyClient();
+        long windowMillis = world.genesis().timing().idWindowMillis();
+        for (int callers = random.nextInt(2, 7); callers > 0; callers--) {
+            insist(client, transactions.aged(windowMillis + random.nextLong(windowMillis)), random.nextInt(2, 6));
+        }
+    }
+
+    /** The last of the retries is under a new id. */
+    private void insist(CheckedClient client, Transaction transaction, int retries) {
+        open.add(transaction);
+        client.submit(
+                transaction,
+                FOR_EVER_MILLIS,
+                answer -> world.after(random.nextInt(4), () -> {
+                    open.remove(transaction);
+                    count("insisted, " + answer);
+                    if (answer instanceof Answer.Unknown) {
+                        insist(client, transaction, retries);
+                    } else if (retries > 0) {
+                        insist(client, retries == 1 ? transactions.aged(0) : transaction, retries - 1);
+                    }
+                }));
     }
 
     /** How often each answer was given, and how many reads were answered. */

@@ -53,6 +53,16 @@ class ChaosRunTest {
     }
 
     @Test
+    void everyRetryOfAnExpiredIdInAStormGetsAnOutcome() {
+        long first = ChaosRun.FIRST_SEED_WITH_RETRIES_IN_THE_STORM;
+        SeedSweep.Summary summary =
+                SeedSweep.of(0, 6, 2, run -> new ChaosRun(first + 3 * run, SizeDistribution.SMALL).run(), _ -> {});
+
+        assertThat(summary.failures()).map(RunReport::describe).isEmpty();
+        assertThat(summary.answers()).containsKeys("insisted, expired", "insisted, settled");
+    }
+
+    @Test
     void ledgersOfSizesBetweenKeepEveryPromise() {
         assertThat(sweep(SizeDistribution.BETWEEN, 8, 2).failures())
                 .map(RunReport::describe)

@@ -1,0 +1,70 @@
+package granary.testbed.scenario.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.client.answer.Answer;
+import granary.client.peer.ExecutorSelector;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.ClientMessage.Absent;
+import granary.protocol.state.Absence;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionId;
+import granary.testbed.scenario.client.Stage.Call;
+import granary.testbed.sim.NetworkSize;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** An executor's word about a retried id can come while the retry still waits in a parcel that is being filled. */
+class RetriedExpiredIdsTest {
+    private final Stage stage = new Stage(NetworkSize.FULL);
+    private final List<NodeId> order = ExecutorSelector.order(stage.genesis, 0);
+
+    @Test
+    void transfersThatJoinTheParcelAfterALateAbsenceAreAskedOfOtherExecutorsToo() {
+        fillAParcelUntilALateAbsence();
+        stage.executorLags(order.getFirst(), 3_600_000);
+
+        List<Call> calls = submit(Stream.generate(() -> stage.transfer(1)));
+        stage.awaitAnswers();
+
+        assertThat(calls).allMatch(call -> call.answer instanceof Answer.Settled);
+    }
+
+    @Test
+    void expiredIdsThatJoinTheParcelAfterALateAbsenceAreProvenExpiredWithoutWaitingForADeadline() {
+        fillAParcelUntilALateAbsence();
+
+        List<Call> calls = submit(Stream.generate(this::expired));
+        stage.awaitAnswers();
+
+        assertThat(calls)
+                .allMatch(call -> call.answer instanceof Answer.Expired)
+                .allMatch(call -> call.tookMillis < stage.genesis.timing().receiptDeadlineMillis());
+    }
+
+    /** A parcel lingers only if another has just left. */
+    private void fillAParcelUntilALateAbsence() {
+        stage.submit(stage.transfer(1), Stage.TIMEOUT_MILLIS);
+        stage.world.runFor(1);
+        Transaction retried = expired();
+        stage.submit(retried, Stage.TIMEOUT_MILLIS);
+        NodeId slow = order.getLast();
+        var absence = new Absent(stage.keys.identity(slow).signed(new Absence(retried.key())));
+        stage.client.run(() -> stage.client.machine().receive(slow, absence));
+        stage.world.runFor(10);
+    }
+
+    private List<Call> submit(Stream<Transaction> transactions) {
+        return transactions
+                .limit(100)
+                .map(transaction -> stage.submit(transaction, Stage.TIMEOUT_MILLIS))
+                .toList();
+    }
+
+    private Transaction expired() {
+        long longAgoMillis =
+                stage.world.wallMillis() - 2 * stage.genesis.timing().idWindowMillis();
+        return stage.keys.transfer(TransactionId.at(longAgoMillis, stage.world.random()), 0, 1, 1);
+    }
+}
