@@ -20,7 +20,7 @@ The debtor's account is read for such payments too.
 
 ## Tests
 
-`BankFilesIT.aPaymentIsTheSameOneThoughItsRepeatIsDatedAhead`. It fails without the fix, and the tester's script now gets `AM05`.
+Since [B751](B751-next-months-rent-was-paid.md), whose test covers both, such a repeat gets `DU04` with the words "this or another payment".
 
 ## Attempts to break it
 

@@ -289,6 +289,11 @@ class BankFilesIT extends GatewayFixture {
         terminal.run("statement %d --out ~/statement.xml", payee).done();
         BankMessage received = BankMessage.of(Files.readString(network.dir().resolve("statement.xml")));
 
+        // The schema lets these be left out, but importers stop without them.
+        assertThat(paid.all("//Stmt/CreDtTm | //Acct/Svcr/FinInstnId/Othr/Id | //Bal/Dt/Dt"))
+                .hasSize(5);
+        assertThat(paid.all("//Ntry[BookgDt/Dt]//RltdDts/AccptncDtTm")).hasSize(5);
+        assertThat(report.all("//GrpHdr/InitgPty/Nm")).hasSize(1);
         assertThat(paid.all("//Bal/Amt")).containsExactly("0.00", "955.66", "885.66");
         assertThat(paid.all("//Ntry/Amt")).containsExactly("1000.00", "12.34", "1.00", "1.00", "30.00");
         assertThat(paid.sum("//Ntry[CdtDbtInd='DBIT']/Amt"))
@@ -318,14 +323,17 @@ class BankFilesIT extends GatewayFixture {
     }
 
     @Test
-    void aPaymentIsTheSameOneThoughItsRepeatIsDatedAhead() throws IOException {
+    void aPaymentWithAUsedIdAndAnotherTextOrDateIsNeitherPaidNorSaidToBePaid() {
         var paid = new Payment("dated", payee, "1");
         assertThat(pay(paying("dated", payer, List.of(paid))).statuses()).isEqualTo("ACSC ACSC");
 
         String ahead = paying("ahead", payer, List.of(paid, new Payment("undue", payee, "1")))
                 .replaceFirst("(<ReqdExctnDt>(<Dt>)?)\\d{4}", "$12999");
 
-        assertThat(pay(ahead).statuses()).isEqualTo("RJCT RJCT AM05 RJCT CH03");
+        assertThat(pay(ahead).statuses()).isEqualTo("RJCT RJCT DU04 RJCT CH03");
+        BankMessage next = pay(paying("next-month", payer, List.of(new Payment("dated", payee, "1", "Barley"))));
+        assertThat(next.statuses()).isEqualTo("RJCT RJCT DU04");
+        assertThat(String.join(" ", next.all("//AddtlInf"))).startsWith("this or another payment");
         assertThat(gateway.balance(payee)).isEqualTo("1.00");
     }
 

@@ -25,6 +25,7 @@ import java.util.Set;
  */
 final class FileBodies {
     private final FilePayer payer;
+    private final PaymentInitiation file;
     private final PaymentRouter router;
     private final TaggedIds ids;
     private final PaymentFingerprints fingerprints;
@@ -37,6 +38,7 @@ final class FileBodies {
     FileBodies(
             FilePayer payer, JournalMemory memory, IbanHolders holders, PaymentInitiation file, PaymentRouter router) {
         this.payer = payer;
+        this.file = file;
         this.router = router;
         ids = payer.journal().recovery().ids();
         fingerprints = new PaymentFingerprints(ids);
@@ -87,7 +89,7 @@ final class FileBodies {
 
     /** Returns the rejection of the payment at this place, if the ledger has shown it as paid. */
     Optional<Result> asRepeat(int place, Result checked) {
-        return forgotten.get(place).map(paid -> repeated(paid, checked));
+        return forgotten.get(place).map(paid -> repeated(paid, file.transfers().get(place), checked));
     }
 
     /**
@@ -133,9 +135,15 @@ final class FileBodies {
         return found;
     }
 
-    private static Result repeated(ForgottenTransaction paid, Result asked) {
+    private static Result repeated(ForgottenTransaction paid, CreditTransfer asked, Result checked) {
         String fate = "was paid as transaction %s, by a file that the journal does not have"
                 .formatted(paid.key().id());
-        return TransferCheck.repeat(asked, paid.payment(), fate);
+        return TransferCheck.repeat(
+                asked,
+                checked,
+                paid.payment(),
+                paid.entry().reference(),
+                paid.entry().timeMillis(),
+                fate);
     }
 }

@@ -158,7 +158,7 @@ final class FileJournal {
      * such payment. What has no outcome yet is still sent meanwhile.
      */
     private boolean stands(DecidedFile decided, PaymentInitiation file, PaymentFingerprints fingerprints) {
-        List<Transaction> own = decided.digest().equals(file.digest()) ? decided.transactions() : List.of();
+        List<Transaction> own = file.hasDigest(decided.digest()) ? decided.transactions() : List.of();
         if (own.stream().flatMap(signed -> answer(signed).stream()).anyMatch(Answer.Saved.class::isInstance)) {
             return true;
         }
@@ -232,7 +232,7 @@ final class FileJournal {
     }
 
     private static String recoveredKey(PaymentInitiation file) {
-        return "recovered/" + HexFormat.of().formatHex(file.digest().encode()) + "/" + file.messageId();
+        return "recovered/" + HexFormat.of().formatHex(file.oldDigest().encode()) + "/" + file.messageId();
     }
 
     private static Optional<String> ibanKey(CreditTransfer asked) {

@@ -307,13 +307,19 @@ public record FilePayer(
                         answer == null ? "was signed, and may have been paid," : "was paid",
                         earlier.messageId(),
                         earlier.transaction().key().id());
+        TransactionBody body = earlier.transaction().body();
         return TransferCheck.repeat(
-                result, Route.paymentIn(earlier.transaction().body()), fate);
+                asked,
+                result,
+                Route.paymentIn(body),
+                body.reference(),
+                body.id().timeMillis(),
+                fate);
     }
 
     private StatusReport report(
             PaymentInitiation file, DecidedFile decided, Function<List<Transaction>, List<Answer>> answersTo) {
-        if (!decided.digest().equals(file.digest())) {
+        if (!file.hasDigest(decided.digest())) {
             return StatusReport.rejecting(
                     file,
                     Reason.DUPLICATE_MESSAGE_ID.because(

@@ -16,6 +16,7 @@ import granary.protocol.register.Account;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,14 +87,26 @@ final class TransferCheck {
                                 .equals(Reason.TRANSACTION_FORBIDDEN.because("").code()));
     }
 
-    /** Rejects a payment whose end-to-end id has {@code paid}. Its {@code fate} says when and how. */
-    static Unpayable repeat(Result asked, Operation.Transfer paid, String fate) {
-        return transferIn(asked)
-                .map(transfer -> transfer.equals(paid)
-                        ? unpayable(Reason.DUPLICATION, "it " + fate)
-                        : unpayable(Reason.DUPLICATE_END_TO_END_ID, "another payment with this EndToEndId " + fate))
-                .orElseGet(() -> unpayable(
-                        Reason.DUPLICATE_END_TO_END_ID, "this or another payment with its EndToEndId " + fate));
+    /**
+     * Rejects a payment whose end-to-end id has {@code paid}. Its {@code fate} says when and how. Some generators reuse
+     * their ids, so only a payment that differs in nothing is said to be that one.
+     */
+    static Unpayable repeat(
+            CreditTransfer asked,
+            Result checked,
+            Operation.Transfer paid,
+            String paidReference,
+            long paidMillis,
+            String fate) {
+        Optional<Operation.Transfer> transfer = transferIn(checked);
+        if (transfer.filter(other -> !other.equals(paid)).isPresent()) {
+            return unpayable(Reason.DUPLICATE_END_TO_END_ID, "another payment with this EndToEndId " + fate);
+        }
+        boolean wasDue =
+                asked.notBefore().atZone(ZoneId.systemDefault()).toInstant().toEpochMilli() <= paidMillis;
+        return transfer.isPresent() && wasDue && asked.reference().forLedger().equals(paidReference)
+                ? unpayable(Reason.DUPLICATION, "it " + fate)
+                : unpayable(Reason.DUPLICATE_END_TO_END_ID, "this or another payment with its EndToEndId " + fate);
     }
 
     Result check(CreditTransfer asked) {
@@ -161,8 +174,8 @@ final class TransferCheck {
         return switch (name.scheme()) {
             case IBAN -> name.id() + " is not in " + IbanTable.FILE;
             case LEDGER -> "the ledger has no account '" + name.id() + "'";
-            case FOREIGN ->
-                "CdtrAgt names another bank. If %s is a number in the ledger, give it the scheme GRANARY"
+            case FOREIGN, DOUBTFUL ->
+                "CdtrAgt is not the same as DbtrAgt, or the file names another bank or scheme for the account. If %s is a number in the ledger, give it the scheme GRANARY"
                         .formatted(name.id());
         };
     }

@@ -10,6 +10,7 @@ import com.prowidesoftware.swift.model.mx.dic.BankToCustomerStatementV08;
 import com.prowidesoftware.swift.model.mx.dic.BankTransactionCodeStructure4;
 import com.prowidesoftware.swift.model.mx.dic.BankTransactionCodeStructure5;
 import com.prowidesoftware.swift.model.mx.dic.BankTransactionCodeStructure6;
+import com.prowidesoftware.swift.model.mx.dic.BranchAndFinancialInstitutionIdentification6;
 import com.prowidesoftware.swift.model.mx.dic.CashAccount38;
 import com.prowidesoftware.swift.model.mx.dic.CashAccount39;
 import com.prowidesoftware.swift.model.mx.dic.CashBalance8;
@@ -19,7 +20,10 @@ import com.prowidesoftware.swift.model.mx.dic.DateTimePeriod1;
 import com.prowidesoftware.swift.model.mx.dic.EntryDetails9;
 import com.prowidesoftware.swift.model.mx.dic.EntryStatus1Choice;
 import com.prowidesoftware.swift.model.mx.dic.EntryTransaction10;
+import com.prowidesoftware.swift.model.mx.dic.FinancialIdentificationSchemeName1Choice;
+import com.prowidesoftware.swift.model.mx.dic.FinancialInstitutionIdentification18;
 import com.prowidesoftware.swift.model.mx.dic.GenericAccountIdentification1;
+import com.prowidesoftware.swift.model.mx.dic.GenericFinancialIdentification1;
 import com.prowidesoftware.swift.model.mx.dic.GroupHeader81;
 import com.prowidesoftware.swift.model.mx.dic.NumberAndSumOfTransactions1;
 import com.prowidesoftware.swift.model.mx.dic.NumberAndSumOfTransactions4;
@@ -27,6 +31,7 @@ import com.prowidesoftware.swift.model.mx.dic.ProprietaryBankTransactionCodeStru
 import com.prowidesoftware.swift.model.mx.dic.RemittanceInformation16;
 import com.prowidesoftware.swift.model.mx.dic.ReportEntry10;
 import com.prowidesoftware.swift.model.mx.dic.TotalTransactions6;
+import com.prowidesoftware.swift.model.mx.dic.TransactionDates3;
 import com.prowidesoftware.swift.model.mx.dic.TransactionParties6;
 import com.prowidesoftware.swift.model.mx.dic.TransactionReferences6;
 import granary.client.trade.TradeException;
@@ -69,10 +74,13 @@ public final class Camt053 {
                 "camt.053.001.08",
                 new BankToCustomerStatementV08()
                         .setGrpHdr(new GroupHeader81().setMsgId(id).setCreDtTm(MessageWriter.time(nowMillis)))
-                        .addStmt(new Camt053(statement, ibans).body().setId(id)));
+                        .addStmt(new Camt053(statement, ibans)
+                                .body(genesis)
+                                .setId(id)
+                                .setCreDtTm(MessageWriter.time(nowMillis))));
     }
 
-    private AccountStatement9 body() {
+    private AccountStatement9 body(Genesis genesis) {
         // The standard's period includes its last moment.
         long lastMillis = Math.max(statement.fromMillis(), statement.toMillis() - 1);
         AccountStatement.Position opening = statement.opening();
@@ -87,7 +95,8 @@ public final class Camt053 {
                 .setAcct(new CashAccount39()
                         .setId(account(statement.number()))
                         .setCcy(currency)
-                        .setNm(statement.assetId() + " account " + statement.number()))
+                        .setNm(statement.assetId() + " account " + statement.number())
+                        .setSvcr(servicer(genesis)))
                 .addBal(balance("OPBD", opening.balance() + opening.held(), statement.fromMillis()))
                 .addBal(balance("CLBD", closing.balance() + closing.held(), lastMillis))
                 .addBal(balance("CLAV", closing.balance(), lastMillis))
@@ -121,7 +130,24 @@ public final class Camt053 {
                 .setTp(new BalanceType13().setCdOrPrtry(new BalanceType10Choice().setCd(type)))
                 .setAmt(amount(minorUnits))
                 .setCdtDbtInd(CreditDebitCode.CRDT)
-                .setDt(new DateAndDateTime2Choice().setDtTm(MessageWriter.time(millis)));
+                .setDt(day(millis));
+    }
+
+    /** The standard also allows a time here, which some importers cannot read. */
+    private static DateAndDateTime2Choice day(long millis) {
+        return new DateAndDateTime2Choice().setDt(MessageWriter.time(millis).toLocalDate());
+    }
+
+    /** The account's member stands for its bank. */
+    private BranchAndFinancialInstitutionIdentification6 servicer(Genesis genesis) {
+        int member = statement.account().member();
+        return new BranchAndFinancialInstitutionIdentification6()
+                .setFinInstnId(new FinancialInstitutionIdentification18()
+                        .setNm(genesis.members().get(member).name())
+                        .setOthr(new GenericFinancialIdentification1()
+                                .setId(Integer.toString(member))
+                                .setSchmeNm(new FinancialIdentificationSchemeName1Choice()
+                                        .setPrtry(Pain001.LEDGER_SCHEME))));
     }
 
     private NumberAndSumOfTransactions1 total(List<Entry> booked, CreditDebitCode side) {
@@ -144,9 +170,8 @@ public final class Camt053 {
                 .setAmt(amount(change(entry)))
                 .setCdtDbtInd(side(entry))
                 .setSts(new EntryStatus1Choice().setCd("BOOK"))
-                .setBookgDt(new DateAndDateTime2Choice().setDtTm(MessageWriter.time(entry.timeMillis())))
-                .setValDt(new DateAndDateTime2Choice()
-                        .setDt(MessageWriter.time(entry.timeMillis()).toLocalDate()))
+                .setBookgDt(day(entry.timeMillis()))
+                .setValDt(day(entry.timeMillis()))
                 // Importers drop an entry whose AcctSvcrRef they have seen. A transaction can make several entries, so
                 // its id would not do.
                 .setAcctSvcrRef(entry.member() + "-" + entry.sequence())
@@ -163,6 +188,7 @@ public final class Camt053 {
                         .setEndToEndId(reference.endToEndId()))
                 .setAmt(amount(change(entry)))
                 .setCdtDbtInd(side(entry))
+                .setRltdDts(new TransactionDates3().setAccptncDtTm(MessageWriter.time(entry.timeMillis())))
                 .setRltdPties(
                         side(entry) == CreditDebitCode.CRDT
                                 ? new TransactionParties6().setDbtrAcct(counterparty)

@@ -54,7 +54,7 @@ public final class IbanTable {
             case IBAN -> Optional.ofNullable(accounts.get(name.id().toUpperCase(Locale.ROOT)));
             case LEDGER ->
                 Optional.of(name.id()).filter(NUMBER.asMatchPredicate()).map(Long::valueOf);
-            case FOREIGN -> Optional.empty();
+            case FOREIGN, DOUBTFUL -> Optional.empty();
         };
     }
 

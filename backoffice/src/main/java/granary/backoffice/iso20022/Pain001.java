@@ -13,6 +13,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.ResolverStyle;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,6 +29,9 @@ public final class Pain001 {
 
     /** The proprietary scheme by which a file says that a number is the ledger's, whatever bank it names. */
     static final String LEDGER_SCHEME = "GRANARY";
+
+    /** The standard's scheme for an account's number at its own bank, which is what a number with no scheme is. */
+    private static final String PLAIN_SCHEME = "BBAN";
 
     private static final List<String> VERSIONS = IntStream.rangeClosed(3, 12)
             .mapToObj(version -> "pain.001.001." + (version < 10 ? "0" : "") + version)
@@ -45,7 +49,7 @@ public final class Pain001 {
      * scans all its payments.
      */
     private record BlockTerms(
-            String id, AccountName debtor, List<String> bank, LocalDateTime notBefore, Optional<String> unsupported) {}
+            String id, AccountName debtor, BankAgent bank, LocalDateTime notBefore, Optional<String> unsupported) {}
 
     private Pain001() {}
 
@@ -65,14 +69,15 @@ public final class Pain001 {
                                 .flatMap(block ->
                                         miscounts("PmtInf " + id(block, "PmtInfId"), block, block.all("CdtTrfTxInf"))))
                 .findFirst();
-        return new PaymentInitiation(parsed.name(), id(message, "GrpHdr/MsgId"), transfers, miscount);
+        return new PaymentInitiation(
+                parsed.name(), id(message, "GrpHdr/MsgId"), transfers, miscount, OldDigest.of(message, transfers));
     }
 
     private static Stream<CreditTransfer> transfers(ParsedElement block) {
         var terms = new BlockTerms(
                 id(block, "PmtInfId"),
-                account(block, "DbtrAcct", false),
-                bank(block, "DbtrAgt"),
+                account(block, "DbtrAcct", _ -> Scheme.LEDGER),
+                BankAgent.in(block, "DbtrAgt"),
                 notBefore(block.get("ReqdExctnDt")),
                 unsupported(block));
         return block.all("CdtTrfTxInf").map(payment -> transfer(terms, payment));
@@ -80,13 +85,12 @@ public final class Pain001 {
 
     private static CreditTransfer transfer(BlockTerms block, ParsedElement payment) {
         ParsedElement amount = amount(payment);
-        boolean atAnotherBank = !block.bank.containsAll(bank(payment, "CdtrAgt"));
         return new CreditTransfer(
                 block.id,
                 payment.text("PmtId/InstrId").map(_ -> id(payment, "PmtId/InstrId")),
                 new PaymentReference(id(payment, "PmtId/EndToEndId"), remittance(payment)),
                 block.debtor,
-                account(payment, "CdtrAcct", atAnotherBank),
+                account(payment, "CdtrAcct", number -> schemeOf(number, payment, block.bank)),
                 new BigDecimal(amount.text()),
                 amount.currency(),
                 block.notBefore,
@@ -104,33 +108,33 @@ public final class Pain001 {
         return chosen.find("Amt").orElse(chosen);
     }
 
-    private static AccountName account(ParsedElement parent, String name, boolean atAnotherBank) {
+    private static AccountName account(ParsedElement parent, String name, Function<ParsedElement, Scheme> ofNumber) {
         Optional<ParsedElement> given = parent.find(name + "/Id").map(Pain001::onlyChild);
         if (given.isEmpty()) {
             return new AccountName(Scheme.LEDGER, "");
         }
         ParsedElement id = given.get();
-        if (id.name().equals("IBAN")) {
-            return new AccountName(Scheme.IBAN, id(parent, name + "/Id/IBAN"));
-        }
-        boolean claimed = id.text("SchmeNm/Prtry").equals(Optional.of(LEDGER_SCHEME));
-        return new AccountName(atAnotherBank && !claimed ? Scheme.FOREIGN : Scheme.LEDGER, id(id, "Id"));
+        return id.name().equals("IBAN")
+                ? AccountName.iban(id(parent, name + "/Id/IBAN"))
+                : new AccountName(ofNumber.apply(id), id(id, "Id"));
     }
 
-    /** Returns the agent's identifiers, or none if the agent is left out or is the customary {@code NOTPROVIDED}. */
-    private static List<String> bank(ParsedElement parent, String agent) {
-        return Stream.of(
-                        "BIC",
-                        "BICFI",
-                        "ClrSysMmbId/MmbId",
-                        "ClrSysMmbId/ClrSysId/Cd",
-                        "ClrSysMmbId/ClrSysId/Prtry",
-                        "LEI",
-                        "Nm",
-                        "Othr/Id")
-                .flatMap(path -> parent.text(agent + "/FinInstnId/" + path).stream())
-                .filter(name -> !name.equals(PaymentReference.NOT_PROVIDED))
+    /** A creditor's number is the ledger's if the file says so, or says nothing that would make it somebody else's. */
+    private static Scheme schemeOf(ParsedElement number, ParsedElement payment, BankAgent debtorsBank) {
+        Optional<String> scheme = number.text("SchmeNm/Prtry").or(() -> number.text("SchmeNm/Cd"));
+        if (scheme.equals(Optional.of(LEDGER_SCHEME))) {
+            return Scheme.LEDGER;
+        }
+        List<BankAgent> otherBanks = Stream.of("IntrmyAgt1", "IntrmyAgt2", "IntrmyAgt3", "CdtrAgt")
+                .map(agent -> BankAgent.in(payment, agent))
+                .filter(agent -> !agent.isAbsentOr(debtorsBank))
                 .toList();
+        if (!scheme.orElse(PLAIN_SCHEME).equals(PLAIN_SCHEME)
+                || number.text("Issr").isPresent()
+                || !otherBanks.stream().allMatch(debtorsBank::sharesCodesWith)) {
+            return Scheme.FOREIGN;
+        }
+        return otherBanks.isEmpty() ? Scheme.LEDGER : Scheme.DOUBTFUL;
     }
 
     /** The structured references come first, so that they are the last to be cut. */

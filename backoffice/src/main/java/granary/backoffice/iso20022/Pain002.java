@@ -4,6 +4,7 @@ import com.prowidesoftware.swift.model.mx.dic.CustomerPaymentStatusReportV10;
 import com.prowidesoftware.swift.model.mx.dic.GroupHeader86;
 import com.prowidesoftware.swift.model.mx.dic.OriginalGroupHeader17;
 import com.prowidesoftware.swift.model.mx.dic.OriginalPaymentInstruction32;
+import com.prowidesoftware.swift.model.mx.dic.PartyIdentification135;
 import com.prowidesoftware.swift.model.mx.dic.PaymentTransaction105;
 import com.prowidesoftware.swift.model.mx.dic.StatusReason6Choice;
 import com.prowidesoftware.swift.model.mx.dic.StatusReasonInformation12;
@@ -42,7 +43,10 @@ public final class Pain002 {
                 .setGrpSts(report.code());
         report.rejection().map(Pain002::reason).ifPresent(group::addStsRsnInf);
         var message = new CustomerPaymentStatusReportV10()
-                .setGrpHdr(new GroupHeader86().setMsgId(idOf(report)).setCreDtTm(MessageWriter.time(nowMillis)))
+                .setGrpHdr(new GroupHeader86()
+                        .setMsgId(idOf(report))
+                        .setCreDtTm(MessageWriter.time(nowMillis))
+                        .setInitgPty(new PartyIdentification135().setNm("Granary Ledger")))
                 .setOrgnlGrpInfAndSts(group);
         IntStream.range(0, report.statuses().size())
                 .boxed()

@@ -11,14 +11,24 @@ import java.util.Optional;
  *
  * @param messageName such as {@code pain.001.001.09}
  * @param miscount the rejection, if the file's counts or control sums disagree with its payments
+ * @param oldDigest its digest as version 0.2 computed it
  */
 public record PaymentInitiation(
-        String messageName, String messageId, List<CreditTransfer> transfers, Optional<Rejection> miscount) {
+        String messageName,
+        String messageId,
+        List<CreditTransfer> transfers,
+        Optional<Rejection> miscount,
+        Hash oldDigest) {
     /**
      * Hashes the payments alone, so a file with other spacing, another creation time or other addresses has the same
      * digest.
      */
     public Hash digest() {
         return HashDomain.LEAF.hash(new LayoutWriter().each(transfers).toArray());
+    }
+
+    /** Whether a record with this digest, of any version, is of this file. */
+    public boolean hasDigest(Hash stored) {
+        return stored.equals(oldDigest) || stored.equals(digest());
     }
 }

@@ -1,0 +1,65 @@
+package granary.backoffice.iso20022;
+
+import granary.backoffice.iso20022.AccountName.Scheme;
+import granary.protocol.codec.LayoutWriter;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.HashDomain;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The digest by which the journals of version 0.2 know a file. It must never change, or a file that such a journal has
+ * paid would be taken for another. It decides nothing about who is paid.
+ */
+final class OldDigest {
+    private static final List<String> COMPARED = List.of(
+            "BIC",
+            "BICFI",
+            "ClrSysMmbId/MmbId",
+            "ClrSysMmbId/ClrSysId/Cd",
+            "ClrSysMmbId/ClrSysId/Prtry",
+            "LEI",
+            "Nm",
+            "Othr/Id");
+
+    private OldDigest() {}
+
+    /** The transfers are those that were read from the message. */
+    static Hash of(ParsedElement message, List<CreditTransfer> transfers) {
+        var out = new LayoutWriter();
+        Iterator<CreditTransfer> next = transfers.iterator();
+        message.all("PmtInf").forEach(block -> {
+            List<String> bank = bank(block, "DbtrAgt").toList();
+            AccountName debtor = account(block, "DbtrAcct", false);
+            block.all("CdtTrfTxInf").forEach(payment -> {
+                CreditTransfer asked = next.next();
+                AccountName creditor =
+                        account(payment, "CdtrAcct", !bank(payment, "CdtrAgt").allMatch(bank::contains));
+                out.text(asked.blockId()).text(asked.instructionId().orElse(""));
+                out.text(asked.endToEndId()).text(asked.reference().remittance());
+                Stream.of(debtor, creditor)
+                        .forEach(name -> out.text(name.scheme().name()).text(name.id()));
+                out.text(asked.amount().stripTrailingZeros().toPlainString()).text(asked.currency());
+                out.flag(asked.unsupported().isPresent());
+            });
+        });
+        return HashDomain.LEAF.hash(out.toArray());
+    }
+
+    private static AccountName account(ParsedElement parent, String name, boolean atAnotherBank) {
+        boolean claimed = parent.text(name + "/Id/Othr/SchmeNm/Prtry").equals(Optional.of(Pain001.LEDGER_SCHEME));
+        return parent.text(name + "/Id/IBAN")
+                .map(iban -> new AccountName(Scheme.IBAN, iban))
+                .or(() -> parent.text(name + "/Id/Othr/Id")
+                        .map(id -> new AccountName(atAnotherBank && !claimed ? Scheme.FOREIGN : Scheme.LEDGER, id)))
+                .orElse(new AccountName(Scheme.LEDGER, ""));
+    }
+
+    private static Stream<String> bank(ParsedElement parent, String agent) {
+        return COMPARED.stream()
+                .flatMap(path -> parent.text(agent + "/FinInstnId/" + path).stream())
+                .filter(name -> !name.equals(PaymentReference.NOT_PROVIDED));
+    }
+}
