@@ -1020,3 +1020,8 @@ A second reader agreed that the old check was wrong, and found a first replaceme
 
 Two assertions of `MixedRestoreTest` follow the message of [B683](bugs/B683-one-run-advised-among-several.md). One named a phrase, and now names the rival run and its count. The other named a run, and now its count too.
 A second reader found the first **stricter**, and the second **as strict** for the new behaviour. It no longer guards the ranking of B682, since the right run is listed either way.
+
+## A bank's name, and a repeat's date
+
+`Pain001Test.aBanksNameCountsOnlyIfItHasNoCode` became `aFileIsTheSameWhileItsAgentsShowOneBic`. Its row for an agent with only the debtor's bank's name now expects another bank, since that was [B750](bugs/B750-a-bank-of-the-same-name.md).
+`BankFilesIT`'s repeat that is dated ahead now expects `DU04` with the words "this or another payment", for [B751](bugs/B751-next-months-rent-was-paid.md). No second reader has checked either yet.

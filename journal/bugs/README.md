@@ -252,7 +252,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B645](B645-a-key-used-elsewhere-was-missed.md) | Another journal's payment was missed if the retry could not be signed, and its refusal was always missed | fixed |
 | [B646](B646-a-stopping-gateway-blamed-itself.md) | A gateway that was being stopped answered `internal`, or logged that its journal had failed | fixed |
 | [B650](B650-paid-by-number-then-a-moved-iban.md) | A payment that was made by number was made again once its debtor's IBAN had moved | fixed |
-| [B651](B651-another-name-for-a-bank.md) | A paid file got `DU01` when it was sent again with another name for a bank (open) | **open** |
+| [B651](B651-another-name-for-a-bank.md) | A paid file got `DU01` when it was sent again with another name for a bank | fixed |
 | [B652](B652-forgotten-by-number-then-a-moved-iban.md) | A forgotten payment by number is made again by an IBAN that has moved (open) | **open** |
 | [B655](B655-report-claimed-a-cancelling.md) | `node report` said that a recovery was cancelled although it could not cancel it | fixed |
 | [B656](B656-executor-on-a-given-up-chain.md) | An executor was `ready` on a chain that a recovery had given up, and was then convicted | fixed |
@@ -277,6 +277,8 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B740](B740-two-spellings-of-a-key.md) | Two spellings of an idempotency key paid twice | fixed |
 | [B741](B741-the-servers-defaults-changed-requests.md) | The HTTP server's defaults changed what a request meant | fixed |
 | [B742](B742-accounts-opened-at-once.md) | Of 32 accounts that were opened at once, 31 were refused | fixed |
+| [B750](B750-a-bank-of-the-same-name.md) | A number at a bank of the same name was paid to a stranger in the ledger | fixed |
+| [B751](B751-next-months-rent-was-paid.md) | A new payment that reused an `EndToEndId` was told that it had been paid | fixed |
 | [B770](B770-a-parcel-watched-while-it-was-filled.md) | Transfers that joined a parcel after a late absence never got an outcome | fixed |
 
 ## What the fixes cost together
