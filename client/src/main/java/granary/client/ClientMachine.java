@@ -2,6 +2,7 @@ package granary.client;
 
 import granary.client.answer.AccountReading;
 import granary.client.answer.Answer;
+import granary.client.answer.KeyLogReading;
 import granary.client.answer.RangeReading;
 import granary.client.answer.RecordReading;
 import granary.client.answer.StatementAnswer;
@@ -15,6 +16,7 @@ import granary.client.peer.ResponseVerifier;
 import granary.client.peer.WatchCounter;
 import granary.client.read.FeedPageReader;
 import granary.client.read.IndexerClient;
+import granary.client.read.KeyLogReader;
 import granary.client.read.RangeQuery;
 import granary.client.read.RecordReader;
 import granary.client.read.RefusalReader;
@@ -61,6 +63,9 @@ public final class ClientMachine implements Machine {
     /** This cap keeps sums of times far from overflow. */
     private static final long MAX_TIMEOUT_MILLIS = 1L << 40;
 
+    /** Every executor has the key logs, and only some have the index, so each has its own failover and request numbers. */
+    private static final long FIRST_KEY_LOG_REQUEST = 1L << 48;
+
     private final Host host;
     private final int networkTag;
     private final Floor floor = new Floor();
@@ -77,6 +82,8 @@ public final class ClientMachine implements Machine {
     private final RecordReader lookups;
     private final IndexerClient indexers;
     private final FeedPageReader feeds;
+    private final IndexerClient keyLogServers;
+    private final KeyLogReader keyLogs;
     private final StatementAssembler statements;
     private final VerifiedReader reads;
     private final RefusalReader refusals;
@@ -114,7 +121,9 @@ public final class ClientMachine implements Machine {
                 floor,
                 new ExecutorSelector(genesis, member, peerHealth));
         lookups = new RecordReader(reads);
-        indexers = new IndexerClient(genesis, member, host, peerHealth);
+        indexers = new IndexerClient(genesis, member, host, peerHealth, 0);
+        keyLogServers = new IndexerClient(genesis, member, host, peerHealth, FIRST_KEY_LOG_REQUEST);
+        keyLogs = new KeyLogReader(verifier, host, responseVerifier, floor, keyLogServers);
         feeds = new FeedPageReader(verifier, host, responseVerifier, floor, indexers);
         refusals = new RefusalReader(genesis.execution(), host);
         statements = new StatementAssembler(verifier, host.clock(), responseVerifier, indexers, lookups);
@@ -154,6 +163,16 @@ public final class ClientMachine implements Machine {
     public void feed(
             int member, long cursor, long waitMillis, long timeoutMillis, Consumer<Optional<FeedPage>> answer) {
         feeds.page(member, cursor, waitMillis, bounded(timeoutMillis), answer);
+    }
+
+    /** Serves {@link GranaryClient#keyLog}. The answer is empty if no executor proved a page in time. */
+    public void keyLog(
+            RecordKey.OfKeyLog log,
+            long from,
+            long waitMillis,
+            long timeoutMillis,
+            Consumer<Optional<KeyLogReading>> answer) {
+        keyLogs.page(log, from, waitMillis, bounded(timeoutMillis), answer);
     }
 
     /** Serves {@link GranaryClient#refusals}. */
@@ -217,6 +236,7 @@ public final class ClientMachine implements Machine {
             transactionWatcher.connected(node);
             reads.connected(node);
             indexers.connected(node);
+            keyLogServers.connected(node);
             refusals.connected(node);
         }
     }
@@ -231,6 +251,7 @@ public final class ClientMachine implements Machine {
                 outbox.launched().forEach(parcel -> receiptWatcher.disconnected(parcel, node));
                 reads.disconnected(node);
                 indexers.disconnected(node);
+                keyLogServers.disconnected(node);
             }
         }
     }
@@ -258,7 +279,8 @@ public final class ClientMachine implements Machine {
                 resolve(executor, 1, one -> one.displaced(executor, displacement));
             case ClientMessage.Reply reply -> reads.reply(executor, reply);
             case ClientMessage.Refusals reply -> refusals.reply(executor, reply);
-            case ClientMessage.IndexReply reply -> indexers.reply(executor, reply);
+            case ClientMessage.IndexReply reply ->
+                (reply.request() < FIRST_KEY_LOG_REQUEST ? indexers : keyLogServers).reply(executor, reply);
             default -> peerHealth.ban(executor, Fault.UNEXPECTED_MESSAGE);
         }
     }

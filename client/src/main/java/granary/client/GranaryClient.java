@@ -225,14 +225,16 @@ public final class GranaryClient implements AutoCloseable {
 
     /**
      * Reads the page of a member's key log that starts at an index, under a seal at or above the {@link #floor} at which
-     * the log has at least that many entries. If there is nothing new within the wait, the page is empty, under the
+     * the log has at least that many entries. If there is nothing new within the wait, which is cut to two seconds, the page is empty, under the
      * newest seal. Eight pages may be asked for at once. It times out as a read does.
      */
     public CompletableFuture<KeyLogReading> keyLog(int member, KeyLog log, long from, Duration wait, Duration timeout) {
         if (member >>> 16 != 0 || from < 0) {
             throw new IllegalArgumentException("there is no entry " + from + " in a key log of member " + member);
         }
-        return proven(timeout, (_, _, answer) -> answer.accept(Optional.empty()));
+        var key = new RecordKey.OfKeyLog(member, log);
+        long waitMillis = TimeUnit.MILLISECONDS.convert(wait);
+        return proven(timeout, (machine, millis, answer) -> machine.keyLog(key, from, waitMillis, millis, answer));
     }
 
     /** Reads a page of all members' refusals. It times out unless more than a third of the executors give the same. */

@@ -234,6 +234,8 @@ public final class ExecutionNode implements NodeMachine {
                 withReplica(current -> current.clients().lookup(client, lookup));
             case ClientMessage.RefusalsRequest request ->
                 withReplica(current -> current.clients().refusals(client, request));
+            case ClientMessage.KeyLogRequest request ->
+                withReplica(current -> current.clients().keyLog(client, request));
             case ClientMessage.IndexRequest request ->
                 withReplica(current -> current.indexServer().ask(client, request));
             case OperatorMessage.RootsRequest request -> {

@@ -115,6 +115,7 @@ final class Replica {
         host.monitor().gauge("lag_blocks", Math.max(0, node.follower.tip().height() - height()));
         host.monitor().gauge("head_time_millis", ledger.head().timeMillis());
         host.monitor().gauge("ids_in_window", ledger.window().size());
+        host.monitor().gauge("keys_in_window", ledger.keys().size());
         host.monitor().gauge("register_records", ledger.register().size());
         clients.tick();
         indexServer.tick();

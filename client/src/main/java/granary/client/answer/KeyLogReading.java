@@ -1,5 +1,6 @@
 package granary.client.answer;
 
+import granary.protocol.keys.log.KeyLogPage;
 import granary.protocol.keys.log.KeyUse;
 import java.util.List;
 
@@ -12,7 +13,7 @@ import java.util.List;
  * @param timeMillis that block's ledger time
  */
 public record KeyLogReading(long from, List<KeyUse> uses, long size, long height, long timeMillis) {
-    public static final int PAGE = 4096;
+    public static final int PAGE = KeyLogPage.ENTRIES;
 
     public KeyLogReading {
         uses = List.copyOf(uses);

@@ -1,11 +1,13 @@
 package granary.client.peer;
 
 import granary.protocol.crypto.MerklePath;
+import granary.protocol.keys.log.KeyLogPage;
 import granary.protocol.message.ClientMessage.BlockResults;
 import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
 import granary.protocol.register.Catalogue;
 import granary.protocol.register.Hold;
+import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.ProvenRecords;
 import granary.protocol.register.RegisterLeaf;
@@ -52,6 +54,12 @@ public final class DecodedSize {
                 + page.later().map(DecodedSize::of).orElse(0L);
     }
 
+    /** The entries stay packed until the page is checked, with an offset for each. */
+    public static long of(KeyLogPage page) {
+        long hashes = (long) page.before().peaks().size() + page.later().size();
+        return page.uses().bytes().length() + (long) Integer.BYTES * page.uses().count() + HASH_BYTES * hashes;
+    }
+
     static long of(Seal seal) {
         long signatures =
                 (long) seal.executors().count() + seal.finalization().voters().count();
@@ -65,6 +73,8 @@ public final class DecodedSize {
             case Catalogue catalogue ->
                 RECORD_BYTES + NAME_BYTES * catalogue.assets().size();
             case Hold _, MemberBook _ -> RECORD_BYTES + NAME_BYTES;
+            case KeyLogHead head ->
+                RECORD_BYTES + HASH_BYTES * head.frontier().peaks().size();
             case Asset _ -> TEXT_BYTES;
         };
     }

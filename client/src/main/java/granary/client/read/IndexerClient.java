@@ -80,7 +80,9 @@ public final class IndexerClient {
     private Clock.Timer next = Clock.Timer.NONE;
     private long nextNumber;
 
-    public IndexerClient(Genesis genesis, int member, Host host, PeerHealth peerHealth) {
+    /** @param firstNumber requests are numbered upwards from this, so that a client can have several of these */
+    public IndexerClient(Genesis genesis, int member, Host host, PeerHealth peerHealth, long firstNumber) {
+        nextNumber = firstNumber;
         this.host = host;
         this.peerHealth = peerHealth;
         choice = new IndexerSelector(genesis, member, host.clock(), peerHealth);
@@ -149,6 +151,7 @@ public final class IndexerClient {
         return switch (reply) {
             case ClientMessage.Feed feed -> feed.page().size();
             case ClientMessage.Chain chain -> chain.page().entries().size();
+            case ClientMessage.KeyUses uses -> uses.page().uses().count();
             case ClientMessage.NotIndexed _ -> 0;
         };
     }
@@ -238,7 +241,7 @@ public final class IndexerClient {
     }
 
     private void send(Open<?> open, NodeId indexer) {
-        ClientMessage.IndexRequest request = open.query.request(open.number);
+        ClientMessage.PageRequest request = open.query.request(open.number);
         open.awaited.add(indexer);
         owedBy(indexer).asked(request, open.query.isShort(), open.query.waitMillis());
         host.network().send(indexer, request);

@@ -56,7 +56,7 @@ final class OwedPages {
         return clock.steadyMillis() < lateMillis && requests.size() < MAX_REQUESTS && (isShort || longPages < window);
     }
 
-    void asked(ClientMessage.IndexRequest request, boolean isShort, long waitMillis) {
+    void asked(ClientMessage.PageRequest request, boolean isShort, long waitMillis) {
         long nowMillis = clock.steadyMillis();
         requests.put(
                 request.request(),

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 
 /** A request for one page of entries, and how to check a reply to it. */
 interface PageQuery<T> {
-    ClientMessage.IndexRequest request(long number);
+    ClientMessage.PageRequest request(long number);
 
     /** Returns how long an honest indexer that was asked now might hold the request, waiting for new entries. */
     default int waitMillis() {

@@ -3,12 +3,14 @@ package granary.execution.archive;
 import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.history.SealedHead;
+import granary.execution.ledger.keys.KeyLogGrowth;
 import granary.execution.ledger.register.LeafPatches;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Signed;
+import granary.protocol.keys.KeyLog;
 import granary.protocol.limit.FairScheduler;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskHeader;
@@ -16,9 +18,13 @@ import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
+import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.OpeningAccounts;
+import granary.protocol.register.RecordKey;
 import granary.protocol.state.Attestation;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
@@ -47,6 +53,10 @@ public final class Archive {
     private final IdIndex index;
     private final FairScheduler members;
     private final PinnedUndos pinnedUndos;
+
+    /** The key logs that have entries, by number, as of the last block that was appended. */
+    private final SortedMap<Integer, KeyLogHead> keyLogHeads = new TreeMap<>();
+
     private ArchiveGaps gaps;
     private long checkpointHeight;
     private long ranHeight;
@@ -74,6 +84,18 @@ public final class Archive {
         return index;
     }
 
+    public StoredKeyLogs keyLogs() {
+        return new StoredKeyLogs(disk);
+    }
+
+    public List<KeyLogHead> keyLogHeads() {
+        return List.copyOf(keyLogHeads.values());
+    }
+
+    public long sizeOf(RecordKey.OfKeyLog log) {
+        return KeyLogHead.frontierIn(keyLogHeads.get(log.number())).size();
+    }
+
     public PinnedUndos pinnedUndos() {
         return pinnedUndos;
     }
@@ -94,6 +116,7 @@ public final class Archive {
         restorer.restore(host.workers(), restored -> {
             checkpointHeight = restored.ledger().head().height();
             ranHeight = checkpointHeight;
+            resumeKeyLogs(restored.ledger().register().keyLogHeads());
             done.accept(restored);
         });
     }
@@ -103,6 +126,10 @@ public final class Archive {
         var writes = new Writes().put(ArchiveTable.ATTESTATION.key(block.height()), attestation.encode());
         StoredBlocks.putRecord(writes, block.record(), block.completed());
         StoredBlocks.putResults(writes, block.results());
+        for (KeyLogGrowth growth : block.keyLogs()) {
+            StoredKeyLogs.put(writes, growth);
+            keyLogHeads.put(growth.head().key().number(), growth.head());
+        }
         disk.write(writes, written);
     }
 
@@ -177,6 +204,21 @@ public final class Archive {
     void commit(Checkpoint checkpoint, Writes contents, Runnable durable) {
         checkpointHeight = checkpoint.head().height();
         disk.sync(contents.put(ArchiveTable.CHECKPOINT.key(), checkpoint.encode()), durable);
+    }
+
+    private void resumeKeyLogs(List<KeyLogHead> heads) {
+        keyLogHeads.clear();
+        heads.forEach(head -> keyLogHeads.put(head.key().number(), head));
+        var writes = new Writes();
+        for (int member = 0; member < genesis.members().size(); member++) {
+            for (KeyLog kind : KeyLog.ALL) {
+                var log = new RecordKey.OfKeyLog(member, kind);
+                keyLogs().deleteBeyond(writes, log, sizeOf(log));
+            }
+        }
+        if (!writes.changes().isEmpty()) {
+            disk.write(writes, () -> {});
+        }
     }
 
     private static Writes deleteGenerations(long from, long until) {

@@ -21,6 +21,10 @@ enum ArchiveTable {
     SUBTREE(8),
     /** Runs of the id index, by bin and then the first and last heights that the run covers. */
     INDEX(9),
+    /** Runs of a key log's entries, by log, then the index after the run, and then its first. */
+    KEY_USES(16),
+    /** Roots of a key log's complete subtrees, by log, then the index after the subtree, and then level. */
+    KEY_SUBTREE(17),
     /** Checkpoint deltas, by generation and then sequence. */
     DELTA(Writes.SHORT_LIVED),
     /** The undo patches of pinned heights, by pin, then page and then run. They are as short-lived as deltas. */

@@ -4,6 +4,7 @@ import granary.execution.ledger.Ledger;
 import granary.execution.ledger.dedup.IdWindow;
 import granary.execution.ledger.dedup.KeyedHash;
 import granary.execution.ledger.history.LedgerHead;
+import granary.execution.ledger.keys.KeyWindow;
 import granary.execution.ledger.register.LeafStore;
 import granary.execution.ledger.register.Register;
 import granary.protocol.genesis.Genesis;
@@ -59,7 +60,12 @@ final class LedgerRestorer {
         IdWindow builtWindow = window;
         if (builtRegister != null && builtWindow != null) {
             workers.runInBackground(
-                    () -> unlessMalformed(() -> new Ledger(genesis, checkpoint.head(), builtRegister, builtWindow)),
+                    () -> unlessMalformed(() -> new Ledger(
+                            genesis,
+                            checkpoint.head(),
+                            builtRegister,
+                            builtWindow,
+                            keys(checkpoint.head(), builtRegister))),
                     ledger -> done.accept(new Archive.Restored(ledger, checkpoint)));
         }
     }
@@ -75,6 +81,13 @@ final class LedgerRestorer {
 
     private static <T> T unlessMalformed(Supplier<T> step) {
         return UnreadableDataException.unlessMalformed("the checkpoint does not hold together", step);
+    }
+
+    private KeyWindow keys(LedgerHead head, Register restored) {
+        var keys = new KeyWindow(genesis, new KeyedHash(layoutSeed));
+        long afterMillis = head.timeMillis() - genesis.timing().idWindowMillis();
+        KeyWindowRestorer.fill(keys, new StoredKeyLogs(disk), restored.keyLogHeads(), afterMillis);
+        return keys;
     }
 
     /** Rebuilds the id window. Reading stops at the first block too old to matter, since the gap may begin there. */

@@ -13,6 +13,7 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ExecutionMessage.Chunk;
 import granary.protocol.port.Writes;
+import granary.protocol.register.KeyLogHead;
 import granary.protocol.state.BlockRecord;
 import granary.protocol.state.Result;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Backfills the block records and results that a snapshot skipped, newest first, a stretch of blocks at a time.
+ * Backfills the block records, results and uses of payment keys that a snapshot skipped, newest first, a stretch of blocks at a time.
  *
  * <p>It always has one trusted frontier of the history tree. A peer offers an earlier frontier and the records between,
  * and they are accepted if appending the records to that frontier gives the trusted one. The earlier frontier is then
@@ -41,8 +42,11 @@ final class ArchiveBackfill {
 
     private final Archive archive;
     private final ChunkFetcher fetcher;
+    private final KeyLogBackfill keyLogs;
 
-    ArchiveBackfill(Archive archive, ChunkFetcher fetcher) {
+    /** The key logs' heads are those of a height at or above the gap. */
+    ArchiveBackfill(Archive archive, ChunkFetcher fetcher, List<KeyLogHead> heads) {
+        keyLogs = new KeyLogBackfill(archive, fetcher, heads);
         this.archive = archive;
         this.fetcher = fetcher;
     }
@@ -53,10 +57,11 @@ final class ArchiveBackfill {
         long first = Math.max(gap.heldThrough() + 1, last - BLOCKS_PER_STRETCH + 1);
         fetcher.fetch(new ChunkQuery.Records(first, last), answer -> checkRecords(answer, first, trusted), stretch -> {
             var progress = new Progress(new ArchiveGap(gap.heldThrough(), first), stretch.before, stretch.records);
-            List<DownloadQueue.Download> results =
-                    chunksOf(stretch.records).stream().map(this::download).toList();
+            var downloads = new ArrayList<>(keyLogs.downloads(first, last));
+            chunksOf(stretch.records).forEach(chunk -> downloads.add(download(chunk)));
             archive.store(
-                    stretch.writes, fetcher.unlessReset(() -> DownloadQueue.run(results, () -> done.accept(progress))));
+                    stretch.writes,
+                    fetcher.unlessReset(() -> DownloadQueue.run(downloads, () -> done.accept(progress))));
         });
     }
 

@@ -3,6 +3,7 @@ package granary.execution.catchup;
 import granary.execution.archive.Archive;
 import granary.execution.archive.IdIndex;
 import granary.execution.archive.StoredBlocks;
+import granary.execution.archive.StoredKeyLogs;
 import granary.execution.index.EntryIndex;
 import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.Ledger;
@@ -204,6 +205,7 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
         var writes = new Writes();
         StoredBlocks.putRecord(writes, block.record(), block.completed());
         StoredBlocks.putResults(writes, block.results());
+        block.keyLogs().forEach(growth -> StoredKeyLogs.put(writes, growth));
         unheld.add(block.results());
         archive.store(writes, () -> {
             boolean full = unheld.size() >= MAX_UNHELD_BLOCKS

@@ -131,6 +131,16 @@ final class ChunkFetcher {
         };
     }
 
+    /** Wraps a task's callback likewise. */
+    <T> Consumer<T> takeUnlessReset(Consumer<T> callback) {
+        int begun = round;
+        return result -> {
+            if (round == begun) {
+                callback.accept(result);
+            }
+        };
+    }
+
     long millisWithoutProgress() {
         return host.clock().steadyMillis() - progressMillis;
     }

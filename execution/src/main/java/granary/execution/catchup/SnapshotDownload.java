@@ -10,16 +10,19 @@ import granary.execution.ledger.register.LeafPatches;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.message.ChunkQuery;
+import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.ProvenRecords;
 import granary.protocol.state.Seal;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
  * Downloads the snapshot of one sealed height to disk: first the register, which peers keep while they are asked
- * for it, and then the results of the id window.
+ * for it, and then the results and the uses of payment keys of the id window.
  */
 final class SnapshotDownload {
     /** A head whose seal has been checked. */
@@ -30,12 +33,15 @@ final class SnapshotDownload {
         }
     }
 
+    private record CheckedPage(LeafPatches leaves, List<KeyLogHead> keyLogs) {}
+
     private final Verifier verifier;
     private final Archive archive;
     private final ChunkFetcher fetcher;
     private final Offer offer;
     private final LedgerHead head;
     private final int pages;
+    private final List<KeyLogHead> keyLogs = new ArrayList<>();
     private int pagesStored;
     private ArchiveGap gap;
 
@@ -74,24 +80,30 @@ final class SnapshotDownload {
 
     private DownloadQueue.Download download(int page) {
         var wanted = new ChunkQuery.Page(height(), page);
-        return stored -> fetcher.fetch(wanted, answer -> checkPage(answer, wanted.range()), leaves -> {
+        return stored -> fetcher.fetch(wanted, answer -> checkPage(answer, wanted.range()), checked -> {
             pagesStored++;
-            archive.storeSnapshotPage(height(), page, leaves, fetcher.unlessReset(stored));
+            keyLogs.addAll(checked.keyLogs);
+            archive.storeSnapshotPage(height(), page, checked.leaves, fetcher.unlessReset(stored));
         });
     }
 
     /** Runs as a task. */
-    private LeafPatches checkPage(byte[] answer, LeafRange range) {
+    private CheckedPage checkPage(byte[] answer, LeafRange range) {
         ProvenRecords proven = LayoutReader.decode(answer, ProvenRecords::read);
         MalformedException.require(proven.range().equals(range), "the records are of another range");
-        return LeafPatches.of(
-                verifier.register().records(offer.seal, proven).orThrow().value());
+        ProvenRecords checked =
+                verifier.register().records(offer.seal, proven).orThrow().value();
+        List<KeyLogHead> heads = checked.records().stream()
+                .filter(KeyLogHead.class::isInstance)
+                .map(KeyLogHead.class::cast)
+                .toList();
+        return new CheckedPage(LeafPatches.of(checked), heads);
     }
 
     /** Without every result that is still in the window, a transfer that is sent again would be paid twice. */
     private void fillWindow(HistoryFrontier trusted, Runnable complete) {
         long earliestMillis = IdWindow.earliestBlockMillis(verifier.genesis().timing(), head.timeMillis());
-        new ArchiveBackfill(archive, fetcher).fillStretch(gap, trusted, progress -> {
+        new ArchiveBackfill(archive, fetcher, keyLogs).fillStretch(gap, trusted, progress -> {
             gap = progress.gap();
             if (gap.isClosed() || progress.heldFromMillis() < earliestMillis) {
                 complete.run();

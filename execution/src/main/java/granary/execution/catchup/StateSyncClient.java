@@ -264,7 +264,7 @@ public final class StateSyncClient {
     }
 
     private void refill(HistoryFrontier trusted) {
-        new ArchiveBackfill(archive, fetcher).fillStretch(archive.gap(), trusted, progress -> {
+        new ArchiveBackfill(archive, fetcher, archive.keyLogHeads()).fillStretch(archive.gap(), trusted, progress -> {
             archive.hold(progress.gap().heldFrom(), trusted.size());
             repair.onStretchFilled(progress.records());
             if (archive.gap().heldFrom() == progress.gap().heldFrom()

@@ -3,6 +3,7 @@ package granary.execution.catchup;
 import granary.execution.archive.Archive;
 import granary.execution.archive.ArchiveReader;
 import granary.execution.archive.StoredBlocks;
+import granary.execution.archive.StoredKeyLogs;
 import granary.execution.index.EntryIndex;
 import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.Ledger;
@@ -13,6 +14,7 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.keys.log.KeyLogPage;
 import granary.protocol.limit.FairScheduler;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ExecutionMessage.Chunk;
@@ -131,6 +133,10 @@ public final class StateSyncServer {
             case ChunkQuery.Head() -> latest == null ? null : _ -> latest.encode();
             case ChunkQuery.Page page -> windBack(requester, page);
             case ChunkQuery.Entries entries -> index.isKept() ? index.slicesFor(entries) : null;
+            case ChunkQuery.Uses uses ->
+                uses.size() <= archive.sizeOf(uses.log())
+                        ? reader -> uses(new StoredKeyLogs(reader.disk()), uses)
+                        : null;
             case ChunkQuery.Records(long first, long last) ->
                 holds(first, last)
                         ? reader -> new LayoutWriter()
@@ -159,6 +165,13 @@ public final class StateSyncServer {
 
     private boolean holds(long first, long last) {
         return last <= ledger.head().height() && !archive.gaps().touches(first, last);
+    }
+
+    private static byte[] uses(StoredKeyLogs logs, ChunkQuery.Uses wanted) {
+        return logs.entries(wanted.log(), wanted.from(), wanted.size())
+                .flatMap(uses -> logs.frontier(wanted.log(), wanted.from())
+                        .map(before -> new KeyLogPage(before, uses, List.of()).encode()))
+                .orElse(new byte[0]);
     }
 
     /** Any one block's results fit in an answer. A requester that asks for more than fit gets none. */

@@ -4,6 +4,7 @@ import granary.execution.ledger.dedup.IdStatus;
 import granary.execution.ledger.dedup.IdWindow;
 import granary.execution.ledger.history.PackedResults;
 import granary.execution.ledger.history.ResultLocation;
+import granary.execution.ledger.keys.ClaimRules;
 import granary.execution.ledger.rules.HoldRules;
 import granary.execution.ledger.rules.TransactionContext;
 import granary.execution.ledger.rules.VerifiedTransaction;
@@ -12,6 +13,7 @@ import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
+import granary.protocol.keys.Claim;
 import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
 import granary.protocol.state.Outcome;
@@ -42,12 +44,18 @@ public final class BlockExecution {
     private final BlockHeader header;
     private final WorkingState state;
     private final IdWindow window;
+    private final ClaimRules claims;
     private final LayoutWriter results;
     private final Deque<LayoutReader> unread = new ArrayDeque<>();
     private int sweepsLeft = MOST_SWEPT;
     private int position;
 
-    BlockExecution(BlockHeader header, List<PackedTransactions> batches, WorkingState state, IdWindow window) {
+    BlockExecution(
+            BlockHeader header,
+            List<PackedTransactions> batches,
+            WorkingState state,
+            IdWindow window,
+            ClaimRules claims) {
         batches.stream()
                 .filter(batch -> batch.count() > 0)
                 .forEach(batch -> unread.add(new LayoutReader(batch.packed().array())));
@@ -56,6 +64,7 @@ public final class BlockExecution {
         this.header = header;
         this.state = state;
         this.window = window;
+        this.claims = claims;
         state.begin(header);
     }
 
@@ -74,6 +83,10 @@ public final class BlockExecution {
 
     BlockHeader header() {
         return header;
+    }
+
+    ClaimRules claims() {
+        return claims;
     }
 
     PackedResults results() {
@@ -104,7 +117,7 @@ public final class BlockExecution {
         int operations = 0;
         while (operations < most && in.remaining() > 0) {
             group.add(VerifiedTransaction.read(in));
-            operations += group.getLast().operations().size();
+            operations += Math.max(1, group.getLast().operations().size());
         }
         if (in.remaining() == 0) {
             unread.remove();
@@ -129,14 +142,19 @@ public final class BlockExecution {
     /** A late, early or repeated copy of a transaction has no effect and no result. */
     private void apply(VerifiedTransaction transaction) {
         TransactionKey key = transaction.key();
-        if (!key.id().mayRunAt(header.timeMillis(), state.genesis().timing())) {
+        Claim claim = transaction.claim();
+        if (!key.id().mayRunAt(header.timeMillis(), state.genesis().timing())
+                || (claim != null && !claims.mayRun(claim))) {
             return;
         }
         IdStatus idStatus = window.statusOf(key);
         if (idStatus instanceof IdStatus.Ran) {
             return;
         }
-        var result = new Result(key, run(transaction, idStatus));
+        Outcome outcome = claim == null
+                ? run(transaction, idStatus)
+                : claims.run(transaction, claim, position, () -> run(transaction, idStatus));
+        var result = new Result(key, outcome);
         window.add(result, new ResultLocation(header.height(), position++));
         results.put(result);
     }

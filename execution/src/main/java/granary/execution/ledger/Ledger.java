@@ -6,6 +6,9 @@ import granary.execution.ledger.history.EntryTree;
 import granary.execution.ledger.history.HistoryFrontier;
 import granary.execution.ledger.history.LedgerHead;
 import granary.execution.ledger.history.ResultTree;
+import granary.execution.ledger.keys.ClaimRules;
+import granary.execution.ledger.keys.KeyLogGrowth;
+import granary.execution.ledger.keys.KeyWindow;
 import granary.execution.ledger.register.Register;
 import granary.execution.ledger.rules.WorkingState;
 import granary.protocol.chain.BlockHeader;
@@ -19,7 +22,7 @@ import granary.protocol.transaction.Transaction;
 import java.util.List;
 
 /**
- * The ledger's deterministic state machine, whose state is the register, the id window and the frontier of the history
+ * The ledger's deterministic state machine, whose state is the register, the windows of ids and payment keys, and the frontier of the history
  * tree. The same blocks always give the same results and roots. It is for one thread at a time.
  *
  * <p>It checks no signature and no certificate. Its caller hands it the transactions of a block's batches in order,
@@ -28,16 +31,18 @@ import java.util.List;
 public final class Ledger {
     private final WorkingState state;
     private final IdWindow window;
+    private final KeyWindow keys;
     private LedgerHead head;
 
-    /** Resumes after a block. The id window must hold every result that belongs in it at that block's time. */
-    public Ledger(Genesis genesis, LedgerHead head, Register register, IdWindow window) {
+    /** Resumes after a block. Each window must hold all that belongs in it at that block's time. */
+    public Ledger(Genesis genesis, LedgerHead head, Register register, IdWindow window, KeyWindow keys) {
         MalformedException.require(
                 summary(register, head.history()).equals(head.state()),
                 "the register and history are not those of the head");
         this.state = new WorkingState(genesis, register);
         this.head = head;
         this.window = window;
+        this.keys = keys;
     }
 
     /**
@@ -50,7 +55,7 @@ public final class Ledger {
         var head = new LedgerHead(
                 BlockHeader.first(genesis), summary(register, HistoryFrontier.EMPTY), Hash.ZERO, HistoryFrontier.EMPTY);
         var window = new IdWindow(genesis.timing(), new KeyedHash(layoutSeed), head.timeMillis());
-        return new Ledger(genesis, head, register, window);
+        return new Ledger(genesis, head, register, window, new KeyWindow(genesis, new KeyedHash(layoutSeed)));
     }
 
     /** Runs the next block whole, and forgets the ids that have closed. */
@@ -69,7 +74,7 @@ public final class Ledger {
     /** Begins a block for a caller that runs it in slices, and that tells the {@link #window} itself when to forget. */
     public BlockExecution begin(BlockHeader header, List<PackedTransactions> batches) {
         requireNext(header);
-        return new BlockExecution(header, batches, state, window);
+        return new BlockExecution(header, batches, state, window, new ClaimRules(header, state, keys));
     }
 
     public ExecutedBlock finish(BlockExecution run) {
@@ -78,6 +83,7 @@ public final class Ledger {
         if (!run.isDone()) {
             throw new IllegalStateException("block " + header.height() + " has not run to its end");
         }
+        List<KeyLogGrowth> keyLogs = run.claims().close();
         WorkingState.Closed closed = state.close();
         EntryTree entries = closed.entries();
         var tree = new ResultTree(run.results());
@@ -91,7 +97,7 @@ public final class Ledger {
                 entries.root());
         HistoryFrontier.Grown history = head.history().append(record);
         head = new LedgerHead(header, summary(register(), history.frontier()), tree.root(), history.frontier());
-        return new ExecutedBlock(head, record, tree, history.completed(), closed.change(), entries);
+        return new ExecutedBlock(head, record, tree, history.completed(), closed.change(), entries, keyLogs);
     }
 
     /** Returns the head as of the last block that was finished. */
@@ -106,6 +112,10 @@ public final class Ledger {
 
     public IdWindow window() {
         return window;
+    }
+
+    public KeyWindow keys() {
+        return keys;
     }
 
     private static StateSummary summary(Register register, HistoryFrontier history) {

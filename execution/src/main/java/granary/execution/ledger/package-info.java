@@ -7,6 +7,7 @@
  *   <li>{@code rules} decides what each operation does to accounts, assets and holds.
  *   <li>{@code register} stores those records in a Merkle tree, which changes only when a block ends.
  *   <li>{@code dedup} remembers which transaction ids have been used, so that none runs twice.
+ *   <li>{@code keys} remembers which payment keys have been used, and logs each use.
  *   <li>{@code history} commits to each block's results and entries, and to all the blocks so far.
  * </ul>
  */

@@ -21,6 +21,7 @@ public final class ClientRequestHandler {
     private final ReadServer reads;
     private final BlockRecordServer blockRecords;
     private final RefusalServer refusals;
+    private final KeyLogServer keyLogs;
 
     public ClientRequestHandler(
             NodeIdentity identity, Host host, Archive archive, Archive.Restored restored, int recentBlocks) {
@@ -30,6 +31,7 @@ public final class ClientRequestHandler {
         blockRecords = new BlockRecordServer(host, readView);
         refusals = new RefusalServer(identity.genesis(), host, archive, readView);
         reads = new ReadServer(identity.genesis(), host, readView);
+        keyLogs = new KeyLogServer(host, archive, readView, reads);
     }
 
     public void setOpen(boolean open) {
@@ -56,6 +58,10 @@ public final class ClientRequestHandler {
         refusals.ask(client, request);
     }
 
+    public void keyLog(ClientId client, ClientMessage.KeyLogRequest request) {
+        keyLogs.ask(client, request);
+    }
+
     public void disconnected(ClientId client) {
         blockRecords.disconnected(client);
         refusals.disconnected(client);
@@ -66,6 +72,7 @@ public final class ClientRequestHandler {
         readView.ran(block, finalizedItself, clock.steadyMillis());
         watches.ran(block);
         reads.advanceWaiting();
+        keyLogs.advance();
     }
 
     public void sealed(SealedHead sealed) {
@@ -78,6 +85,7 @@ public final class ClientRequestHandler {
     /** Tries again where a link had no room, or a member had to wait. Reads go first, since results may fill the link. */
     public void tick() {
         reads.advanceWaiting();
+        keyLogs.advance();
         watches.tick();
         blockRecords.tick();
     }

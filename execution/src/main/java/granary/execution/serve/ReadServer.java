@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Answers reads of the register with Merkle proofs. A read is answered at once under the latest seal, if that reaches
@@ -34,7 +35,8 @@ final class ReadServer {
     /** A read is dropped after this long, because the reader has asked another node by then. */
     private static final long TIMEOUT_MILLIS = 10_000;
 
-    private record Pending(ClientId client, ReadTarget query, int weight, long deadlineMillis) {}
+    private record Pending(
+            ClientId client, ReadTarget query, int weight, long deadlineMillis, Consumer<ClientMessage.Found> taker) {}
 
     private record Held(Pending pending, long height, ProvenRecords proven) {}
 
@@ -62,6 +64,11 @@ final class ReadServer {
     }
 
     void read(ClientId client, ReadTarget query) {
+        read(client, query, found -> host.network().send(client, found));
+    }
+
+    /** Works as any read of that client does, but gives the answer to the taker. A read that is dropped gives none. */
+    void read(ClientId client, ReadTarget query, Consumer<ClientMessage.Found> taker) {
         if (!reads.admits(client.member(), 1)) {
             refuse(client);
             return;
@@ -71,7 +78,8 @@ final class ReadServer {
                 client,
                 query,
                 query.weight(readView.ledger().register()),
-                host.clock().steadyMillis() + TIMEOUT_MILLIS));
+                host.clock().steadyMillis() + TIMEOUT_MILLIS,
+                taker));
     }
 
     /** A member's honest processes may together fill its quota. Only a connection that does so alone has misbehaved. */
@@ -160,6 +168,6 @@ final class ReadServer {
 
     private void answer(Pending pending, SealedHead sealed, ProvenRecords proven) {
         charge(pending.client, -1);
-        host.network().send(pending.client, new ClientMessage.Found(pending.query.request(), sealed.seal(), proven));
+        pending.taker.accept(new ClientMessage.Found(pending.query.request(), sealed.seal(), proven));
     }
 }

@@ -54,7 +54,7 @@ class LedgerModelTest {
         var outcomes = new HashSet<Outcome>();
         for (int blocks = 0; blocks < 300; blocks++) {
             if (blocks % 2 == 0) {
-                ledger = new Ledger(small.genesis, ledger.head(), ledger.register(), ledger.window());
+                ledger = new Ledger(small.genesis, ledger.head(), ledger.register(), ledger.window(), ledger.keys());
             }
             long now = ledger.head().timeMillis() + 1;
             var operations = new ArrayList<Operation>();
@@ -90,7 +90,8 @@ class LedgerModelTest {
         var placed = new ArrayList<HoldId>();
         var outcomes = new HashSet<Outcome>();
         for (int blocks = 0; blocks < 400; blocks++) {
-            restarted = new Ledger(small.genesis, restarted.head(), restarted.register(), restarted.window());
+            restarted = new Ledger(
+                    small.genesis, restarted.head(), restarted.register(), restarted.window(), restarted.keys());
             long now = steady.head().timeMillis() + 1;
             var transactions = new ArrayList<Transaction>();
             for (int i = 0; i < 4; i++) {

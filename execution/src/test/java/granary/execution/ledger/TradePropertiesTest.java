@@ -162,6 +162,6 @@ class TradePropertiesTest {
         var leaves = new LeafStore();
         leaves.apply(was.register().copyFrom(0, Integer.MAX_VALUE));
         return new Ledger(
-                fixture.genesis, was.head(), new Register(leaves, was.register().size()), was.window());
+                fixture.genesis, was.head(), new Register(leaves, was.register().size()), was.window(), was.keys());
     }
 }

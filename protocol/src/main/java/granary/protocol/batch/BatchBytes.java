@@ -3,6 +3,7 @@ package granary.protocol.batch;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
+import granary.protocol.keys.Claim;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import java.util.ArrayList;
@@ -20,10 +21,15 @@ public final class BatchBytes {
         return LENGTH_BYTES + transaction.length();
     }
 
-    /** What a transaction adds to a batch's work. One unit pays for running an operation and checking a signature. */
+    /**
+     * What a transaction adds to a batch's work. One unit pays for running an operation, checking a signer's signature and
+     * remembering a payment key. A claim's own signature is free, or every payment with a key would weigh two.
+     */
     public static int workOf(Transaction transaction) {
         TransactionBody body = transaction.body();
-        return Math.max(body.operations().size(), body.signers().size());
+        Claim claim = body.claim();
+        int keys = claim == null ? 0 : claim.keys().size();
+        return Math.max(keys, Math.max(body.operations().size(), body.signers().size()));
     }
 
     public static byte[] join(List<Bytes> transactions) {

@@ -4,7 +4,9 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.keys.log.KeyLogPage;
 import granary.protocol.register.LeafRange;
+import granary.protocol.register.RecordKey;
 
 /**
  * A state sync query, which an executor that is catching up sends to another. Each answer can be verified against the
@@ -21,6 +23,7 @@ public sealed interface ChunkQuery extends Encodable {
             case 3 -> new Records(in.i64(), in.i64());
             case 4 -> new Results(in.i64(), in.i64());
             case 9 -> new Entries(in.i64(), in.i64(), in.i32());
+            case 12 -> new Uses(RecordKey.OfKeyLog.read(in), in.i64());
             default -> throw new MalformedException("unknown kind of chunk");
         };
     }
@@ -91,6 +94,23 @@ public sealed interface ChunkQuery extends Encodable {
         @Override
         public void write(LayoutWriter out) {
             out.u8(9).i64(first).i64(last).i32(slice);
+        }
+    }
+
+    /** Asks for the last page of a key log as it was at that size, as a {@code KeyLogPage}. */
+    record Uses(RecordKey.OfKeyLog log, long size) implements ChunkQuery {
+        public Uses {
+            MalformedException.require(size > 0 && size < 1L << 62, "no such page of a key log");
+        }
+
+        /** The index of the page's first entry. */
+        public long from() {
+            return (size - 1) / KeyLogPage.ENTRIES * KeyLogPage.ENTRIES;
+        }
+
+        @Override
+        public void write(LayoutWriter out) {
+            out.u8(12).put(log).i64(size);
         }
     }
 }

@@ -3,9 +3,11 @@ package granary.protocol.message;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Signed;
+import granary.protocol.keys.log.KeyLogPage;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.ProvenRecords;
 import granary.protocol.register.RecordKey;
+import granary.protocol.register.RecordProof;
 import granary.protocol.state.Absence;
 import granary.protocol.state.Displacement;
 import granary.protocol.state.ProvenBlock;
@@ -60,12 +62,15 @@ public sealed interface ClientMessage extends Message {
      */
     record Displaced(Signed<Displacement> displacement) implements ClientMessage {}
 
-    /** A request that only an executor that keeps the index of entries can answer. */
-    sealed interface IndexRequest extends ClientMessage {
+    /** A request for a page of history, which gets an {@link IndexReply}. */
+    sealed interface PageRequest extends ClientMessage {
         long request();
 
         long floorHeight();
     }
+
+    /** A request that only an executor that keeps the index of entries can answer. */
+    sealed interface IndexRequest extends PageRequest {}
 
     sealed interface IndexReply extends ClientMessage {
         long request();
@@ -93,6 +98,22 @@ public sealed interface ClientMessage extends Message {
     record ChainRequest(long request, EntryChainQuery query, long floorHeight) implements IndexRequest {}
 
     record Chain(long request, EntryChainPage page) implements IndexReply {}
+
+    /**
+     * Asks any executor for the page of a key log that starts at an index. It answers under a seal at or above the floor,
+     * as soon as the log has an entry there, or with an empty page after the wait.
+     */
+    record KeyLogRequest(long request, RecordKey.OfKeyLog log, long from, long floorHeight, int waitMillis)
+            implements PageRequest {
+        public KeyLogRequest {
+            MalformedException.require(from >= 0, "no such place in a key log");
+            MalformedException.require(
+                    waitMillis >= 0 && waitMillis <= FeedRequest.MAX_WAIT_MILLIS, "the wait is too long");
+        }
+    }
+
+    /** A page of a key log, with the proof of the log's head, or of its having none. */
+    record KeyUses(long request, RecordProof head, KeyLogPage page) implements IndexReply {}
 
     /** The executor keeps no index, lacks some of the entries that were asked for, or has too many of the member's requests. */
     record NotIndexed(long request) implements IndexReply {}

@@ -4,6 +4,7 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ public sealed interface RecordKey extends Encodable, Comparable<RecordKey> {
             case 3 -> new OfHold(HoldId.read(in));
             case 4 -> new OfBook(in.u16());
             case 5 -> new OfCatalogue(in.u16());
+            case 6 -> OfKeyLog.readAfterKind(in);
             default -> throw new MalformedException("unknown kind of record");
         };
     }
@@ -64,6 +66,27 @@ public sealed interface RecordKey extends Encodable, Comparable<RecordKey> {
         @Override
         public void write(LayoutWriter out) {
             out.u8(5).u16(member);
+        }
+    }
+
+    record OfKeyLog(int member, KeyLog log) implements RecordKey {
+        public static OfKeyLog read(LayoutReader in) {
+            MalformedException.require(in.u8() == 6, "that is no key log");
+            return readAfterKind(in);
+        }
+
+        private static OfKeyLog readAfterKind(LayoutReader in) {
+            return new OfKeyLog(in.u16(), KeyLog.read(in));
+        }
+
+        /** A number that only this log has, and that sorts as its key does. */
+        public int number() {
+            return member << Byte.SIZE | log.code();
+        }
+
+        @Override
+        public void write(LayoutWriter out) {
+            out.u8(6).u16(member).put(log);
         }
     }
 }

@@ -6,10 +6,11 @@ import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
 
 /**
- * A value in the ledger's authenticated state (the register): an account, an asset, a hold, or a member's counters or
- * list of assets. Its layout starts with that of its key.
+ * A value in the ledger's authenticated state (the register): an account, an asset, a hold, or a member's counters,
+ * list of assets or key log. Its layout starts with that of its key.
  */
-public sealed interface RegisterRecord extends Encodable permits Account, Asset, Hold, MemberBook, Catalogue {
+public sealed interface RegisterRecord extends Encodable
+        permits Account, Asset, Hold, MemberBook, Catalogue, KeyLogHead {
     RecordKey key();
 
     static RegisterRecord read(LayoutReader in) {
@@ -19,6 +20,7 @@ public sealed interface RegisterRecord extends Encodable permits Account, Asset,
             case RecordKey.OfHold(HoldId id) -> Hold.read(id, in);
             case RecordKey.OfBook(int member) -> MemberBook.read(member, in);
             case RecordKey.OfCatalogue(int member) -> Catalogue.read(member, in);
+            case RecordKey.OfKeyLog log -> KeyLogHead.read(log, in);
         };
     }
 }

@@ -6,6 +6,7 @@ import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerkleJoinCache;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signature;
@@ -13,6 +14,7 @@ import granary.protocol.crypto.SignatureClaim;
 import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Signable;
+import granary.protocol.keys.Claim;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
@@ -159,21 +161,33 @@ public final class BatchVerifier {
             if (body.networkTag() != networkTag) {
                 return Fault.WRONG_NETWORK;
             }
+            Hash bodyHash = transaction.key().bodyHash();
             for (int i = 0; i < body.signers().size(); i++) {
                 Authorisation authorisation = transaction.authorisations().get(i);
-                Signable statement =
-                        authorisation.statementFor(transaction.key().bodyHash(), joins);
+                Signable statement = authorisation.statementFor(bodyHash, joins);
                 if (statement == null) {
                     return Fault.BAD_SIGNATURE;
                 }
-                var authority = new Authority(statement, body.signers().get(i), authorisation.signature());
-                int slot = authority.signature().bytes()[0] & (RECENT_SLOTS - 1);
-                if (!authority.equals(recent[slot])) {
-                    claims.add(authority.claimIn(genesis));
-                    recent[slot] = authority;
+                addUnlessRecent(
+                        new Authority(statement, body.signers().get(i), authorisation.signature()), recent, claims);
+            }
+            if (body.claim() instanceof Claim onKeys
+                    && transaction.claimAuthorisation() instanceof Authorisation ofClaim) {
+                Signable statement = ofClaim.claimStatementFor(bodyHash, joins);
+                if (statement == null) {
+                    return Fault.BAD_SIGNATURE;
                 }
+                addUnlessRecent(new Authority(statement, onKeys.memberKey(), ofClaim.signature()), recent, claims);
             }
         }
         return null;
+    }
+
+    private void addUnlessRecent(Authority authority, Authority[] recent, List<SignatureClaim> claims) {
+        int slot = authority.signature().bytes()[0] & (RECENT_SLOTS - 1);
+        if (!authority.equals(recent[slot])) {
+            claims.add(authority.claimIn(genesis));
+            recent[slot] = authority;
+        }
     }
 }

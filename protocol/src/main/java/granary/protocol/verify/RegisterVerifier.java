@@ -1,6 +1,12 @@
 package granary.protocol.verify;
 
+import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.MerkleFrontier;
+import granary.protocol.keys.log.KeyLogPage;
+import granary.protocol.keys.log.ProvenUses;
+import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.ProvenRecords;
+import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
 import granary.protocol.state.Seal;
 
@@ -18,6 +24,23 @@ public final class RegisterVerifier {
     /** Checks that these are exactly the leaves of their range. */
     public Verdict<ProvenRecords> records(Verified<Seal> seal, ProvenRecords proven) {
         return Verified.unless(proven.areIn(seal.value().state()) ? null : Fault.BAD_PROOF, proven);
+    }
+
+    /** Checks that the leaf proves the log's head, and that the page is the whole of the one that starts at that index. */
+    public Verdict<ProvenUses> keyUses(
+            Verified<Seal> seal, RecordKey.OfKeyLog log, long from, ProvenRecords head, KeyLogPage page) {
+        if (!head.answers(log) || !records(seal, head).holds()) {
+            return new Rejected<>(Fault.BAD_PROOF);
+        }
+        MerkleFrontier frontier = KeyLogHead.frontierIn(log, head);
+        if (!page.isPageOf(frontier, from)) {
+            return new Rejected<>(Fault.FALSE_ENTRIES);
+        }
+        try {
+            return new Verified<>(new ProvenUses(page.uses().decode(), frontier.size(), seal.value()));
+        } catch (MalformedException e) {
+            return new Rejected<>(Fault.MALFORMED);
+        }
     }
 
     public Verdict<RecordProof> record(RecordProof proof) {

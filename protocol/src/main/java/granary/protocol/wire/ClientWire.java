@@ -7,6 +7,7 @@ import static granary.protocol.wire.ProtobufFields.unpackAll;
 
 import com.google.protobuf.ByteString;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.keys.log.KeyLogPage;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ClientMessage.Absent;
 import granary.protocol.message.ClientMessage.BlockResults;
@@ -16,6 +17,8 @@ import granary.protocol.message.ClientMessage.Displaced;
 import granary.protocol.message.ClientMessage.Feed;
 import granary.protocol.message.ClientMessage.FeedRequest;
 import granary.protocol.message.ClientMessage.Found;
+import granary.protocol.message.ClientMessage.KeyLogRequest;
+import granary.protocol.message.ClientMessage.KeyUses;
 import granary.protocol.message.ClientMessage.Lookup;
 import granary.protocol.message.ClientMessage.NotIndexed;
 import granary.protocol.message.ClientMessage.Outcomes;
@@ -27,6 +30,7 @@ import granary.protocol.message.ClientMessage.Watch;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.ProvenRecords;
 import granary.protocol.register.RecordKey;
+import granary.protocol.register.RecordProof;
 import granary.protocol.state.Absence;
 import granary.protocol.state.Displacement;
 import granary.protocol.state.ProvenBlock;
@@ -77,6 +81,18 @@ final class ClientWire {
                         .setFloorHeight(floorHeight));
             case Chain(var request, var page) ->
                 out.setChain(Client.Page.newBuilder().setRequest(request).setPage(pack(page)));
+            case KeyLogRequest(var request, var log, var from, var floorHeight, var waitMillis) ->
+                out.setKeyLogRequest(Client.KeyLogRequest.newBuilder()
+                        .setRequest(request)
+                        .setLog(pack(log))
+                        .setFrom(from)
+                        .setFloorHeight(floorHeight)
+                        .setWaitMillis(waitMillis));
+            case KeyUses(var request, var head, var page) ->
+                out.setKeyUses(Client.KeyUses.newBuilder()
+                        .setRequest(request)
+                        .setHead(pack(head))
+                        .setPage(pack(page)));
             case NotIndexed(var request) -> out.setNotIndexed(request);
             case RefusalsRequest(var request, var query) ->
                 out.setRefusalsRequest(
@@ -125,6 +141,8 @@ final class ClientWire {
                         in.getChainRequest().getFloorHeight());
             case CHAIN ->
                 new Chain(in.getChain().getRequest(), unpack(in.getChain().getPage(), EntryChainPage::read));
+            case KEY_LOG_REQUEST -> decodeKeyLogRequest(in.getKeyLogRequest());
+            case KEY_USES -> decodeKeyUses(in.getKeyUses());
             case NOT_INDEXED -> new NotIndexed(in.getNotIndexed());
             case REFUSALS_REQUEST ->
                 new RefusalsRequest(
@@ -155,6 +173,16 @@ final class ClientWire {
     private static ClientMessage decodeFeedRequest(Client.FeedRequest in) {
         return new FeedRequest(
                 in.getRequest(), in.getMember(), in.getCursor(), in.getFloorHeight(), in.getWaitMillis());
+    }
+
+    private static ClientMessage decodeKeyLogRequest(Client.KeyLogRequest in) {
+        RecordKey.OfKeyLog log = unpack(in.getLog(), RecordKey.OfKeyLog::read);
+        return new KeyLogRequest(in.getRequest(), log, in.getFrom(), in.getFloorHeight(), in.getWaitMillis());
+    }
+
+    private static ClientMessage decodeKeyUses(Client.KeyUses in) {
+        return new KeyUses(
+                in.getRequest(), unpack(in.getHead(), RecordProof::read), unpack(in.getPage(), KeyLogPage::read));
     }
 
     private static Client.BlockResults encodeBlock(BlockResults block) {

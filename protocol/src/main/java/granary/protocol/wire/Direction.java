@@ -73,8 +73,8 @@ public record Direction(End from, End to) {
         return switch (envelope.getClient().getKindCase()) {
             case SUBMIT -> to != End.ORDERER;
             case WATCH -> is(End.MEMBER, End.EXECUTOR);
-            case OUTCOMES, FOUND, FEED, CHAIN, REFUSALS -> is(End.EXECUTOR, End.MEMBER);
-            case READ, LOOKUP, FEED_REQUEST, CHAIN_REQUEST, REFUSALS_REQUEST -> true;
+            case OUTCOMES, FOUND, FEED, CHAIN, REFUSALS, KEY_USES -> is(End.EXECUTOR, End.MEMBER);
+            case READ, LOOKUP, FEED_REQUEST, CHAIN_REQUEST, REFUSALS_REQUEST, KEY_LOG_REQUEST -> true;
             case ABSENT, DISPLACED, NOT_INDEXED, KIND_NOT_SET -> true;
         };
     }

@@ -19,6 +19,7 @@ import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
 import granary.protocol.register.Catalogue;
 import granary.protocol.register.Hold;
+import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.transaction.AssetId;
@@ -128,7 +129,7 @@ final class Trades {
                     surplus.merge(
                             account.asset(), BigInteger.valueOf(account.balance() + account.held()), BigInteger::add);
                 case Asset asset -> surplus.merge(asset.id(), asset.issued().negate(), BigInteger::add);
-                case Hold _, MemberBook _, Catalogue _ -> {}
+                case Hold _, MemberBook _, Catalogue _, KeyLogHead _ -> {}
             }
         });
         assertThat(surplus.values()).containsOnly(BigInteger.ZERO);

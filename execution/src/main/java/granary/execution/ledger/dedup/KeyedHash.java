@@ -25,7 +25,7 @@ public final class KeyedHash {
         return of(hash.word0(), hash.word1(), hash.word2(), hash.word3());
     }
 
-    long of(long a, long b, long c, long d) {
+    public long of(long a, long b, long c, long d) {
         long sum = weigh(a, 0) + weigh(b, 2) + weigh(c, 4) + weigh(d, 6);
         // The sum alone would send evenly spaced ids to evenly spaced slots.
         sum = (sum ^ sum >>> 32) * 0x9e3779b97f4a7c15L;

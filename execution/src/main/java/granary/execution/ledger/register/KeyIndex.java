@@ -226,6 +226,7 @@ public final class KeyIndex {
             case RecordKey.OfHold(HoldId id) -> rank(3, id.origin());
             case RecordKey.OfBook(int member) -> rank(4, member);
             case RecordKey.OfCatalogue(int member) -> rank(5, member);
+            case RecordKey.OfKeyLog log -> rank(6, log.number());
         };
     }
 

@@ -6,12 +6,14 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.register.ProvenRecords;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterLeaf;
 import granary.protocol.register.RegisterRecord;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -171,6 +173,15 @@ public final class Register {
     public void forEachButAccounts(Consumer<RegisterRecord> action) {
         index.forEachAbove(
                 new RecordKey.OfAccount(-1), slot -> action.accept(leaf(slot).record()));
+    }
+
+    /** Returns the heads of the key logs that have entries. Their keys are the highest of all. */
+    public List<KeyLogHead> keyLogHeads() {
+        var heads = new ArrayList<KeyLogHead>();
+        index.forEachAbove(
+                new RecordKey.OfCatalogue(0xffff),
+                slot -> heads.add((KeyLogHead) leaf(slot).record()));
+        return heads;
     }
 
     /** Brings these accounts into the processor's cache together, where the rules would wait for each in turn. */

@@ -6,21 +6,28 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.keys.Claim;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.References;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A transaction whose signatures have been verified, reduced to what the rules need. The reference is in UTF-8. */
 public record VerifiedTransaction(
-        TransactionKey key, List<PublicKey> signers, List<Operation> operations, Bytes reference) implements Encodable {
+        TransactionKey key,
+        List<PublicKey> signers,
+        List<Operation> operations,
+        Bytes reference,
+        @Nullable Claim claim) implements Encodable {
     public static VerifiedTransaction of(Transaction transaction) {
         return new VerifiedTransaction(
                 transaction.key(),
                 transaction.body().signers(),
                 transaction.body().operations(),
-                Bytes.wrap(References.bytesOf(transaction.body().reference())));
+                Bytes.wrap(References.bytesOf(transaction.body().reference())),
+                transaction.body().claim());
     }
 
     public static VerifiedTransaction read(LayoutReader in) {
@@ -28,7 +35,8 @@ public record VerifiedTransaction(
                 TransactionKey.read(in),
                 in.each(in.u8(), PublicKey::read),
                 in.each(in.u8(), Operation::read),
-                Bytes.wrap(in.raw(in.u8())));
+                Bytes.wrap(in.raw(in.u8())),
+                in.flag() ? Claim.read(in) : null);
     }
 
     public boolean isSignedByMember(int member, Genesis genesis) {
@@ -38,6 +46,9 @@ public record VerifiedTransaction(
     @Override
     public void write(LayoutWriter out) {
         out.put(key).u8(signers.size()).each(signers).u8(operations.size()).each(operations);
-        out.u8(reference.length()).raw(reference.array());
+        out.u8(reference.length()).raw(reference.array()).flag(claim != null);
+        if (claim != null) {
+            out.put(claim);
+        }
     }
 }

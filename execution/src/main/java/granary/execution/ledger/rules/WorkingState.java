@@ -100,8 +100,7 @@ public final class WorkingState {
         return (Account) cellOfAccount(number).record;
     }
 
-    @Nullable
-    RegisterRecord get(RecordKey key) {
+    public @Nullable RegisterRecord get(RecordKey key) {
         return cellOf(key).record;
     }
 
@@ -119,7 +118,7 @@ public final class WorkingState {
         return holdCounts.on(payer);
     }
 
-    void put(RegisterRecord record) {
+    public void put(RegisterRecord record) {
         Cell cell = cellOf(record.key());
         if (record instanceof Hold hold) {
             holds.filed(hold);

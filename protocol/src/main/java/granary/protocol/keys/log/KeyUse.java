@@ -9,6 +9,7 @@ import granary.protocol.keys.Claim;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.state.Outcome;
+import granary.protocol.state.Result;
 import granary.protocol.transaction.TransactionKey;
 import java.util.List;
 
@@ -31,6 +32,11 @@ public record KeyUse(
         int position,
         long timeMillis)
         implements Encodable {
+    /** What follows the detail: the flag, the transaction's key and outcome, and its place and time. */
+    private static final int TAIL_BYTES = 1 + Result.BYTES + 8 + 4 + 8;
+
+    public static final int MIN_BYTES = 1 + PaymentKey.BYTES + Fingerprint.BYTES + 1 + TAIL_BYTES;
+
     public KeyUse {
         keys = List.copyOf(keys);
         MalformedException.require(!keys.isEmpty() && keys.size() <= Claim.MAX_KEYS, "a use has 1 to 8 keys");
@@ -48,6 +54,14 @@ public record KeyUse(
                 in.i64(),
                 in.i32(),
                 in.i64());
+    }
+
+    /** Passes over an entry, which then has at least {@link #MIN_BYTES}. */
+    static void skip(LayoutReader in) {
+        int keys = in.u8();
+        MalformedException.require(keys > 0, "a use has 1 to 8 keys");
+        in.skip(keys * PaymentKey.BYTES + Fingerprint.BYTES);
+        in.skip(in.u8() + TAIL_BYTES);
     }
 
     @Override

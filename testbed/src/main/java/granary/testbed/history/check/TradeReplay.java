@@ -5,6 +5,7 @@ import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
 import granary.protocol.register.Catalogue;
 import granary.protocol.register.Hold;
+import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterRecord;
@@ -176,6 +177,7 @@ public final class TradeReplay {
             when hold.state() == Hold.State.EXPIRED ->
                 Optional.of(new Hold(hold.id(), hold.bodyHash(), hold.terms(), hold.state(), hold.remaining(), 0));
             case Hold _, Asset _, Catalogue _ -> Optional.of(record);
+            case KeyLogHead _ -> Optional.empty();
         };
     }
 }

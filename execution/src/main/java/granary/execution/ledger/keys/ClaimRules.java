@@ -1,0 +1,98 @@
+package granary.execution.ledger.keys;
+
+import granary.execution.ledger.rules.VerifiedTransaction;
+import granary.execution.ledger.rules.WorkingState;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.LayoutWriter;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.keys.Claim;
+import granary.protocol.keys.PaymentKey;
+import granary.protocol.keys.log.KeyUse;
+import granary.protocol.keys.log.PackedUses;
+import granary.protocol.register.KeyLogHead;
+import granary.protocol.register.RecordKey;
+import granary.protocol.state.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** Applies the claims of one block, and collects what they append to the key logs. */
+public final class ClaimRules {
+    private record Appended(RecordKey.OfKeyLog log, LayoutWriter uses) {}
+
+    private final BlockHeader header;
+    private final WorkingState state;
+    private final Genesis genesis;
+    private final KeyWindow window;
+    private final SortedMap<Integer, Appended> appendedByLog = new TreeMap<>();
+
+    public ClaimRules(BlockHeader header, WorkingState state, KeyWindow window) {
+        this.header = header;
+        this.state = state;
+        this.window = window;
+        genesis = state.genesis();
+        window.forgetAt(header.timeMillis());
+    }
+
+    /**
+     * Whether the claim can be judged in this block. An older one would ask about uses that are forgotten, and a later
+     * one would vouch for this very block.
+     */
+    public boolean mayRun(Claim claim) {
+        return claim.sinceMillis() >= header.timeMillis() - genesis.timing().idWindowMillis()
+                && claim.sinceMillis() < header.timeMillis();
+    }
+
+    /**
+     * Runs the transaction if its keys are free. Whatever its outcome is then, it has used the first key, so one receipt
+     * is the final answer for that key.
+     */
+    public Outcome run(VerifiedTransaction transaction, Claim claim, int position, Supplier<Outcome> operations) {
+        if (claim.member() >= genesis.members().size()
+                || !claim.memberKey()
+                        .equals(genesis.members().get(claim.member()).clientKey())) {
+            return Outcome.NOT_CLAIMANT;
+        }
+        var log = new RecordKey.OfKeyLog(claim.member(), claim.log());
+        if (window.hasAnySince(log, claim.keys(), claim.sinceMillis())) {
+            return Outcome.KEY_TAKEN;
+        }
+        Outcome outcome = operations.get();
+        List<PaymentKey> used =
+                outcome == Outcome.SETTLED ? claim.keys() : List.of(claim.keys().getFirst());
+        window.add(log, used, header.timeMillis());
+        usesOf(log)
+                .put(new KeyUse(
+                        used,
+                        claim.fingerprint(),
+                        claim.detail(),
+                        transaction.operations().isEmpty(),
+                        transaction.key(),
+                        outcome,
+                        header.height(),
+                        position,
+                        header.timeMillis()));
+        return outcome;
+    }
+
+    /** Ends the block, and files the new head of each log that has grown. */
+    public List<KeyLogGrowth> close() {
+        var grown = new ArrayList<KeyLogGrowth>(appendedByLog.size());
+        for (Appended appended : appendedByLog.values()) {
+            var growth = KeyLogGrowth.of(
+                    appended.log,
+                    KeyLogHead.frontierIn(state.get(appended.log)),
+                    new PackedUses(Bytes.wrap(appended.uses.toArray())));
+            state.put(growth.head());
+            grown.add(growth);
+        }
+        return List.copyOf(grown);
+    }
+
+    private LayoutWriter usesOf(RecordKey.OfKeyLog log) {
+        return appendedByLog.computeIfAbsent(log.number(), _ -> new Appended(log, new LayoutWriter())).uses;
+    }
+}

@@ -1,0 +1,166 @@
+package granary.execution.ledger.keys;
+
+import granary.execution.ledger.dedup.KeyedHash;
+import granary.protocol.chain.BlockBudget;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.keys.PaymentKey;
+import granary.protocol.register.RecordKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The payment keys that were used during the last id window, in memory. It answers whether a key has been used since a
+ * given time, and the answer does not depend on how much has been forgotten from before that time.
+ *
+ * <p>Each use is a numbered row in a queue. A hash table has the number of each bucket's newest row, and each row has the
+ * distance to the one before it in its bucket. A search goes from newer to older, and stops at the first row that is
+ * too old. So a recent time costs one probe, forgetting is dropping the queue's oldest pages, and the table, which is
+ * sized for the most that the ledger's capacity allows, is never cleaned or rebuilt.
+ */
+public final class KeyWindow {
+    public static final int BYTES_PER_KEY = 24;
+
+    /** A row is the key's two words, and one that holds its log's number and the distance. */
+    private static final int ROW_WORDS = BYTES_PER_KEY / Long.BYTES;
+
+    private static final int PAGE_ROWS = 1024;
+
+    /** The table is allocated in parts, as they are first used, so that no block waits for all of it. */
+    private static final int PART_BUCKETS = 256;
+
+    private static final int MOST_KEYS_PER_BUCKET = 4;
+    private static final int MAX_BUCKETS = 1 << 28;
+
+    /** An empty bucket holds 0, and numbering rows from here makes that seem long forgotten. */
+    private static final long FIRST_ROW = 1L << 31;
+
+    private final KeyedHash keyedHash;
+    private final long windowMillis;
+
+    /**
+     * A bucket holds only the low half of a row's number. After 2^32 rows an idle bucket may therefore lead into
+     * another's rows, which costs a comparison and changes no answer.
+     */
+    private final int[] @Nullable [] table;
+
+    private final List<long[]> pages = new ArrayList<>();
+
+    /** The first row of each block that used a key, by the block's time. */
+    private final NavigableMap<Long, Long> blocks = new TreeMap<>();
+
+    private long latestMillis = Long.MIN_VALUE;
+    private long firstPage;
+    private long nextRow;
+
+    /** Creates an empty window. The caller adds every use that is later than an id window before the ledger's time. */
+    public KeyWindow(Genesis genesis, KeyedHash keyedHash) {
+        this(genesis, keyedHash, FIRST_ROW);
+    }
+
+    KeyWindow(Genesis genesis, KeyedHash keyedHash, long firstRow) {
+        this.keyedHash = keyedHash;
+        windowMillis = genesis.timing().idWindowMillis();
+        table = new int[buckets(genesis) / PART_BUCKETS][];
+        firstPage = firstRow / PAGE_ROWS;
+        nextRow = firstPage * PAGE_ROWS;
+    }
+
+    /** Each key weighs a unit, so the chain's budget bounds how many the window holds. */
+    public static long mostKeys(Genesis genesis) {
+        return BlockBudget.maxWeightWithin(genesis.capacity(), genesis.timing().idWindowMillis());
+    }
+
+    /** Returns the heap that the window takes at most. Each part of the table has a header, of a tenth at most. */
+    public static long mostBytes(Genesis genesis) {
+        return (mostKeys(genesis) + 2 * PAGE_ROWS) * BYTES_PER_KEY + buckets(genesis) * 11L * Integer.BYTES / 10;
+    }
+
+    /** Whether any of the keys is in that log in a block later than that time, which is not yet forgotten. */
+    public boolean hasAnySince(RecordKey.OfKeyLog log, List<PaymentKey> keys, long sinceMillis) {
+        Map.Entry<Long, Long> firstBlock = blocks.higherEntry(sinceMillis);
+        if (firstBlock != null) {
+            for (PaymentKey key : keys) {
+                if (has(log.number(), key, firstBlock.getValue())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Adds the keys of one use. Uses must be added in the order of their blocks. */
+    public void add(RecordKey.OfKeyLog log, List<PaymentKey> keys, long blockMillis) {
+        if (blockMillis < latestMillis) {
+            throw new IllegalArgumentException("a use of " + blockMillis + " follows one of " + latestMillis);
+        }
+        if (blockMillis > latestMillis) {
+            blocks.put(blockMillis, nextRow);
+            latestMillis = blockMillis;
+        }
+        for (PaymentKey key : keys) {
+            append(log.number(), key);
+        }
+    }
+
+    /** Forgets the uses that no claim in a block of this time, or a later one, can ask about. */
+    public void forgetAt(long blockMillis) {
+        blocks.headMap(blockMillis - windowMillis, true).clear();
+        long keptPage = (nextRow - size()) / PAGE_ROWS;
+        pages.subList(0, (int) (keptPage - firstPage)).clear();
+        firstPage = keptPage;
+    }
+
+    public long size() {
+        return blocks.isEmpty() ? 0 : nextRow - blocks.firstEntry().getValue();
+    }
+
+    private boolean has(int log, PaymentKey key, long lowestRow) {
+        int bucket = bucketOf(log, key);
+        int[] part = table[bucket / PART_BUCKETS];
+        if (part == null) {
+            return false;
+        }
+        long distance = Integer.toUnsignedLong((int) nextRow - part[bucket % PART_BUCKETS]);
+        for (long row = nextRow - distance; distance > 0 && row >= lowestRow; row -= distance) {
+            long[] page = pages.get((int) (row / PAGE_ROWS - firstPage));
+            int at = (int) (row % PAGE_ROWS) * ROW_WORDS;
+            if (page[at] == key.high() && page[at + 1] == key.low() && page[at + 2] >>> Integer.SIZE == log) {
+                return true;
+            }
+            distance = Integer.toUnsignedLong((int) page[at + 2]);
+        }
+        return false;
+    }
+
+    private void append(int log, PaymentKey key) {
+        int bucket = bucketOf(log, key);
+        int[] part = table[bucket / PART_BUCKETS];
+        if (part == null) {
+            part = new int[PART_BUCKETS];
+            table[bucket / PART_BUCKETS] = part;
+        }
+        int at = (int) (nextRow % PAGE_ROWS) * ROW_WORDS;
+        if (at == 0) {
+            pages.add(new long[PAGE_ROWS * ROW_WORDS]);
+        }
+        long[] page = pages.getLast();
+        page[at] = key.high();
+        page[at + 1] = key.low();
+        page[at + 2] = (long) log << Integer.SIZE | Integer.toUnsignedLong((int) nextRow - part[bucket % PART_BUCKETS]);
+        part[bucket % PART_BUCKETS] = (int) nextRow++;
+    }
+
+    private int bucketOf(int log, PaymentKey key) {
+        return (int) keyedHash.of(key.high(), key.low(), log, 0) & (table.length * PART_BUCKETS - 1);
+    }
+
+    private static int buckets(Genesis genesis) {
+        return 2
+                * Integer.highestOneBit(
+                        Math.clamp(mostKeys(genesis) / MOST_KEYS_PER_BUCKET, PART_BUCKETS, MAX_BUCKETS / 2));
+    }
+}
