@@ -68,7 +68,7 @@ final class OldHistory {
                 .forEachOrdered(onFeedRead::accept);
         var traces = new ArrayList<OldTrace>();
         lastEntries.forEach((key, entry) -> traces.add(new OldTrace(
-                new OldOutcome(key, Optional.of(Outcome.SETTLED), entry.height(), entry.position()),
+                new OldOutcome(key, Optional.of(Outcome.SETTLED), entry.height(), entry.position(), entry.timeMillis()),
                 Optional.of(entry))));
         outcomes(listed(height, wanted.and(key -> !lastEntries.containsKey(key))), _ -> Optional.empty())
                 .forEach(ended -> traces.add(new OldTrace(ended, Optional.empty())));
@@ -111,7 +111,12 @@ final class OldHistory {
     private static OldOutcome ended(Answer answer) {
         return switch (answer) {
             case Answer.Saved saved ->
-                new OldOutcome(saved.key(), Optional.of(saved.outcome()), saved.height(), saved.position());
+                new OldOutcome(
+                        saved.key(),
+                        Optional.of(saved.outcome()),
+                        saved.height(),
+                        saved.position(),
+                        saved.receipt().block().record().timeMillis());
             case Answer.Expired expired -> OldOutcome.expired(expired.key());
             case Answer.Unknown _, Answer.Invalid _ -> throw new CompletionException(answer.toString(), null);
         };

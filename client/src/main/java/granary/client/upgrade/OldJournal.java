@@ -9,6 +9,7 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.state.Outcome;
+import granary.protocol.state.ProvenBlock;
 import granary.protocol.state.ProvenResult;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
@@ -126,13 +127,18 @@ public final class OldJournal implements AutoCloseable {
         disk.close();
     }
 
-    /** The result is followed by the key of its seal's row, which ends with the result's height. */
-    private static OldOutcome readSaved(TransactionKey key, LayoutReader in) {
+    /** The result is followed by the key of its seal's row, which begins with the result's block. */
+    private OldOutcome readSaved(TransactionKey key, LayoutReader in) {
         ProvenResult proven = ProvenResult.read(in);
         byte[] anchor = in.sized();
-        long height = new LayoutReader(anchor, anchor.length - Long.BYTES, Long.BYTES).i64();
+        var block = find(anchor, row -> {
+                    ProvenBlock first = ProvenBlock.read(row);
+                    row.skip(row.remaining());
+                    return first.record();
+                })
+                .orElseThrow(() -> new UnreadableDataException("the seal of a stored receipt is missing"));
         Outcome outcome = proven.result().key().equals(key) ? proven.result().outcome() : Outcome.CONFLICT;
-        return new OldOutcome(key, Optional.of(outcome), height, proven.position());
+        return new OldOutcome(key, Optional.of(outcome), block.height(), proven.position(), block.timeMillis());
     }
 
     private static Signed readSigned(String key, LayoutReader in) {

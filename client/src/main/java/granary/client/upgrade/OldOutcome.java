@@ -8,11 +8,12 @@ import java.util.Optional;
 /**
  * How a transaction of release 0.2 ended, for good.
  *
- * @param outcome is empty if it expired, and then the height and position are 0
+ * @param outcome is empty if it expired, and then the height, position and time are 0
  */
-public record OldOutcome(TransactionKey transaction, Optional<Outcome> outcome, long height, int position) {
+public record OldOutcome(
+        TransactionKey transaction, Optional<Outcome> outcome, long height, int position, long timeMillis) {
     static OldOutcome expired(TransactionKey transaction) {
-        return new OldOutcome(transaction, Optional.empty(), 0, 0);
+        return new OldOutcome(transaction, Optional.empty(), 0, 0, 0);
     }
 
     public boolean settled() {
