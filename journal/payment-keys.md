@@ -1,0 +1,53 @@
+# Payment keys: what a payer must know
+
+## The problem
+
+In 0.2 the ledger knew only ids, for five minutes. That a caller's key had paid was known to one payer's journal, which asserted *I know
+all that I have signed*. A second gateway or a restore makes that false. One key sent to two gateways paid twice, and so did a named run from a
+second folder. Noticing restores took about 3,400 lines, had 58 bugs, and stopped payments for 305 s after every reboot, and for ever in a
+container that was started anew for each job.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| More detectors of restores | None can see a second replica, or a snapshot of memory. B85, B86 and B169 were argued to have no fix of this kind |
+| A database that the replicas share | It moves the problem to that database's restores, and adds a service that every member must run |
+| Derive the id from the key | An id lives five minutes, so the next day's retry would pay again |
+| An index of all keys on every executor | Measured on a prototype: 6 to 10 µs a key at 60 million keys, and 2.2 TB a year on each executor, which it must have before it attests |
+| **A window on the executors, and a log for each member** | Chosen. 0.3 to 0.4 µs a key on the prototype, and five minutes of keys in memory. The price is that a payer with no cache reads its member's log first |
+
+The payer now asserts *I know every key that was used through ledger time T*. No restore and no sibling can make that false.
+[The key log](key-log.md) has the executors' side, and [`spec/keys.pml`](../spec/keys.pml) the model.
+
+## Where the build left the first sketch
+
+- **A claim uses its first key whatever the outcome.** The sketch let `wrong-key`, `unknown-origin` and `conflict` leave the key free, since a
+  stranger can cause those. But the member's signature on the claim covers the whole body, so a stranger cannot make a variant. Under the sketch a
+  caller's own id that conflicts would have been signed again for ever, or needed a note of its own. One rule replaced both cases.
+- **A log's record names its transaction.** That doubles a record, to about 110 bytes. In return a bulk's or a file's retry is answered from the cache alone,
+  and a payer stores neither transactions nor answers. The old journal took 700 bytes a transfer.
+- **Results and receipts did not change.** The sketch put claims in the results' leaves, so that state sync could rebuild the window. The logs'
+  tails serve for that, by the pages that payers read anyway.
+- **A retry signs again.** Keeping the first attempt would save a signature and one `key-taken`, and would be state to get wrong.
+- **The secret is derived from the member's key, with no file.** A file, and a note that pins it, are needed only once that key can be rotated.
+- **The floor after a start comes from a note.** A transaction that is signed now lands above every block that anybody has shown. The journal's synced floor needed
+  the detectors, and waiting for a seal dated after the start trusts the clock.
+
+## The cache
+
+It is RocksDB with no write-ahead log. All its state is then in checksummed tables, and any crash or copy leaves a prefix of the writes, so the
+checks for gaps in a log that the nodes' store needs do not arise. A kill loses at most a few memtables, which are read again.
+
+The one way to pay twice is a cursor that is paired with a store that lacks a record. A first draft swapped a rebuilt store in under the same
+object, so a look-up could read the old cursor and the new, empty store. Now a view holds one store and its cursor, and a failed store is never used again.
+`PaymentKeysTest` deletes, cuts and flips a bit in each file.
+
+## The upgrade
+
+The sketch imported each journal, searched the ledger above that journal's floor in case it was stale, and then had the operator declare that all
+folders were imported. A forgotten folder would then have paid twice. But every id of 0.2 carries a short fingerprint of its key under the member's
+secret, so one search of the whole ledger finds every key that ran, with no journal at all. The upgrade now always does that, and needs nobody's word. It costs one
+reading of all feeds for each member.
+
+The import sends nothing again. It waits until all old transactions have run or expired, and so never moves money.
