@@ -18,6 +18,10 @@
       <artifactId>client</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.granary</groupId>
+      <artifactId>member</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.prowidesoftware</groupId>
       <artifactId>pw-iso20022</artifactId>
       <version>SRU2025-10.3.4</version>
@@ -43,12 +47,6 @@
       <artifactId>checker-qual</artifactId>
       <version>3.55.1</version>
       <scope>provided</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <classifier>${rocksdb.classifier}</classifier>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -280,6 +280,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B750](B750-a-bank-of-the-same-name.md) | A number at a bank of the same name was paid to a stranger in the ledger | fixed |
 | [B751](B751-next-months-rent-was-paid.md) | A new payment that reused an `EndToEndId` was told that it had been paid | fixed |
 | [B770](B770-a-parcel-watched-while-it-was-filled.md) | Transfers that joined a parcel after a late absence never got an outcome | fixed |
+| [B760](B760-amounts-that-read-two-ways.md) | An amount that could be read in two ways was guessed | fixed |
 
 ## What the fixes cost together
 

@@ -115,7 +115,7 @@ class AccountImportIT extends GatewayFixture {
     void aFileMayGrowButNeitherAChangedRowNorAnotherFolderIssuesAgain(@TempDir Path elsewhere) throws IOException {
         write(rows(600, serial -> serial + ",USD,5,,"));
         bank.run(IMPORT).done();
-        bank.run("transfer --from %d --to %d --amount 100", number(100), number(101))
+        bank.run("transfer --from %d --to %d --amount 1.00 --asset USD@%d", number(100), number(101), member)
                 .done();
         write(rows(601, serial -> serial + ",USD,5.00,,").reversed());
         assertThat(bank.run(IMPORT).done().get("imported_before").asInt()).isEqualTo(600);

@@ -91,9 +91,11 @@ class SettlementIT {
         granary.run("asset issue OATS@3 --to %d --amount 10.5", silo).done();
 
         granary.run("account freeze %d", other).done();
-        granary.run("transfer --from %d --to %d --amount 500", silo, other).wasRefused("account-frozen");
+        granary.run("transfer --from %d --to %d --amount 0.5 --asset OATS@3", silo, other)
+                .wasRefused("account-frozen");
         granary.run("account thaw %d", other).done();
-        granary.run("transfer --from %d --to %d --amount 500", silo, other).done();
+        granary.run("transfer --from %d --to %d --amount 0.5 --asset OATS@3", silo, other)
+                .done();
         granary.run("account close %d", other).wasRefused("account-in-use");
         granary.run("asset redeem OATS@3 --from %d --amount 0.5", other).done();
         granary.run("account close %d", other).done();
@@ -135,7 +137,10 @@ class SettlementIT {
         granary.run("transfer --from 1 --to 2 --amount 1 --reference " + "x".repeat(141))
                 .wasBadInput("--reference", "140 bytes");
         granary.run("hold release 1.%s.0", idAt(0)).wasBadInput("there is no hold");
-        granary.run("transfer --from %d --to 5 --amount 1", cash).wasRefused("wrong-asset");
+        granary.run("transfer --from %d --to %d --amount 50", cash, payee).wasBadInput("ambiguous", "50.00", "0.50");
+        granary.run("transfer --from %d --to %d --amount 50 --draft ~/never.json", cash, payee)
+                .wasBadInput("ambiguous");
+        granary.run("transfer --from 5 --to %d --amount 1", cash).wasRefused("wrong-asset");
 
         assertThat(balance(cash)).isEqualTo("100.00");
         assertThat(dir.resolve("never.json")).doesNotExist();
@@ -236,6 +241,7 @@ class SettlementIT {
         String place = "hold place --from %d --to %d --asset %s --poster 7 --releaser 8".formatted(payer, payee, USD);
         String hold = granary.run(place + " --amount 60").done().at("/holds/0").asString();
 
+        granary.run("hold post %s --amount 10", hold).wasBadInput("ambiguous", "10.00", "0.10");
         granary.run("hold post %s --amount 10.25", hold).done();
         assertThat(granary.run("hold show %s", hold).done().get("remaining").asString())
                 .isEqualTo("49.75");
@@ -285,10 +291,10 @@ class SettlementIT {
                 .map(party -> party.offline("key new me").done().get("key").asString())
                 .toList();
         long joint = funded(" --threshold 2 --owner " + String.join(" --owner ", keys), "100");
-        String transfer = "transfer --from %d --to %d --amount 2500".formatted(joint, open(USD, ""));
+        String transfer = "transfer --from %d --to %d --amount 25.00 --asset USD@40".formatted(joint, open(USD, ""));
         String sign = "trade sign %s/joint.json --genesis %s/genesis.json".formatted(dir, dir);
 
-        granary.run(transfer + " --key %s/keys/me.key", ann.dir()).wasBadInput("2 keys");
+        granary.run(transfer + " --key %s/keys/me.key", ann.dir()).wasBadInput("does not have the key", "--draft");
         granary.run(transfer + " --draft ~/joint.json --signer %s --at +2s", keys.getLast())
                 .done();
         bob.offline(sign + " --yes").wasBadInput("none of your keys");
@@ -307,7 +313,9 @@ class SettlementIT {
 
     @Test
     void aDraftThatWasTamperedWithIsNotShown() throws IOException {
-        granary.run("transfer --from %d --to %d --amount 1 --draft ~/true.json", funded("", "1"), open(USD, ""))
+        granary.run(
+                        "transfer --from %d --to %d --amount 0.01 --asset USD@40 --draft ~/true.json",
+                        funded("", "1"), open(USD, ""))
                 .done();
         granary.offline("trade sign ~/true.json --yes").done();
 
@@ -375,7 +383,9 @@ class SettlementIT {
     @Test
     void aPayeeGetsAReceiptThatVerifiesUntilItIsTamperedWith() throws IOException {
         long payee = open(USD, "");
-        String id = granary.run("transfer --from %d --to %d --amount 1250 --reference INV-42", funded("", "20"), payee)
+        String id = granary.run(
+                        "transfer --from %d --to %d --amount 12.50 --asset USD@40 --reference INV-42",
+                        funded("", "20"), payee)
                 .done()
                 .get("id")
                 .asString();
@@ -402,9 +412,9 @@ class SettlementIT {
         long payer = funded("", "20");
         long stranger = funded("", "20");
         var id = idAt(0);
-        granary.run("transfer --from %d --to %d --amount 1250 --id %s", payer, payee, id)
+        granary.run("transfer --from %d --to %d --amount 12.50 --asset USD@40 --id %s", payer, payee, id)
                 .done();
-        granary.run("transfer --from %d --to %d --amount 1 --id %s", stranger, payee, id)
+        granary.run("transfer --from %d --to %d --amount 0.01 --asset USD@40 --id %s", stranger, payee, id)
                 .done();
 
         granary.run("receipt --account %d --id %s", payee, id).wasBadInput("--origin");

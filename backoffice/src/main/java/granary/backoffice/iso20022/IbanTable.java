@@ -1,9 +1,12 @@
 package granary.backoffice.iso20022;
 
+import granary.client.trade.SafeText;
+import granary.member.csv.BadRows;
+import granary.member.csv.CsvRow;
+import granary.member.csv.CsvTable;
+import granary.protocol.codec.MalformedException;
 import granary.runtime.SetupException;
-import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,15 +15,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The IBANs that a member has given to accounts of the ledger, from {@code ibans.csv} in its folder. */
 public final class IbanTable {
     public static final String FILE = "ibans.csv";
 
-    private static final String HEADER = "iban,account";
-    private static final Pattern ROW = Pattern.compile("([A-Z]{2}[0-9]{2}[A-Z0-9]{1,30}),([0-9]{1,16})");
+    private static final CsvTable TABLE = new CsvTable(List.of("iban", "account"), List.of(), List.of(), 256, false);
+    private static final Pattern IBAN = Pattern.compile("[A-Z]{2}[0-9]{2}[A-Z0-9]{1,30}");
+    private static final Pattern SPACES = Pattern.compile("\\h");
     private static final Pattern NUMBER = Pattern.compile("0*[0-9]{1,16}");
 
     private final Map<String, Long> accounts = new HashMap<>();
@@ -31,19 +34,10 @@ public final class IbanTable {
     /** Returns an empty table if there is no such file. Throws a {@link SetupException} for a mistake in the file. */
     public static IbanTable read(Path file) {
         var table = new IbanTable();
-        try {
-            List<String> lines = Files.readAllLines(file);
-            for (int index = 0; index < lines.size(); index++) {
-                String line = lines.get(index).replace(" ", "");
-                if (!line.isEmpty() && !line.equals(HEADER) && !table.add(ROW.matcher(line))) {
-                    throw new SetupException(
-                            "%s, line %d: write IBAN,ACCOUNT, and give each IBAN only once".formatted(file, index + 1));
-                }
-            }
-        } catch (NoSuchFileException _) {
-            return table;
-        } catch (IOException e) {
-            throw SetupException.unreadable(file, e);
+        if (!Files.notExists(file)) {
+            var bad = new BadRows(file);
+            TABLE.read(file, bad, IbanTable::iban, (row, iban) -> table.add(iban, row.number("account")));
+            bad.refuseIfAny();
         }
         return table;
     }
@@ -72,12 +66,16 @@ public final class IbanTable {
         return Collections.unmodifiableMap(accounts);
     }
 
-    private boolean add(Matcher row) {
-        if (!row.matches()) {
-            return false;
+    private static String iban(CsvRow row) {
+        String iban = SPACES.matcher(row.text("iban")).replaceAll("").toUpperCase(Locale.ROOT);
+        if (!IBAN.matcher(iban).matches()) {
+            throw new MalformedException(SafeText.quoted(row.text("iban")) + " is not an IBAN");
         }
-        long account = Long.parseLong(row.group(2));
-        ibans.computeIfAbsent(account, _ -> new ArrayList<>()).add(row.group(1));
-        return accounts.putIfAbsent(row.group(1), account) == null;
+        return iban;
+    }
+
+    private void add(String iban, long account) {
+        MalformedException.require(accounts.putIfAbsent(iban, account) == null, "an earlier row has this IBAN");
+        ibans.computeIfAbsent(account, _ -> new ArrayList<>()).add(iban);
     }
 }

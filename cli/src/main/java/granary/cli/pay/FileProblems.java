@@ -1,12 +1,12 @@
 package granary.cli.pay;
 
-import granary.member.accounts.CsvTable;
+import granary.member.csv.RowErrors;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
 /** Collects every mistake in a payment file, so that the user can correct them all at once. */
-final class FileProblems implements CsvTable.ErrorCollector {
+final class FileProblems implements RowErrors {
     /** Line 0 stands for the file as a whole. */
     record Problem(long line, String problem) {
         @Override

@@ -13,6 +13,7 @@ import granary.protocol.register.RecordKey;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +123,13 @@ public final class HoldCommand extends BaseCommand {
         @Nullable
         String amount;
 
+        @Option(
+                names = "--asset",
+                paramLabel = "ASSET",
+                description = "What is held. A whole --amount of an asset with a scale needs it.")
+        @Nullable
+        String named;
+
         @Mixin
         OperationSubmitter sending;
 
@@ -131,6 +139,10 @@ public final class HoldCommand extends BaseCommand {
                 Hold hold = context.proofBundle().hold(HoldId.parse(id));
                 AssetId asset =
                         context.proofBundle().account(hold.terms().from()).asset();
+                int scale = context.proofBundle().scale(asset);
+                if (named == null && scale > 0 && amount != null && amount.matches("[0-9]{1,30}")) {
+                    throw sending.neverSendable(common, BareAmount.ambiguity(new BigInteger(amount), asset, scale));
+                }
                 // Nothing remains of a hold that has ended. Its full amount is asked for, so that the ledger's refusal
                 // says why.
                 long all = hold.state() == Hold.State.ACTIVE
@@ -138,13 +150,8 @@ public final class HoldCommand extends BaseCommand {
                         : hold.terms().amount();
                 return OperationSubmitter.operation("post-hold")
                         .put("hold", id)
-                        .put("asset", asset.toString())
-                        .put(
-                                "amount",
-                                amount != null
-                                        ? amount
-                                        : Amounts.format(
-                                                all, context.proofBundle().scale(asset)));
+                        .put("asset", named == null ? asset.toString() : named)
+                        .put("amount", amount != null ? amount : Amounts.format(all, scale));
             });
         }
     }

@@ -22,6 +22,7 @@ import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.runtime.SetupException;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -56,7 +57,7 @@ public final class TransferCommand extends BaseCommand implements Callable<Integ
             names = "--amount",
             required = true,
             paramLabel = "N",
-            description = "In minor units; with --asset, a decimal amount of it.")
+            description = "A decimal amount of --asset. For an asset without a scale, --asset may be left out.")
     String amount;
 
     @Option(names = "--asset", paramLabel = "ASSET", description = "What the payer must hold, such as USD@40.")
@@ -82,14 +83,18 @@ public final class TransferCommand extends BaseCommand implements Callable<Integ
                         + (ledger.genesis().execution().size() - 1));
             }
             if (sending.isDrafting()) {
-                return sending.run(common, ledger, session, context -> checked(context.proofBundle()));
+                return sending.run(
+                        common,
+                        ledger,
+                        session,
+                        context -> checked(requireUnit(context).proofBundle()));
             }
             OptionalLong given = asset == null ? OptionalLong.of(minorUnits()) : OptionalLong.empty();
             return sending.send(
                     common,
                     ledger,
                     session,
-                    context -> routed(context)
+                    context -> routed(requireUnit(context))
                             .orElseGet(() -> given.isPresent()
                                     ? asGiven(new Operation.Transfer(from, to, given.getAsLong()), context)
                                     : sending.signed(context, _ -> checked(context.proofBundle()))));
@@ -98,6 +103,16 @@ public final class TransferCommand extends BaseCommand implements Callable<Integ
 
     private boolean mayAsk(NodeId node) {
         return executor == null || node.layer() != Layer.EXECUTION || node.index() == executor;
+    }
+
+    private OperationSubmitter.Context requireUnit(OperationSubmitter.Context context) {
+        Optional<AssetId> held = asset == null ? assetOf(from, context.proofBundle()) : Optional.empty();
+        int scale = held.map(context.proofBundle()::scale).orElse(0);
+        if (scale > 0) {
+            throw sending.neverSendable(
+                    common, BareAmount.ambiguity(BigInteger.valueOf(minorUnits()), held.orElseThrow(), scale));
+        }
+        return context;
     }
 
     private long minorUnits() {

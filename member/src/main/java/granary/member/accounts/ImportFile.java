@@ -5,6 +5,7 @@ import granary.client.GranaryClient;
 import granary.client.answer.RecordReading;
 import granary.client.sign.Wallet;
 import granary.client.trade.ProofBundle;
+import granary.member.csv.BadRows;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Member;
 import granary.protocol.register.Account;
@@ -57,6 +58,9 @@ public final class ImportFile {
             });
         }
         bad.refuseIfAny();
+        if (byAccount.isEmpty()) {
+            throw new SetupException(file + " has a header, but no accounts");
+        }
     }
 
     public int size() {

@@ -2,6 +2,9 @@ package granary.member.accounts;
 
 import granary.client.trade.Amounts;
 import granary.client.trade.PublicKeyCheck;
+import granary.member.csv.BadRows;
+import granary.member.csv.CsvRow;
+import granary.member.csv.CsvTable;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
@@ -28,6 +31,8 @@ public record ListedAccount(long serial, String asset, Keyring keys, String bala
     /** This limit keeps the account's number in range for any count of members. */
     private static final long SERIAL_LIMIT = 100_000_000_000L;
 
+    private static final CsvTable TABLE = new CsvTable(
+            List.of("serial", "asset", "balance"), List.of("keys", "threshold"), List.of("balance"), 1024, true);
     private static final Pattern ASSET = Pattern.compile("[A-Z0-9.-]{1,32}(@[ -~]{1,64})?");
     private static final Pattern DECIMAL = Pattern.compile("[0-9]{1,19}(\\.[0-9]{1,9})?");
     private static final Pattern ZERO = Pattern.compile("[0.]+");
@@ -50,19 +55,22 @@ public record ListedAccount(long serial, String asset, Keyring keys, String bala
     static List<OnLine> read(Path file, LongFunction<Keyring> ownKeys, BadRows bad) {
         var accounts = new TreeMap<Long, OnLine>();
         var assets = new HashMap<String, String>();
-        CsvTable.read(file, List.of("serial", "asset", "balance"), List.of("keys", "threshold"), bad, row -> {
-            var account = new ListedAccount(
-                    row.number("serial"),
-                    assets.computeIfAbsent(row.text("asset"), text -> text),
-                    row.text("keys").isEmpty() && row.text("threshold").isEmpty()
-                            ? ownKeys.apply(row.number("serial"))
-                            : keys(row),
-                    row.text("balance"));
-            OnLine earlier = accounts.putIfAbsent(account.serial, new OnLine(row.line(), account));
-            if (earlier != null) {
-                throw new MalformedException("line " + earlier.line + " has the same serial");
-            }
-        });
+        TABLE.read(
+                file,
+                bad,
+                row -> new ListedAccount(
+                        row.number("serial"),
+                        assets.computeIfAbsent(row.text("asset"), text -> text),
+                        row.text("keys").isEmpty() && row.text("threshold").isEmpty()
+                                ? ownKeys.apply(row.number("serial"))
+                                : keys(row),
+                        row.decimal("balance")),
+                (row, account) -> {
+                    OnLine earlier = accounts.putIfAbsent(account.serial, new OnLine(row.line(), account));
+                    if (earlier != null) {
+                        throw new MalformedException("line " + earlier.line + " has the same serial");
+                    }
+                });
         return List.copyOf(accounts.values());
     }
 
@@ -99,7 +107,7 @@ public record ListedAccount(long serial, String asset, Keyring keys, String bala
     }
 
     /** With several keys the threshold has no default: neither "any" nor "all" is a safe guess. */
-    private static Keyring keys(CsvTable.Row row) {
+    private static Keyring keys(CsvRow row) {
         List<PublicKey> keys =
                 SPACES.splitAsStream(row.text("keys")).map(ListedAccount::key).toList();
         boolean implied = keys.size() == 1 && row.text("threshold").isEmpty();

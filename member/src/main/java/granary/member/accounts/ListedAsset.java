@@ -1,5 +1,8 @@
 package granary.member.accounts;
 
+import granary.member.csv.BadRows;
+import granary.member.csv.CsvRow;
+import granary.member.csv.CsvTable;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
@@ -20,6 +23,12 @@ import java.util.regex.Pattern;
  * @param heldByOthers decimal text: how much of it other members' founding accounts are to hold, all together
  */
 public record ListedAsset(String code, Goods goods, long issuer, String heldByOthers) implements Encodable {
+    private static final CsvTable TABLE = new CsvTable(
+            List.of("code", "scale", "issuer"),
+            List.of("currency", "commodity", "grade", "crop_year", "measure", "held_by_others"),
+            List.of("held_by_others"),
+            16,
+            true);
     private static final Pattern DECIMAL = Pattern.compile("[0-9]{1,30}(\\.[0-9]{1,9})?");
 
     public ListedAsset {
@@ -37,12 +46,16 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
     static List<ListedAsset> read(Path file) {
         var assets = new TreeMap<String, ListedAsset>();
         var bad = new BadRows(file);
-        List<String> optional = List.of("currency", "commodity", "grade", "crop_year", "measure", "held_by_others");
-        CsvTable.read(file, List.of("code", "scale", "issuer"), optional, bad, row -> {
-            String heldByOthers = row.text("held_by_others").isEmpty() ? "0" : row.text("held_by_others");
-            var asset = new ListedAsset(row.text("code"), goods(row), row.number("issuer"), heldByOthers);
-            MalformedException.require(assets.putIfAbsent(asset.code, asset) == null, "an earlier row has this code");
-        });
+        TABLE.read(
+                file,
+                bad,
+                row -> new ListedAsset(
+                        row.text("code"),
+                        goods(row),
+                        row.number("issuer"),
+                        row.text("held_by_others").isEmpty() ? "0" : row.decimal("held_by_others")),
+                (_, asset) -> MalformedException.require(
+                        assets.putIfAbsent(asset.code, asset) == null, "an earlier row has this code"));
         bad.refuseIfAny();
         return List.copyOf(assets.values());
     }
@@ -60,7 +73,7 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
         out.text(code).put(goods).i64(issuer).text(heldByOthers);
     }
 
-    private static Goods goods(CsvTable.Row row) {
+    private static Goods goods(CsvRow row) {
         MalformedException.require(
                 row.text("currency").isEmpty() != row.text("commodity").isEmpty(),
                 "give either a currency, or a commodity with its grade, crop_year and measure");

@@ -286,7 +286,7 @@ class CeremonyTest {
                         member("harvest", "Farm", HEADER + "0,USD,5\n1,USD,1,000\n0,USD,1\n2,EUR,0\n3,USD,0.001\n"))
                 .hasMessageContainingAll(
                         "4 bad rows",
-                        "line 3: it has 4 cells",
+                        "line 3: 1,000 may be one number",
                         "line 4: line 2 has the same serial",
                         "line 5: you list no asset EUR",
                         "line 6: 0.001 has 3");

@@ -1,4 +1,4 @@
-package granary.member.accounts;
+package granary.member.csv;
 
 import granary.runtime.SetupException;
 import java.nio.file.Path;
@@ -6,14 +6,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Collects the errors in a CSV file's rows. A file with any bad row is refused whole. */
-final class BadRows implements CsvTable.ErrorCollector {
+public final class BadRows implements RowErrors {
     private static final int MOST_SHOWN = 20;
 
     private final Path file;
     private final SortedMap<Long, String> earliest = new TreeMap<>();
     private long count;
 
-    BadRows(Path file) {
+    public BadRows(Path file) {
         this.file = file;
     }
 
@@ -26,7 +26,7 @@ final class BadRows implements CsvTable.ErrorCollector {
         }
     }
 
-    void refuseIfAny() {
+    public void refuseIfAny() {
         if (count > 0) {
             var words = new StringBuilder(
                     "%s has %,d bad row%s, so nothing was done:".formatted(file, count, count == 1 ? "" : "s"));

@@ -1,0 +1,40 @@
+package granary.backoffice.iso20022;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class IbanTableTest {
+    @TempDir
+    Path dir;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DE83999900010000010030,1",
+                "iban,account\r\nde83 9999 0001 0000 0100 30,1\r\n",
+                "\ufeffIBAN,ACCOUNT\r\nDE83999900010000010030,1\r\n,\r\n",
+                "\"account\";\"iban\"\n\"1\";\"DE83999900010000010030\"\n"
+            })
+    void aTableIsReadAsPeopleSaveIt(String text) throws IOException {
+        assertThat(read(text).accounts()).isEqualTo(Map.of("DE83999900010000010030", 1L));
+    }
+
+    @Test
+    void everyBadRowIsNamed() {
+        assertThatThrownBy(() -> read("iban,account\nDE831,1\nDE831,2\n831,3\nDE832,x\n"))
+                .hasMessageContainingAll("line 3: an earlier row", "line 4: \"831\" is not an IBAN", "line 5: \"x\"");
+    }
+
+    private IbanTable read(String text) throws IOException {
+        return IbanTable.read(Files.writeString(dir.resolve(IbanTable.FILE), text));
+    }
+}
