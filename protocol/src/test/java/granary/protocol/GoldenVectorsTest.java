@@ -88,6 +88,21 @@ class GoldenVectorsTest {
                 "proven-records", Samples.REGISTER.prove(new LeafRange(2, 1)).encode());
         vectors.put("evidence", Samples.DOUBLE_VOTE.encode());
         vectors.put("message-watch", Wire.encode(new ClientMessage.Watch(List.of(Samples.ALONE.key()))));
+        vectors.put(
+                "batch-header-with-epoch", Samples.cut(Samples.BATCH).header().encode());
+        vectors.put(
+                "batch-id-with-epoch", Samples.cut(Samples.BATCH).header().id().encode());
+        vectors.put("claim", KeySamples.CLAIM.encode());
+        vectors.put("body-with-claim", KeySamples.CLAIMED.body().encode());
+        vectors.put(
+                "to-sign-claims",
+                genesis.bytesToSign(new Signable.About(
+                        Signable.Kind.CLAIMS, KeySamples.CLAIMED.key().bodyHash())));
+        vectors.put("transaction-with-claim", KeySamples.CLAIMED.bytes().array());
+        vectors.put("transaction-note", KeySamples.NOTE.bytes().array());
+        vectors.put("key-use", KeySamples.use(4).encode());
+        vectors.put("key-log-head", KeySamples.HEAD.encode());
+        vectors.put("key-log-page", KeySamples.PAGE.encode());
         return vectors;
     }
 }

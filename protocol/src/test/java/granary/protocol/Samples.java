@@ -101,9 +101,10 @@ public final class Samples {
     public static final List<Transaction> SHARED = shared(List.of(body(2, 1), body(3, 1), body(4, 1)), payer(1));
     public static final BatchCode.Coded BATCH =
             code(List.of(ALONE.bytes(), SHARED.get(2).bytes()));
-    public static final SignedHeader HEADER = cut(BATCH);
+    /** This header and the next have no epoch, so the vectors that follow from them are still those of release 0.2. */
+    public static final SignedHeader HEADER = inEpoch(BatchHeader.NO_EPOCH, cut(BATCH));
     /** A batch in the member's own lane. */
-    public static final SignedHeader OWN_HEADER = header(new MemberId(0), 20, 1);
+    public static final SignedHeader OWN_HEADER = inEpoch(BatchHeader.NO_EPOCH, header(new MemberId(0), 20, 1));
     /** Two of its quorum of four name a second batch too, which the certificate then lists without certifying it. */
     public static final List<Acknowledgement> ACKNOWLEDGEMENTS = List.of(
             acknowledge(0, List.of(HEADER)),
@@ -194,6 +195,7 @@ public final class Samples {
                 new ExecutionMessage.ChunkRequest(3, new ChunkQuery.Records(1, 7)),
                 new ExecutionMessage.ChunkRequest(4, new ChunkQuery.Results(2, 5)),
                 new ExecutionMessage.ChunkRequest(9, new ChunkQuery.Entries(2, 5, 0)),
+                new ExecutionMessage.ChunkRequest(12, new ChunkQuery.Uses(KeySamples.LOG, 5)),
                 new ExecutionMessage.Chunk(4, 1, 2, Bytes.wrap(new byte[] {1, 2, 3})),
                 ExecutionMessage.Chunk.refusal(3),
                 new ClientMessage.Submit(List.of(ALONE.bytes(), Bytes.EMPTY)),
@@ -208,6 +210,8 @@ public final class Samples {
                 new ClientMessage.ChainRequest(7, new EntryChainQuery(5, 0, NOW_MILLIS, 4, batch), 3),
                 new ClientMessage.Chain(7, StatementSamples.PAST.chain()),
                 new ClientMessage.NotIndexed(7),
+                new ClientMessage.KeyLogRequest(9, KeySamples.LOG, 3, 2, 1000),
+                new ClientMessage.KeyUses(9, REGISTER.prove(KeySamples.LOG, SEAL), KeySamples.PAGE),
                 new ClientMessage.RefusalsRequest(8, new RefusalQuery(1, 2, 3)),
                 new ClientMessage.Refusals(
                         8, new RefusalPage(List.of(new Result(ALONE.key(), Outcome.INSUFFICIENT_FUNDS)), 4, 0)),
@@ -277,6 +281,18 @@ public final class Samples {
     /** A header with no batch behind it, which the serial tells from any other. */
     public static SignedHeader header(Principal lane, int work, int serial) {
         return sign(new BatchHeader(lane, 100, work, Hash.ZERO, NOW_MILLIS + serial, NOW_MILLIS + 30_000));
+    }
+
+    public static SignedHeader inEpoch(long epoch, SignedHeader signed) {
+        BatchHeader like = signed.header();
+        return sign(new BatchHeader(
+                like.disperser(),
+                like.length(),
+                like.work(),
+                like.root(),
+                like.cutMillis(),
+                like.expiryMillis(),
+                epoch));
     }
 
     public static SignedHeader sign(BatchHeader header) {

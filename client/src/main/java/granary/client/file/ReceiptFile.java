@@ -53,9 +53,12 @@ public record ReceiptFile(Transaction transaction, OutcomeProof proof) {
                                     + " under another origin. Check that the origin and the body hash are those of your payment.")
                             .formatted(transaction.key().origin()));
         }
-        String why = outcome() == Outcome.CONFLICT
-                ? "Another body had used the id"
-                : "This body was not signed for its origin, so anybody could have made it";
+        String why = switch (outcome()) {
+            case CONFLICT -> "Another body had used the id";
+            case KEY_TAKEN -> "Another transaction had used its payment key";
+            case NOT_CLAIMANT -> "Its claim was not signed by its member, so anybody could have made it";
+            default -> "This body was not signed for its origin, so anybody could have made it";
+        };
         return Optional.of(
                 "This is not the outcome of the id. " + why + ". The payment with this id may have gone through.");
     }

@@ -68,6 +68,8 @@ final class DraftFile {
                 in.text("network").equals(genesis.network().toString())
                         && body.networkTag() == TransactionBody.networkTag(genesis),
                 "it is for another network");
+        // A summary shows only operations, and a signer must see all that it signs.
+        MalformedException.require(body.claim() == null, "it has a claim on payment keys, which no draft may have");
         Map<PublicKey, Signature> signatures = signatures(in.list("signatures"), body, genesis);
         var proofs = new StrictJsonObject(in.get("proofs"));
         var proofBundle =

@@ -26,8 +26,8 @@ public record AvailabilityCertificate(List<SignedHeader> batches, List<Hash> oth
         implements Encodable {
     public static final AvailabilityCertificate EMPTY = new AvailabilityCertificate(List.of(), List.of(), List.of());
 
-    /** What each batch takes, apart from its acknowledgements. */
-    public static final int HEADER_BYTES = 57 + Signature.BYTES;
+    /** What each batch takes, apart from its acknowledgements. A header without an epoch takes less. */
+    public static final int HEADER_BYTES = BatchHeader.EPOCH_BYTES + 57 + Signature.BYTES;
 
     static final int EMPTY_BYTES = 6;
     static final int SIGNATURE_BYTES = 2 + Signature.BYTES;
@@ -89,9 +89,18 @@ public record AvailabilityCertificate(List<SignedHeader> batches, List<Hash> oth
         return EMPTY_BYTES + HEADER_BYTES + Math.max(storage.quorum(), 40) * acknowledgement;
     }
 
+    /** A certificate in which no header has an epoch gets no room for one, so that it is judged as release 0.2 did. */
+    public boolean isOversized(Committee storage) {
+        boolean anyEpoch = batches.stream().anyMatch(signed -> signed.header().hasEpoch());
+        return bytes() > maxBytes(storage) - (anyEpoch ? 0 : BatchHeader.EPOCH_BYTES);
+    }
+
     /** The length of the encoding. */
     public int bytes() {
-        int bytes = EMPTY_BYTES + batches.size() * HEADER_BYTES + others.size() * Hash.BYTES;
+        int bytes = EMPTY_BYTES + others.size() * Hash.BYTES;
+        for (SignedHeader signed : batches) {
+            bytes += HEADER_BYTES - (signed.header().hasEpoch() ? 0 : BatchHeader.EPOCH_BYTES);
+        }
         for (Group group : groups) {
             bytes += Group.bytesBeforeSignatures(group.names().size())
                     + group.holders().count() * SIGNATURE_BYTES;

@@ -16,8 +16,10 @@ import granary.protocol.genesis.Principal;
  * @param length the bytes before coding
  * @param work what its transactions cost to check and run. A batch whose header declares another figure is void
  * @param root the root of the Merkle tree over all the coded pieces
+ * @param epoch always 0, or {@link #NO_EPOCH} in the header of release 0.2, which ledgers of that release still hold
  */
-public record BatchHeader(Principal disperser, int length, int work, Hash root, long cutMillis, long expiryMillis)
+public record BatchHeader(
+        Principal disperser, int length, int work, Hash root, long cutMillis, long expiryMillis, long epoch)
         implements Encodable {
     /** The bytes that weigh as much as one operation. */
     public static final int BYTES_PER_UNIT = 512;
@@ -28,14 +30,42 @@ public record BatchHeader(Principal disperser, int length, int work, Hash root, 
     public static final int MAX_WEIGHT = 1024;
     public static final int MAX_LENGTH = MAX_WEIGHT * BYTES_PER_UNIT;
 
+    public static final long NO_EPOCH = -1;
+
+    /** What a header with an epoch has before the fields of one without. */
+    public static final int EPOCH_BYTES = 1 + Long.BYTES;
+
+    /** No disperser's layout begins with this byte, so release 0.2 could not parse such a header, or order one. */
+    private static final int EPOCH_TAG = 128;
+
     public BatchHeader {
+        MalformedException.require(epoch == 0 || epoch == NO_EPOCH, "a batch is of an unknown epoch");
         MalformedException.require(length > 0 && length <= MAX_LENGTH, "a batch has between 1 byte and 512 KiB");
         MalformedException.require(work > 0 && work <= MAX_WEIGHT, "a batch has between 1 and 1,024 units of work");
         MalformedException.require(cutMillis >= 0 && expiryMillis >= cutMillis, "a batch expires before it is cut");
     }
 
+    /** Creates a header of the present epoch. */
+    public BatchHeader(Principal disperser, int length, int work, Hash root, long cutMillis, long expiryMillis) {
+        this(disperser, length, work, root, cutMillis, expiryMillis, 0);
+    }
+
     public static BatchHeader read(LayoutReader in) {
-        return new BatchHeader(Principal.read(in), in.i32(), in.u16(), Hash.read(in), in.i64(), in.i64());
+        long epoch = NO_EPOCH;
+        if (in.peek() == EPOCH_TAG) {
+            in.skip(1);
+            epoch = in.i64();
+            MalformedException.require(epoch >= 0, "a batch is of an unknown epoch");
+        }
+        return new BatchHeader(Principal.read(in), in.i32(), in.u16(), Hash.read(in), in.i64(), in.i64(), epoch);
+    }
+
+    /**
+     * Claims are well formed only under a header with an epoch. So a batch that release 0.2 found void is still void, and
+     * a verdict depends on the bytes alone.
+     */
+    public boolean hasEpoch() {
+        return epoch != NO_EPOCH;
     }
 
     public static int weightOf(int length, int work) {
@@ -58,6 +88,9 @@ public record BatchHeader(Principal disperser, int length, int work, Hash root, 
 
     @Override
     public void write(LayoutWriter out) {
+        if (hasEpoch()) {
+            out.u8(EPOCH_TAG).i64(epoch);
+        }
         out.put(disperser).i32(length).u16(work).put(root).i64(cutMillis).i64(expiryMillis);
     }
 }

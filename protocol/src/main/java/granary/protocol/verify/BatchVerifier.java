@@ -110,6 +110,8 @@ public final class BatchVerifier {
             int[] work = {0};
             var claims = new ArrayList<SignatureClaim>();
             Fault fault = collectClaims(BatchBytes.parseEach(batch.get().array()), claims, transaction -> {
+                MalformedException.require(
+                        header.hasEpoch() || transaction.body().claim() == null, "unknown operation");
                 work[0] += BatchBytes.workOf(transaction);
                 keep.accept(collected, transaction);
             });

@@ -65,7 +65,7 @@ public final class StorageVerifier {
     }
 
     private @Nullable Fault faultIn(AvailabilityCertificate certificate) {
-        if (certificate.bytes() > AvailabilityCertificate.maxBytes(genesis.storage())) {
+        if (certificate.isOversized(genesis.storage())) {
             return Fault.MALFORMED;
         }
         List<Hash> table = certificate.table();
