@@ -1,10 +1,13 @@
 package granary.execution;
 
 import granary.execution.ledger.dedup.IdWindow;
+import granary.execution.ledger.keys.KeyWindow;
 import granary.protocol.chain.BlockBudget;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.RecordLimits;
+import granary.protocol.keys.Claim;
+import granary.protocol.keys.log.KeyUse;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.transaction.Keyring;
 import java.util.List;
@@ -18,8 +21,18 @@ import java.util.List;
  * @param accounts the most that the members may have
  * @param holds the most that the register can hold, active and ended
  * @param openingBytes the file of founding accounts, which stays in memory since a replay starts from it
+ * @param keyBytes the most that the window of payment keys takes
+ * @param unwrittenUses the most uses of payment keys that can be waiting for the disk
  */
-public record HeapRequirement(long ids, long accounts, long holds, long openingBytes, int members, int executors) {
+public record HeapRequirement(
+        long ids,
+        long accounts,
+        long holds,
+        long openingBytes,
+        long keyBytes,
+        long unwrittenUses,
+        int members,
+        int executors) {
     /**
      * The worst case is an id with a high origin, in a table that has just doubled and whose slots then take twice
      * their size in heap regions.
@@ -40,6 +53,9 @@ public record HeapRequirement(long ids, long accounts, long holds, long openingB
 
     private static final long MOST_BYTES_PER_OPENING =
             LEAST_BYTES_PER_OPENING + (Keyring.MAX_KEYS - 1L) * PublicKey.BYTES;
+
+    /** For its weight, the largest use of payment keys has one key and the longest detail. */
+    private static final long BYTES_PER_USE = KeyUse.MIN_BYTES + Claim.MAX_DETAIL_BYTES;
 
     /** This covers a lane's prefetched batches, a member's assets, and its share of the watches and reads. */
     private static final long BYTES_PER_MEMBER = 8L << 20;
@@ -63,6 +79,8 @@ public record HeapRequirement(long ids, long accounts, long holds, long openingB
                 limits.stream().mapToLong(RecordLimits::accounts).sum(),
                 2 * limits.stream().mapToLong(RecordLimits::holds).sum(),
                 genesis.accounts().count() * LEAST_BYTES_PER_OPENING,
+                KeyWindow.mostBytes(genesis),
+                tuning.checkpoints().mostUnindexedResults(),
                 genesis.members().size(),
                 genesis.execution().size());
     }
@@ -88,6 +106,7 @@ public record HeapRequirement(long ids, long accounts, long holds, long openingB
                 + accounts * BYTES_PER_ACCOUNT
                 + holds * BYTES_PER_HOLD
                 + openingBytes
+                + keyBytes
                 + members * BYTES_PER_MEMBER
                 + WORKING_BYTES;
         return Math.ceilDiv(liveBytes * 5 / 4, 1 << 20);
@@ -98,7 +117,10 @@ public record HeapRequirement(long ids, long accounts, long holds, long openingB
      * everything again but the fixed bounds, and 128 MiB for its blocks and for the accounts that the index buffers.
      */
     public long mebibytes() {
-        return 2 * oneLedgerMebibytes() - ((WORKING_BYTES >> 20) - 128) * 5 / 4 + pinsMebibytes();
+        return 2 * oneLedgerMebibytes()
+                - ((WORKING_BYTES >> 20) - 128) * 5 / 4
+                + pinsMebibytes()
+                + Math.ceilDiv(unwrittenUses * BYTES_PER_USE * 5 / 4, 1 << 20);
     }
 
     /** Each other executor may pin a height, which takes a byte for each record, and one run is saved at a time. */
@@ -116,6 +138,6 @@ public record HeapRequirement(long ids, long accounts, long holds, long openingB
     }
 
     private HeapRequirement withOpening(long bytes) {
-        return new HeapRequirement(ids, accounts, holds, bytes, members, executors);
+        return new HeapRequirement(ids, accounts, holds, bytes, keyBytes, unwrittenUses, members, executors);
     }
 }

@@ -10,7 +10,7 @@
  *   <li>{@code ledger} applies each block's transactions in order, on one thread, and gives results and a state root.
  *   <li>{@code attest} signs every height and broadcasts the signature. Matching signatures from more than a third,
  *       with the block's finalization, make a seal.
- *   <li>{@code serve} hands clients their results, accounts and records, with Merkle proofs up to a seal.
+ *   <li>{@code serve} hands clients their results, records and key logs, with Merkle proofs up to a seal.
  *   <li>{@code archive} keeps results and checkpoints on disk, and {@code catchup} gets them from peers by state sync
  *       when the node is far behind or its disk is empty.
  *   <li>{@code index}, if the operator opts in, keeps every entry, and serves feeds and statements from them.
@@ -36,7 +36,9 @@
  *   <li>Results and roots depend on genesis and the finalized chain alone: not on clocks, tuning, the order in which
  *       tasks end, or where ids lie in memory.
  *   <li>A body has at most one result, and an origin's id is used by at most one body, for ever.
- *   <li>No block runs unless the id window holds every result that could bear on it.
+ *   <li>No block runs unless the id window holds every result that could bear on it, and the key window every use of a
+ *       payment key.
+ *   <li>A node that holds a block's results also holds what that block appended to the key logs.
  *   <li>An id leaves memory only once its window has closed and the index on disk has it.
  *   <li>An absence or a displacement is signed only past the end of the id's window, and only with the results of all of it.
  *   <li>Nothing is answered unless the node is at the tip, and no read below its floor.

@@ -8,6 +8,7 @@ import granary.cli.terminal.TimeoutOption;
 import granary.client.NodeQueries;
 import granary.client.answer.RangeReading;
 import granary.member.audit.Audit;
+import granary.member.audit.KeyReuseFinder.Reuse;
 import granary.member.audit.RootComparison.Tally;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.Genesis;
@@ -61,7 +62,7 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
             common.progress(seal.map(known -> "Replaying %,d blocks".formatted(known.height()))
                     .orElse("No executor shows a fresh seal. Replaying up to the tip of the chain all the same"));
             try {
-                return report(replay(ledger, seal, timeout), seal);
+                return report(replay(ledger, seal, timeout), seal, ledger.defaultMember());
             } catch (TimeoutException e) {
                 String problem = "the audit " + e.getMessage();
                 common.print(Map.of("error", problem), "unknown: " + problem + ".\n" + ClientSession.advice(ledger));
@@ -89,13 +90,15 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
         }
     }
 
-    private int report(Audit.Report report, Optional<Seal> seal) {
+    /** Any member can use its own key twice on purpose, so only the auditor's own keys can fail its audit. */
+    private int report(Audit.Report report, Optional<Seal> seal, int member) {
+        boolean ownKeyReused = report.keys().byMember().containsKey(member);
         boolean agrees = seal.map(Seal::attestation).equals(Optional.of(report.last()));
         boolean differs =
                 (seal.isPresent() && !agrees) || report.executors().stream().anyMatch(tally -> tally.different() > 0);
         double seconds = (System.nanoTime() - startedNanos) / 1e9;
         var shown = new LinkedHashMap<String, @Nullable Object>();
-        shown.put("ok", agrees && !differs);
+        shown.put("ok", agrees && !differs && !ownKeyReused);
         shown.put("height", report.last().height());
         shown.put("state_root", report.last().stateRoot().toString());
         shown.put(
@@ -104,6 +107,11 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
         shown.put("batches", report.batches());
         shown.put("void_batches", report.voidBatches());
         shown.put("transactions", report.results());
+        shown.put("payment_keys", report.keys().keys());
+        shown.put("keys_used_twice", report.keys().reuses());
+        shown.put(
+                "reuses",
+                report.keys().listed().stream().map(AuditCommand::reuseFields).toList());
         shown.put("seconds", seconds);
         shown.put(
                 "executors",
@@ -125,8 +133,21 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
                                 ? "That is the root which the executors sealed."
                                 : "The executors sealed ANOTHER root.");
         report.executors().forEach(tally -> lines.add("  %-13s %s".formatted(tally.executor(), inWords(tally))));
+        lines.add("Of %,d uses of payment keys, %,d were of a key that had been used before."
+                .formatted(report.keys().keys(), report.keys().reuses()));
+        report.keys()
+                .listed()
+                .forEach(reuse -> lines.add(
+                        "  Member %d used the key %s of its %s TWICE: at height %d, and at height %d in transaction %s"
+                                .formatted(
+                                        reuse.log().member(),
+                                        reuse.key(),
+                                        reuse.log().log(),
+                                        reuse.firstHeight(),
+                                        reuse.again().height(),
+                                        reuse.again().transaction().id())));
         common.print(shown, String.join("\n", lines));
-        return differs ? ExitCode.REFUSED : agrees ? ExitCode.DONE : ExitCode.UNKNOWN;
+        return differs || ownKeyReused ? ExitCode.REFUSED : agrees ? ExitCode.DONE : ExitCode.UNKNOWN;
     }
 
     private static Map<String, @Nullable Object> fields(Tally tally) {
@@ -136,6 +157,17 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
         fields.put("same", tally.same());
         fields.put("different", tally.different());
         fields.put("first_different_height", tally.firstDifferentHeight());
+        return fields;
+    }
+
+    private static Map<String, Object> reuseFields(Reuse reuse) {
+        var fields = new LinkedHashMap<String, Object>();
+        fields.put("member", reuse.log().member());
+        fields.put("log", reuse.log().log().toString());
+        fields.put("key", reuse.key().toString());
+        fields.put("first_height", reuse.firstHeight());
+        fields.put("height", reuse.again().height());
+        fields.put("id", reuse.again().transaction().id().toString());
         return fields;
     }
 

@@ -98,7 +98,7 @@ class TradePropertiesTest {
     @Test
     void tradersMeetEveryKindOfEntryAndEveryRefusalOfAnOperation() {
         var kinds = EnumSet.noneOf(Entry.Kind.class);
-        var outcomes = EnumSet.of(Outcome.CONFLICT, Outcome.REGISTER_FULL);
+        var outcomes = EnumSet.of(Outcome.CONFLICT, Outcome.REGISTER_FULL, Outcome.NOT_CLAIMANT, Outcome.KEY_TAKEN);
         for (long seed = 0; seed < 5; seed++) {
             var market = new Market();
             trade(market, seed, (_, _) -> {

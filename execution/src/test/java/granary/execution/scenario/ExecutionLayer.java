@@ -175,6 +175,15 @@ final class ExecutionLayer implements Observer {
         ran.put(block.height(), block);
     }
 
+    /** Finalizes a block of one batch at exactly that time, which may be some way behind the clock. */
+    ExecutedBlock orderAt(long timeMillis, List<Transaction> transactions) {
+        SignedHeader batch = chain.disperse(chain.encode(transactions), timeMillis);
+        ExecutedBlock block =
+                reference.apply(chain.append(timeMillis, chain.certificate(List.of(batch))), transactions);
+        ran.put(block.height(), block);
+        return block;
+    }
+
     void setOrdering(boolean ordering) {
         this.ordering = ordering;
     }

@@ -24,15 +24,24 @@ import java.util.function.Function;
 
 /**
  * Audits a running network: it replays the chain from genesis, and compares the state roots with those that the
- * executors signed. It needs the memory of one ledger, however long the chain is.
+ * executors signed. It needs the memory of one ledger, however long the chain is, and disk for every payment key.
  */
 public final class Audit implements AutoCloseable {
     private static final int STRETCH_BLOCKS = 4096;
+
+    /** Replayed blocks wait in memory with their uses of keys, so the replay runs only this far ahead of their check. */
+    private static final int AHEAD_BLOCKS = 64;
+
     private static final Duration POLL = Duration.ofMillis(100);
 
     /** What was replayed, and the attestation that it ends in. */
     public record Report(
-            Attestation last, long batches, long voidBatches, long results, List<RootComparison.Tally> executors) {}
+            Attestation last,
+            long batches,
+            long voidBatches,
+            long results,
+            List<RootComparison.Tally> executors,
+            KeyReuseFinder.Findings keys) {}
 
     public interface Progress {
         void reached(long height, long transactions);
@@ -41,6 +50,7 @@ public final class Audit implements AutoCloseable {
     private final BlockingQueue<Replayed> replayed = new LinkedBlockingQueue<>();
     private final HostedClient<AuditReplay> replay;
     private final RootComparison comparison;
+    private final KeyReuseFinder keys = new KeyReuseFinder();
     private final Duration timeout;
     private Attestation last;
     private long batches;
@@ -77,11 +87,11 @@ public final class Audit implements AutoCloseable {
                 deadlineNanos = System.nanoTime() + timeout.toNanos();
             }
             if (last.height() >= endHeight) {
-                return new Report(last, batches, voidBatches, results, comparison.tallies());
+                return new Report(last, batches, voidBatches, results, comparison.tallies(), keys.findings());
             }
-            if (stretch.isEmpty()) {
-                long stretchEnd = Math.min(endHeight, last.height() + STRETCH_BLOCKS);
-                replay.post(machine -> machine.runTo(stretchEnd));
+            if (last.height() % (AHEAD_BLOCKS / 2) == 0) {
+                long allowedHeight = Math.min(endHeight, last.height() + AHEAD_BLOCKS);
+                replay.post(machine -> machine.runTo(allowedHeight));
             }
             Replayed block = replayed.poll(POLL.toMillis(), TimeUnit.MILLISECONDS);
             if (block != null) {
@@ -99,6 +109,7 @@ public final class Audit implements AutoCloseable {
     @Override
     public void close() {
         replay.close();
+        keys.close();
     }
 
     private void count(Replayed block) {
@@ -106,6 +117,7 @@ public final class Audit implements AutoCloseable {
         batches += block.batches();
         voidBatches += block.voidBatches();
         results += block.results();
+        block.keyLogs().forEach(keys::add);
     }
 
     private <T> T ask(Function<AuditReplay, T> question) {

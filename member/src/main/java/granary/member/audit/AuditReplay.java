@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.PackedTransactions;
+import granary.execution.ledger.keys.KeyLogGrowth;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertifiedBatch;
@@ -50,7 +51,8 @@ public final class AuditReplay implements Machine {
     private static final int MAX_BLOCKS_AHEAD = 512;
 
     /** One block that has run, with the attestation that an honest executor signs for it. */
-    public record Replayed(Attestation attestation, int batches, int voidBatches, int results) {}
+    public record Replayed(
+            Attestation attestation, int batches, int voidBatches, int results, List<KeyLogGrowth> keyLogs) {}
 
     /** One batch of a block, while it is fetched and decoded into transactions. A void batch has none. */
     private static final class Slot {
@@ -257,6 +259,6 @@ public final class AuditReplay implements Machine {
         int voidBatches = (int)
                 slots.stream().filter(slot -> slot.transactions.count() == 0).count();
         return new Replayed(
-                ran.attestation(), slots.size(), voidBatches, ran.record().results());
+                ran.attestation(), slots.size(), voidBatches, ran.record().results(), ran.keyLogs());
     }
 }

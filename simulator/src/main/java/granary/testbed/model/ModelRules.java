@@ -1,5 +1,6 @@
 package granary.testbed.model;
 
+import granary.protocol.keys.Claim;
 import granary.protocol.register.Hold;
 import granary.protocol.register.RecordKey;
 import granary.protocol.state.Entry;
@@ -21,6 +22,7 @@ public final class ModelRules {
 
     private final ModelParameters charter;
     private final ModelState records;
+    private final ModelClaimRules claims;
     private final Map<UsedId, TransactionKey> usedIds = new HashMap<>();
 
     private record UsedId(long origin, TransactionId id) {}
@@ -28,6 +30,7 @@ public final class ModelRules {
     public ModelRules(ModelParameters charter, ModelState records) {
         this.charter = charter;
         this.records = records;
+        claims = new ModelClaimRules(charter, records);
     }
 
     /** The transaction that used up this one's id, which may be itself. */
@@ -38,6 +41,12 @@ public final class ModelRules {
     public boolean isInWindow(TransactionId id, ModelBlockTime moment) {
         return moment.timeMillis() >= id.timeMillis() - charter.idSkewMillis()
                 && moment.timeMillis() <= id.timeMillis() + charter.idWindowMillis();
+    }
+
+    /** Whether a copy of the body in this block counts, which it does if its id and any claim are both in time. */
+    public boolean isTimely(TransactionBody body, ModelBlockTime moment) {
+        Claim claim = body.claim();
+        return isInWindow(body.id(), moment) && (claim == null || claims.isTimely(claim, moment));
     }
 
     /** Every block begins with this. */
@@ -66,8 +75,23 @@ public final class ModelRules {
         });
     }
 
-    /** For a body that is in its window, and has had no result before. */
+    /** For a body that is timely, and has had no result before. */
     public Outcome run(TransactionBody body, ModelBlockTime moment, int position) {
+        Claim claim = body.claim();
+        if (claim == null) {
+            return runOperations(body, moment, position);
+        }
+        try {
+            claims.check(claim);
+        } catch (ModelRefusal refusal) {
+            return refusal.outcome();
+        }
+        Outcome outcome = runOperations(body, moment, position);
+        claims.use(body, claim, outcome, moment, position);
+        return outcome;
+    }
+
+    private Outcome runOperations(TransactionBody body, ModelBlockTime moment, int position) {
         var key = new TransactionKey(body.origin(), body.id(), body.hash());
         var consent = new ModelSigners(charter, records, body.signers());
         var attempt = new ModelTransaction(records, moment, position, key, body.reference());

@@ -1,5 +1,6 @@
 package granary.testbed.model;
 
+import granary.protocol.keys.log.KeyUse;
 import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
 import granary.protocol.register.RecordKey;
@@ -17,13 +18,14 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** Every version of every record, and every entry. */
+/** Every version of every record, every entry, and every use of a payment key. */
 public final class ModelState {
     private final Map<RecordKey, NavigableMap<Long, Optional<RegisterRecord>>> versions = new LinkedHashMap<>();
     private final Map<HoldId, Hold> holds = new LinkedHashMap<>();
     private final Map<Integer, List<Entry>> feeds = new HashMap<>();
     private final Map<Long, List<Entry>> chains = new HashMap<>();
     private final Map<Long, List<Entry>> blocks = new HashMap<>();
+    private final Map<RecordKey.OfKeyLog, List<KeyUse>> keyLogs = new HashMap<>();
     private long changedHeight;
 
     public Optional<RegisterRecord> at(RecordKey key, long height) {
@@ -58,6 +60,10 @@ public final class ModelState {
         return Collections.unmodifiableList(blocks.getOrDefault(height, List.of()));
     }
 
+    public List<KeyUse> usesIn(RecordKey.OfKeyLog log) {
+        return Collections.unmodifiableList(keyLogs.getOrDefault(log, List.of()));
+    }
+
     /** The last height at which any record changed. */
     public long changedHeight() {
         return changedHeight;
@@ -79,6 +85,10 @@ public final class ModelState {
         feeds.computeIfAbsent(entry.member(), _ -> new ArrayList<>()).add(entry);
         chains.computeIfAbsent(entry.account(), _ -> new ArrayList<>()).add(entry);
         blocks.computeIfAbsent(entry.height(), _ -> new ArrayList<>()).add(entry);
+    }
+
+    void add(RecordKey.OfKeyLog log, KeyUse use) {
+        keyLogs.computeIfAbsent(log, _ -> new ArrayList<>()).add(use);
     }
 
     Collection<Hold> holds() {

@@ -17,6 +17,7 @@ import granary.protocol.genesis.Timing;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation;
@@ -167,6 +168,13 @@ public final class TestGenesis {
         var transfer = new Operation.Transfer(from, to, amount);
         return Transaction.signAlone(
                 genesis(), TransactionBody.transfer(genesis(), id, payer.publicKey(), transfer, Bytes.EMPTY), payer);
+    }
+
+    /** Signs a body that has one signer and a claim. */
+    public Transaction claimed(TransactionBody body, Signer signer, Signer claimant) {
+        return Transaction.signAlone(genesis(), body, signer)
+                .withClaimAuthorisation(Authorisation.signClaims(genesis(), claimant, List.of(body.hash()))
+                        .getFirst());
     }
 
     /** The signatures of the first nodes of a layer, for a test that plays that layer itself. */

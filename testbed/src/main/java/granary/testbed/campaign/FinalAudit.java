@@ -65,6 +65,7 @@ record FinalAudit(long blocks, long transactions, List<String> problems) {
         if (!report.last().equals(sealed)) {
             problems.add("the audit ends in " + report.last() + ", but the executors sealed " + sealed);
         }
+        report.keys().listed().forEach(reuse -> problems.add("a payment key was used twice: " + reuse));
         for (Tally tally : report.executors()) {
             if (!tally.answered()) {
                 problems.add(tally.executor() + " did not answer the audit");

@@ -1,6 +1,7 @@
 package granary.execution.ledger.keys;
 
 import granary.execution.ledger.dedup.KeyedHash;
+import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.BlockBudget;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.keys.PaymentKey;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * sized for the most that the ledger's capacity allows, is never cleaned or rebuilt.
  */
 public final class KeyWindow {
-    public static final int BYTES_PER_KEY = 24;
+    private static final int BYTES_PER_KEY = 24;
+    private static final int BYTES_PER_BLOCK = 96;
 
     /** A row is the key's two words, and one that holds its log's number and the distance. */
     private static final int ROW_WORDS = BYTES_PER_KEY / Long.BYTES;
@@ -76,15 +78,18 @@ public final class KeyWindow {
 
     /** Returns the heap that the window takes at most. Each part of the table has a header, of a tenth at most. */
     public static long mostBytes(Genesis genesis) {
-        return (mostKeys(genesis) + 2 * PAGE_ROWS) * BYTES_PER_KEY + buckets(genesis) * 11L * Integer.BYTES / 10;
+        long mostBlocks = Math.min(genesis.timing().idWindowMillis(), mostKeys(genesis) / BatchHeader.MIN_WEIGHT);
+        return (mostKeys(genesis) + 2 * PAGE_ROWS) * BYTES_PER_KEY
+                + mostBlocks * BYTES_PER_BLOCK
+                + buckets(genesis) * 11L * Integer.BYTES / 10;
     }
 
     /** Whether any of the keys is in that log in a block later than that time, which is not yet forgotten. */
     public boolean hasAnySince(RecordKey.OfKeyLog log, List<PaymentKey> keys, long sinceMillis) {
         Map.Entry<Long, Long> firstBlock = blocks.higherEntry(sinceMillis);
         if (firstBlock != null) {
-            for (PaymentKey key : keys) {
-                if (has(log.number(), key, firstBlock.getValue())) {
+            for (int i = 0; i < keys.size(); i++) {
+                if (has(log.number(), keys.get(i), firstBlock.getValue())) {
                     return true;
                 }
             }
@@ -101,8 +106,8 @@ public final class KeyWindow {
             blocks.put(blockMillis, nextRow);
             latestMillis = blockMillis;
         }
-        for (PaymentKey key : keys) {
-            append(log.number(), key);
+        for (int i = 0; i < keys.size(); i++) {
+            append(log.number(), keys.get(i));
         }
     }
 

@@ -9,7 +9,7 @@ import granary.testbed.byzantine.support.AdversaryContext;
 import granary.testbed.byzantine.support.ByzantineBehaviour;
 import java.util.List;
 
-/** Falsifies every page of a feed or a statement that has an entry, in each way by turns. */
+/** Falsifies every page of a feed, a statement or a key log that has an entry, in each way by turns. */
 public final class FalseIndexer extends ByzantineBehaviour {
     private static final List<PageFalsification> WAYS = List.of(PageFalsification.values());
 
@@ -27,6 +27,8 @@ public final class FalseIndexer extends ByzantineBehaviour {
                 new ClientMessage.Feed(request, nextWay().in(page, context.random()));
             case ClientMessage.Chain(long request, EntryChainPage page) ->
                 new ClientMessage.Chain(request, nextWay().in(page, context.random()));
+            case ClientMessage.KeyUses(long request, var head, var page) ->
+                new ClientMessage.KeyUses(request, head, nextWay().in(page, context.random()));
             default -> message;
         };
         if (message instanceof ClientMessage.IndexReply && !shown.equals(message)) {

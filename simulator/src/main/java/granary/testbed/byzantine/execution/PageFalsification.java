@@ -1,6 +1,10 @@
 package granary.testbed.byzantine.execution;
 
 import granary.protocol.crypto.Hash;
+import granary.protocol.keys.PaymentKey;
+import granary.protocol.keys.log.KeyLogPage;
+import granary.protocol.keys.log.KeyUse;
+import granary.protocol.keys.log.PackedUses;
 import granary.protocol.state.Entry;
 import granary.protocol.state.ProvenEntry;
 import granary.protocol.statement.BlockEntries;
@@ -11,7 +15,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
-/** The ways to falsify a page of a feed or a statement. Each leaves alone a page that is too short for it. */
+/** The ways to falsify a page of a feed, a statement or a key log. Each leaves alone a page that is too short for it. */
 public enum PageFalsification {
     DROP,
     INVENT,
@@ -45,6 +49,28 @@ public enum PageFalsification {
                     mended.isEmpty() ? entry : rewritten(entry, mended.getLast().hash(), 0));
         }
         return new EntryChainPage(mended, page.later());
+    }
+
+    /** A page that is full already gets no invented entry, since it could not be sent. */
+    public KeyLogPage in(KeyLogPage page, RandomGenerator random) {
+        List<KeyUse> shown = in(page.uses().decode(), 0, random, PageFalsification::ofAnotherKey);
+        return shown.size() > KeyLogPage.ENTRIES
+                ? page
+                : new KeyLogPage(page.before(), PackedUses.of(shown), page.later());
+    }
+
+    private static KeyUse ofAnotherKey(KeyUse use) {
+        PaymentKey key = use.keys().getFirst();
+        return new KeyUse(
+                List.of(new PaymentKey(key.high() + 1, key.low())),
+                use.fingerprint(),
+                use.detail(),
+                use.note(),
+                use.transaction(),
+                use.outcome(),
+                use.height(),
+                use.position(),
+                use.timeMillis());
     }
 
     private <T> List<T> in(List<T> truth, int dripped, RandomGenerator random, UnaryOperator<T> altered) {

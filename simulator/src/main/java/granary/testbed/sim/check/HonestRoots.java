@@ -35,6 +35,7 @@ final class HonestRoots {
             case OperatorMessage.Roots roots -> roots.attestations().forEach(signed -> check(from, signed.statement()));
             case ClientMessage.Outcomes outcomes -> check(from, outcomes.seal().attestation());
             case ClientMessage.Reply reply -> check(from, reply.seal().attestation());
+            case ClientMessage.KeyUses uses -> check(from, uses.head().seal().attestation());
             default -> {}
         }
     }

@@ -86,7 +86,7 @@ public final class ReferenceExecution {
         var results = new ArrayList<Hash>();
         for (Transaction transaction : transactions) {
             TransactionKey key = transaction.key();
-            if (rules.isInWindow(key.id(), moment) && !places.containsKey(key)) {
+            if (rules.isTimely(transaction.body(), moment) && !places.containsKey(key)) {
                 Outcome outcome = rules.run(transaction.body(), moment, results.size());
                 places.put(key, new Place(outcome, block.height(), results.size()));
                 results.add(new Result(key, outcome).leaf());

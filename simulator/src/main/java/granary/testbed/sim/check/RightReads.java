@@ -1,6 +1,8 @@
 package granary.testbed.sim.check;
 
+import granary.client.answer.KeyLogReading;
 import granary.client.answer.RecordReading;
+import granary.protocol.keys.log.KeyUse;
 import granary.protocol.register.Account;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
@@ -57,6 +59,20 @@ public final class RightReads {
                 all.stream().skip(cursor).limit(FeedPage.FULL).toList());
         same(reader, what, page.hasMore(), cursor + FeedPage.FULL < all.size());
         same(reader, what + " as proven", verifier.statements().feed(page).holds(), true);
+    }
+
+    public void checkKeyLog(Reader reader, RecordKey.OfKeyLog log, long from, KeyLogReading reading) {
+        String what = log + " from " + from;
+        List<KeyUse> all = records.usesIn(log).stream()
+                .filter(use -> use.height() <= reading.height())
+                .toList();
+        List<KeyUse> page = all.stream()
+                .skip(from)
+                .limit(KeyLogReading.PAGE - from % KeyLogReading.PAGE)
+                .toList();
+        long timeMillis = roots.at(reading.height()).orElseThrow().timeMillis();
+        same(reader, what, reading, new KeyLogReading(from, page, all.size(), reading.height(), timeMillis));
+        same(reader, what + " being fresh", reading.height() >= reader.floorHeight() && from <= all.size(), true);
     }
 
     public void checkStatement(Reader reader, long number, long fromMillis, long toMillis, AccountStatement statement) {

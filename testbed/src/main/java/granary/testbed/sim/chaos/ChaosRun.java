@@ -16,6 +16,7 @@ import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.Violation;
+import granary.testbed.sim.ledger.ClaimWorkload;
 import granary.testbed.sim.ledger.Simulation;
 import granary.testbed.sim.ledger.TradeWorkload;
 import granary.testbed.sim.ledger.Workload;
@@ -59,18 +60,21 @@ public final class ChaosRun {
     private final Workload workload;
 
     private final Optional<TradeWorkload> trading;
+    private final Optional<ClaimWorkload> claiming;
     private final boolean hasSubtleLiars;
     private final boolean hasRetriesInTheStorm;
 
     /** What members do. A seed tells another story with each. */
     public enum WorkloadKind {
         TRANSFERS,
+        TRADING,
+        /** Trading, and claims on payment keys. */
         EVERYTHING;
 
         /** False entries need somebody who reads entries. */
         List<Lie> lies() {
             return Stream.of(Lie.values())
-                    .filter(lie -> this == EVERYTHING || lie != Lie.FALSE_ENTRIES)
+                    .filter(lie -> this != TRANSFERS || lie != Lie.FALSE_ENTRIES)
                     .toList();
         }
     }
@@ -90,12 +94,15 @@ public final class ChaosRun {
         world.allowWaitsOf(RECOVERY_MILLIS);
         workload = new Workload(ledger);
         chaos = new ChaosContext(ledger, workload, business.lies());
-        trading = business == WorkloadKind.EVERYTHING
+        claiming = business == WorkloadKind.EVERYTHING
+                ? Optional.of(new ClaimWorkload(ledger, workload))
+                : Optional.empty();
+        trading = business != WorkloadKind.TRANSFERS
                 ? Optional.of(new TradeWorkload(ledger, workload))
                 : Optional.empty();
         // The seeds that were kept with plain transfers were found without these liars.
         hasSubtleLiars =
-                business == WorkloadKind.EVERYTHING && seed > LAST_SEED_WITHOUT_SUBTLE_LIARS && random.nextInt(3) == 0;
+                business != WorkloadKind.TRANSFERS && seed > LAST_SEED_WITHOUT_SUBTLE_LIARS && random.nextInt(3) == 0;
         hasRetriesInTheStorm =
                 business == WorkloadKind.EVERYTHING && seed >= FIRST_SEED_WITH_RETRIES_IN_THE_STORM && seed % 3 == 0;
     }
@@ -132,6 +139,7 @@ public final class ChaosRun {
         ledger.start();
         workload.start(100 << random.nextInt(3));
         trading.ifPresent(this::beginTrading);
+        claiming.ifPresent(payers -> payers.start(100 << random.nextInt(2)));
         var faults = new ArrayList<>(chaos.someOf(List.of(ChaosFault.values()), random.nextInt(2, 11)));
         if (random.nextInt(3) == 0) {
             // There are as many lies as other mishaps, so they get more than one share.
@@ -217,6 +225,7 @@ public final class ChaosRun {
         workload.finish();
         Answer.Saved last = saveOneMore();
         trading.ifPresent(TradeWorkload::finishFeeds);
+        claiming.ifPresent(ClaimWorkload::finishLogs);
         ledger.read(ledger.clientOf(0), new LeafRange(LeafRange.MAX_LEVEL, 0));
         world.pollUntil(
                 () -> sound.stream()

@@ -3,6 +3,7 @@ package granary.testbed.sim.ledger;
 import granary.client.ClientMachine;
 import granary.client.answer.AccountReading;
 import granary.client.answer.Answer;
+import granary.client.answer.KeyLogReading;
 import granary.client.answer.RangeReading;
 import granary.client.answer.RecordReading;
 import granary.client.answer.StatementAnswer;
@@ -100,6 +101,21 @@ public final class CheckedClient {
                 (reader, page) -> {
                     reads.checkFeed(reader, member, cursor, page);
                     return page.seal().height();
+                },
+                done);
+    }
+
+    public void keyLog(
+            RecordKey.OfKeyLog log,
+            long from,
+            long waitMillis,
+            long timeoutMillis,
+            Consumer<Optional<KeyLogReading>> done) {
+        ask(
+                answer -> process.machine().keyLog(log, from, waitMillis, timeoutMillis, answer),
+                (reader, reading) -> {
+                    reads.checkKeyLog(reader, log, from, reading);
+                    return reading.height();
                 },
                 done);
     }

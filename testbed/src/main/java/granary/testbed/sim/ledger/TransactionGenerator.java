@@ -57,7 +57,7 @@ final class TransactionGenerator {
     Transaction signedAgain(Transaction transaction) {
         TransactionBody body = transaction.body();
         Signer origin = keys.accountSigner(body.origin());
-        if (!body.signers().equals(List.of(origin.publicKey()))) {
+        if (body.claim() != null || !body.signers().equals(List.of(origin.publicKey()))) {
             return transaction;
         }
         List<Hash> bodies = List.of(body.hash(), Hash.ZERO);

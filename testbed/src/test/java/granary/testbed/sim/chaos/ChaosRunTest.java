@@ -34,7 +34,16 @@ class ChaosRunTest {
                         "mutated-message",
                         "lie:execution:false-entries");
         assertThat(summary.answers())
-                .containsKeys("expired", "unknown", "read", "account", "record", "feed", "statement", "payee's receipt")
+                .containsKeys(
+                        "expired",
+                        "unknown",
+                        "read",
+                        "account",
+                        "record",
+                        "feed",
+                        "statement",
+                        "payee's receipt",
+                        "key log")
                 .containsKeys(Stream.of(Entry.Kind.values())
                         .map(kind -> "entry:" + kind)
                         .toArray(String[]::new))
@@ -88,7 +97,7 @@ class ChaosRunTest {
     @ParameterizedTest(name = "{0} {1}: {2}")
     @CsvFileSource(resources = "failed-seeds-with-trading.csv", numLinesToSkip = 1)
     void seedThatOnceFailedWithTradingPasses(SizeDistribution sizes, long seed, String found) {
-        RunReport report = new ChaosRun(seed, sizes).run();
+        RunReport report = new ChaosRun(seed, sizes, ChaosRun.WorkloadKind.TRADING).run();
 
         assertThat(report.failure()).as(report::describe).isNull();
     }
