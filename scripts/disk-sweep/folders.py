@@ -153,7 +153,6 @@ class Office:
             shutil.copy(file, self.folder)
         for name, purpose in (("member.key", "client"), ("accounts.key", "account")):
             write_key(self.folder / name, ledger.seed(purpose, BANK))
-        subprocess.run([GRANARY, "ceremony", "never-paid", "--dir", self.folder], check=True, capture_output=True)
         self.disk = Disk(self.home / "plan")
 
     def write(self, text, suffix):

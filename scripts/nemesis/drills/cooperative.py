@@ -50,7 +50,6 @@ class Cooperative(Network):
         self.processes = {node: Process(node, recorder, self.command("node", "run", "--config", self.home(node) / "node.toml"), out, log=f"{node}.log")
                           for node in self.nodes}
         (self.folder / "gateway.toml").write_text('reading = "open"\n')
-        subprocess.run(self.command("ceremony", "never-paid"), check=True, capture_output=True)
         self.set_clock("gateway", 0)
         self.processes["gateway"] = HsmUser(self.hsm, "gateway", recorder, self.command("gateway", "run", "--listen", self.url.removeprefix("http://")),
                                             out, os.environ | faked_clock(self.home("gateway") / "clock"), log="gateway.log")

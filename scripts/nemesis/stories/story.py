@@ -154,7 +154,6 @@ class Office:
             shutil.copy(story.network.folder / name, folder)
         for name, key in (("member.key", story.network.seed("client", member)), ("accounts.key", seed)):
             write_key(folder / name, key)
-        self.granary("ceremony", "never-paid")
         self.log = folder.with_suffix(".log")
 
     def granary(self, *words, kill_after=600):

@@ -9,6 +9,7 @@ import granary.cli.operate.StatusCommand;
 import granary.cli.operate.UpCommand;
 import granary.cli.operate.UpgradeCommand;
 import granary.cli.pay.PayCommand;
+import granary.cli.pay.PaymentCommand;
 import granary.cli.prove.AuditCommand;
 import granary.cli.prove.BalanceCommand;
 import granary.cli.prove.EvidenceCommand;
@@ -76,6 +77,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             FeedCommand.class,
             FollowCommand.class,
             PayCommand.class,
+            PaymentCommand.class,
             ReceiptCommand.class,
             VerifyCommand.class,
             AuditCommand.class,

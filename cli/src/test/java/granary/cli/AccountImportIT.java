@@ -3,25 +3,18 @@ package granary.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.terminal.ExitCode;
-import granary.client.journal.PaymentJournal;
 import granary.localnet.NetworkPlan;
-import granary.protocol.codec.Bytes;
-import granary.protocol.crypto.Signer;
 import granary.protocol.register.Account;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Keyring;
-import granary.protocol.transaction.Operation;
-import granary.protocol.transaction.Origins;
-import granary.protocol.transaction.Transaction;
-import granary.protocol.transaction.TransactionBody;
-import granary.protocol.transaction.TransactionId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -35,6 +28,7 @@ import tools.jackson.databind.JsonNode;
 /** Imports from a member's own folder. Each test has a member of its own, which issues dollars. */
 class AccountImportIT extends GatewayFixture {
     private static final String IMPORT = "account import ~/accounts.csv";
+    private static final String HEADER = "serial,asset,balance,keys,threshold";
     private static final long FIRST = 100;
 
     private int member = 10;
@@ -120,11 +114,15 @@ class AccountImportIT extends GatewayFixture {
         write(rows(601, serial -> serial + ",USD,5.00,,").reversed());
         assertThat(bank.run(IMPORT).done().get("imported_before").asInt()).isEqualTo(600);
 
-        Terminal.ofMember(elsewhere.resolve("bank"), network, member)
-                .run("account import %s", bank.dir().resolve("accounts.csv"))
-                .wasBadInput("601 bad rows", "this folder did not import it");
+        String again = "account import " + bank.dir().resolve("accounts.csv");
+        assertThat(copyOfTheKeys(elsewhere)
+                        .run(again)
+                        .done()
+                        .get("imported_before")
+                        .asInt())
+                .isEqualTo(601);
         write(List.of("100,USD,6,,"));
-        bank.run(IMPORT).wasStoppedInDoubt("line 2", "was imported with another");
+        bank.run(IMPORT).wasStoppedInDoubt("line 2", "was not imported as this row says");
 
         assertThat(imported()).hasSize(601).containsEntry(number(100), 400L).containsEntry(number(700), 500L);
     }
@@ -146,7 +144,7 @@ class AccountImportIT extends GatewayFixture {
             process.destroyForcibly().waitFor();
         }
 
-        bank.run(IMPORT).wasStoppedInDoubt("1 bad row", "line 2", "this folder did not import it");
+        bank.run(IMPORT).wasStoppedInDoubt("1 bad row", "line 2", "was not imported as this row says");
         write(rows(30_000, serial -> serial + ",USD,1,,").subList(1, 30_000));
         bank.run(IMPORT).done();
 
@@ -156,23 +154,36 @@ class AccountImportIT extends GatewayFixture {
     }
 
     @Test
-    void rowsThatWereSignedAndNeverSentAreSignedAnewOnceTheyHaveExpired() throws IOException {
-        write(List.of("100,USD,0," + keyOf(1) + ","));
-        fileAnOpening(100, -network.genesis().timing().idWindowMillis() + 1000);
-        bank.run(IMPORT + " --check").done();
+    void twoImportsAtOnceFromTwoFoldersIssueEachBalanceOnce(@TempDir Path elsewhere) throws IOException {
+        Terminal other = copyOfTheKeys(elsewhere);
+        List<String> rows = rows(5000, serial -> serial + ",USD,1,,");
+        write(rows);
+        Files.write(
+                other.dir().resolve("accounts.csv"),
+                Stream.concat(Stream.of(HEADER), rows.subList(0, 4997).stream()).toList());
 
-        assertThat(bank.run(IMPORT).done().get("imported_before").asInt()).isZero();
-        assertThat(imported()).containsOnlyKeys(number(100));
+        var beside = CompletableFuture.supplyAsync(() -> other.run(IMPORT));
+        assertThat(bank.run(IMPORT).done().get("imported").asInt()).isEqualTo(5000);
+        assertThat(beside.join().done().get("imported").asInt()).isEqualTo(4997);
+
+        assertThat(imported().values()).hasSize(5000).containsOnly(100L);
     }
 
     @Test
-    void aRowThatWasSignedAndThenChangedIsNotSentAndHoldsUpItsSuccessor() throws IOException {
-        fileAnOpening(100, 0);
-        write(List.of("100,USD,9,,"));
+    void aRowThatIsChangedWhileItsImportIsPausedIsIssuedInOneFormOnly() throws IOException, InterruptedException {
+        write(rows(3000, serial -> serial + ",USD,1,,"));
+        Process first = startUntil("The file is sound");
+        try {
+            signal("STOP", first);
+            write(List.of("100,USD,9,,"));
+            bank.run(IMPORT).done();
+            signal("CONT", first);
+            assertThat(first.waitFor()).isEqualTo(ExitCode.REFUSED);
+        } finally {
+            first.destroyForcibly().waitFor();
+        }
 
-        bank.offline(IMPORT + " --timeout 5").json(ExitCode.UNKNOWN);
-
-        assertThat(imported()).isEmpty();
+        assertThat(imported()).containsEntry(number(100), 900L);
     }
 
     @Test
@@ -200,19 +211,13 @@ class AccountImportIT extends GatewayFixture {
                 .isEqualTo("512");
     }
 
-    /** As if a run had been killed between filing a lot and sending it. */
-    private void fileAnOpening(long serial, long fromNowMillis) {
-        Signer key = network.keys().memberClient(member);
-        var body = new TransactionBody(
-                TransactionBody.networkTag(network.genesis()),
-                TransactionId.at(System.currentTimeMillis() + fromNowMillis, new SecureRandom()),
-                Origins.ofMember(member),
-                List.of(key.publicKey()),
-                List.of(new Operation.OpenAccount(number(serial), new AssetId(member, "USD"), Keyring.of(keyOf(1)))),
-                Bytes.EMPTY);
-        try (PaymentJournal journal = PaymentJournal.open(bank.dir().resolve("imports"), network.genesis())) {
-            journal.signOnce("lot/0", new byte[0], () -> List.of(Transaction.signAlone(network.genesis(), body, key)));
-        }
+    private Terminal copyOfTheKeys(Path elsewhere) throws IOException {
+        Terminal other = Terminal.ofMember(elsewhere.resolve("bank"), network, member);
+        Files.copy(
+                bank.dir().resolve("accounts.key"),
+                other.dir().resolve("accounts.key"),
+                StandardCopyOption.REPLACE_EXISTING);
+        return other;
     }
 
     private void killAt(String start) throws IOException, InterruptedException {
@@ -264,7 +269,6 @@ class AccountImportIT extends GatewayFixture {
     private void write(List<String> rows) throws IOException {
         Files.write(
                 bank.dir().resolve("accounts.csv"),
-                Stream.concat(Stream.of("serial,asset,balance,keys,threshold"), rows.stream())
-                        .toList());
+                Stream.concat(Stream.of(HEADER), rows.stream()).toList());
     }
 }

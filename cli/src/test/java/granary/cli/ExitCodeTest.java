@@ -3,7 +3,6 @@ package granary.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.terminal.ExitCode;
-import granary.client.journal.NeverPaidFile;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.transaction.TransactionId;
 import java.io.IOException;
@@ -12,7 +11,6 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,22 +36,9 @@ class ExitCodeTest {
     }
 
     @Test
-    void aMistypedRetryIsInDoubtThoughItsFileAndItsManifestAreGone() throws IOException {
-        assertThat(new NeverPaidFile(dir).declare(Instant.now())).isTrue();
-        Files.createDirectories(dir.resolve("payments/journal"));
-
-        Stream.of("pay ~/gone.csv --run march --tiemout 9", "pay ~/gone.csv --tiemout 9")
-                .forEach(line -> new Terminal(dir).run(line).wasStoppedInDoubt("may have sent"));
-    }
-
-    @Test
-    void aFolderWithNoJournalRulesOutAnEarlierTryOnlyIfItIsKnownToBeNew() {
-        List<String> mistyped = List.of("pay ~/a.csv --tiemout 9", "pay ~/a.xml --tiemout 9");
-        var terminal = new Terminal(dir);
-
-        mistyped.forEach(line -> terminal.run(line).wasStoppedInDoubt("may have sent"));
-        assertThat(new NeverPaidFile(dir).declare(Instant.now())).isTrue();
-        mistyped.forEach(line -> terminal.run(line).wasBadInput("--tiemout"));
+    void aMistypedLineIsInDoubtSinceAnyFolderMayHavePaidItsFile() {
+        Stream.of("pay ~/gone.csv --run march", "pay ~/gone.csv", "pay ~/gone.xml", "account import ~/gone.csv")
+                .forEach(line -> new Terminal(dir).run(line + " --tiemout 9").wasStoppedInDoubt("may have sent"));
     }
 
     @Test

@@ -3,34 +3,26 @@ package granary.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.folder.ClientSession;
-import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.ExitCode;
-import granary.client.answer.Answer;
-import granary.client.journal.PaymentJournal;
-import granary.protocol.codec.Bytes;
-import granary.protocol.crypto.Signer;
-import granary.protocol.transaction.Operation;
-import granary.protocol.transaction.Transaction;
-import granary.protocol.transaction.TransactionBody;
-import granary.protocol.transaction.TransactionId;
+import granary.localnet.LocalNetwork;
+import granary.localnet.NetworkPlan;
+import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** The tests of {@code pay}, which run on the network of {@link SettlementIT}, with accounts from 100 up. */
 abstract class Paying {
     static final long OPENING = 1_000_000;
-
-    private static final Duration TIMEOUT = Duration.ofSeconds(150);
 
     private final Terminal granary;
 
@@ -61,57 +53,13 @@ abstract class Paying {
                 .hasSize(20_001);
     }
 
-    /** The journal is as a kill leaves it: three rows signed, one of them sent, and no outcome known. */
-    @Test
-    void afterTheWindowOnlyWhatIsProvenToHaveExpiredIsSignedAnewAndOnlyIfItIsStillWanted() throws IOException {
-        try (LedgerAccess ledger = LedgerAccess.open(granary.dir());
-                var session = new ClientSession(ledger, 0);
-                PaymentJournal journal =
-                        PaymentJournal.open(granary.dir().resolve("payments/journal"), ledger.genesis())) {
-            Transaction sent;
-            long leftMillis = 1000;
-            do {
-                leftMillis *= 2;
-                sent = closingIn(leftMillis, 110, 111, ledger);
-            } while (session.submit(sent, TIMEOUT) instanceof Answer.Expired);
-            Transaction unsent = closingIn(leftMillis, 110, 111, ledger);
-            List<Transaction> lot = List.of(sent, unsent, closingIn(leftMillis, 110, 112, ledger));
-            journal.signOnce("late/0", new byte[0], () -> lot);
-            assertThat(session.outcome(unsent.key(), TIMEOUT)).isInstanceOf(Answer.Expired.class);
-        }
-        write("late.csv", List.of("110,111,5", "110,111,5"));
-
-        granary.run("pay ~/late.csv --run late").done();
-
-        assertThat(gains(110, 111, 112)).containsExactly(-10L, 10L, 0L);
-    }
-
-    @Test
-    void aProblemThatShowsOnlyAfterRowsWerePaidIsNotReportedAsNothingSent() throws IOException {
-        try (LedgerAccess ledger = LedgerAccess.open(granary.dir());
-                PaymentJournal journal =
-                        PaymentJournal.open(granary.dir().resolve("payments/journal"), ledger.genesis())) {
-            journal.signOnce("half/0", new byte[0], () -> List.of(closingIn(-10_000, 115, 116, ledger)));
-        }
-        write("half.csv", List.of("115,116,5", "115,117,5"));
-        granary.run("account freeze 116").done();
-
-        JsonNode told = granary.run("pay ~/half.csv --run half --report ~/half-report.csv")
-                .json(ExitCode.UNKNOWN);
-
-        assertThat(told.get("settled").asInt()).isEqualTo(1);
-        assertThat(told.at("/problems/0/problem").asString()).isEqualTo("account 116 is frozen");
-        assertThat(granary.dir().resolve("half-report.csv")).content().contains("unsent", "settled");
-        assertThat(gains(116, 117)).containsExactly(0L, 5L);
-    }
-
     @Test
     void anEditedFilePaysOnlyItsNewRowsAndMayNotChangeOneThatWasPaid() throws IOException {
         write("edited.csv", List.of("120,121,10", "120,122,20"));
         String run = granary.run("pay ~/edited.csv").done().get("run").asString();
 
         write("edited.csv", List.of("120,121,10", "120,122,25"));
-        granary.run("pay ~/edited.csv").wasStoppedInDoubt("--run " + run);
+        granary.run("pay ~/edited.csv").wasStoppedInDoubt("--run NAME");
         granary.run("pay ~/edited.csv --run %s", run).wasStoppedInDoubt("has paid 20 minor units from 120 to 122");
         write("edited.csv", List.of("120,122,5", "120,121,10", "120,122,20", "120,121,10"));
         granary.run("pay ~/edited.csv --run %s", run).done();
@@ -119,10 +67,12 @@ abstract class Paying {
 
         granary.run("pay ~/edited.csv --run next-month").done();
         granary.run("pay ~/edited.csv --run next-month").done();
-        Path journal = granary.dir().resolve("payments/journal");
-        Path moved = Files.move(journal, journal.resolveSibling("moved"));
-        granary.run("pay ~/edited.csv --run next-month").wasStoppedInDoubt("Restore it");
-        Files.move(moved, journal);
+        Folders.delete(granary.dir().resolve(ClientSession.KEY_CACHE));
+        assertThat(granary.run("pay ~/edited.csv --run next-month")
+                        .done()
+                        .get("settled_before")
+                        .asInt())
+                .isEqualTo(4);
         assertThat(gains(121, 122)).containsExactly(40L, 50L);
     }
 
@@ -142,25 +92,84 @@ abstract class Paying {
     }
 
     @Test
-    void aRowThatTheLedgerRefusedStaysRefusedUnlessItIsRetried() throws IOException {
-        try (LedgerAccess ledger = LedgerAccess.open(granary.dir());
-                PaymentJournal journal =
-                        PaymentJournal.open(granary.dir().resolve("payments/journal"), ledger.genesis())) {
-            journal.signOnce(
-                    "frost/0",
-                    new byte[0],
-                    () -> List.of(closingIn(ledger.genesis().timing().idWindowMillis(), 114, 113, ledger)));
+    void aCopyThatASpreadsheetOrAClerkHasChangedAsksForItsRunAndIsAdvisedNone() throws IOException {
+        Path paid = granary.dir().resolve("tickets.csv");
+        Files.writeString(paid, "from,to,amount,asset,reference\n110,111,12,UNIT@0,004471\n");
+        String run = granary.run("pay ~/tickets.csv").done().get("run").asString();
+        Files.copy(paid, granary.dir().resolve("archived.csv"));
+        assertThat(granary.run("pay ~/archived.csv")
+                        .done()
+                        .get("settled_before")
+                        .asInt())
+                .isEqualTo(1);
+
+        for (String changed : List.of("110,111,12,UNIT@0,4471", "110,111,13,UNIT@0,004471")) {
+            Files.writeString(granary.dir().resolve("copy.csv"), "from,to,amount,asset,reference\n" + changed);
+            Terminal.Ended asked = granary.run("pay ~/copy.csv");
+            asked.wasStoppedInDoubt("--run NAME");
+            assertThat(asked.err()).doesNotContain(run);
+            granary.run("pay ~/copy.csv --run %s", run).wasStoppedInDoubt("has paid 12 minor units from 110 to 111");
         }
-        write("frost.csv", List.of("114,113,5"));
-        granary.run("account freeze 113").done();
-        granary.run("pay ~/frost.csv --run frost").json(ExitCode.REFUSED);
-        granary.run("account thaw 113").done();
 
-        granary.run("pay ~/frost.csv --run frost").json(ExitCode.REFUSED);
-        granary.run("pay ~/frost.csv --run frost --retry-refused").done();
-        granary.run("pay ~/frost.csv --run frost --retry-refused").done();
+        assertThat(gains(111)).containsExactly(12L);
+    }
 
-        assertThat(gains(113)).containsExactly(5L);
+    @Test
+    void severalFoldersAtOnceAndOneWithAnOldCachePayARunOnceAndAgree(@TempDir Path elsewhere) throws IOException {
+        var folders = new ArrayList<Terminal>();
+        try (LocalNetwork network = LocalNetwork.open(granary.dir())) {
+            for (String name : List.of("first", "second", "late")) {
+                folders.add(Terminal.ofMember(elsewhere.resolve(name), network, NetworkPlan.MEMBERS - 1));
+            }
+        }
+        granary.offline("key new office").done();
+        granary.run("account rekey 115 --owner office").done();
+        write(
+                "shared.csv",
+                IntStream.range(0, 4000)
+                        .mapToObj(row -> "115," + (116 + row % 2) + ",250")
+                        .toList());
+        String pay = "pay %1$s/shared.csv --key %1$s/keys/office.key --run shared --report ~/shared-report.csv"
+                .formatted(granary.dir());
+        folders.getLast().run(pay + " --check").done();
+
+        List<CompletableFuture<Terminal.Ended>> atOnce = Stream.of(granary, folders.get(0), folders.get(1))
+                .map(folder -> CompletableFuture.supplyAsync(() -> folder.run(pay)))
+                .toList();
+        atOnce.forEach(ended -> ended.join().done());
+
+        assertThat(folders.getLast().run(pay).done().get("settled_before").asInt())
+                .isEqualTo(4000);
+        folders.getLast().run("pay %s/shared.csv", granary.dir()).wasStoppedInDoubt("--run NAME");
+        folders.forEach(folder -> assertThat(folder.dir().resolve("shared-report.csv"))
+                .hasSameTextualContentAs(granary.dir().resolve("shared-report.csv")));
+        assertThat(gains(115, 116, 117)).containsExactly(-OPENING, 500_000L, 500_000L);
+    }
+
+    @Test
+    void aRunCanBeAskedAboutAndCancelledBeforeItBegins() throws IOException {
+        write("asked.csv", List.of("113,114,5"));
+        assertThat(granary.run("payment status --run asked")
+                        .json(ExitCode.REFUSED)
+                        .get("state")
+                        .asString())
+                .isEqualTo("unused");
+        granary.run("pay ~/asked.csv --run asked").done();
+        granary.run("payment cancel --run never").done();
+
+        assertThat(granary.run("payment status --run asked")
+                        .done()
+                        .get("settled")
+                        .asInt())
+                .isEqualTo(1);
+        granary.run("payment cancel --run asked").json(ExitCode.REFUSED);
+        granary.run("pay ~/asked.csv --run asked").done();
+        assertThat(granary.run("pay ~/asked.csv --run never")
+                        .json(ExitCode.REFUSED)
+                        .get("cancelled")
+                        .asInt())
+                .isEqualTo(1);
+        assertThat(gains(114)).containsExactly(5L);
     }
 
     @Test
@@ -181,17 +190,9 @@ abstract class Paying {
     void nothingThatStopsASecondRunSaysThatNothingWasSent() throws IOException {
         write("again.csv", List.of("142,143,5"));
         granary.run("pay ~/again.csv").done();
-        Path payments = granary.dir().resolve("payments");
 
-        try (LedgerAccess ledger = LedgerAccess.open(granary.dir());
-                var _ = PaymentJournal.open(payments.resolve("journal"), ledger.genesis())) {
-            granary.run("pay ~/again.csv").wasStoppedInDoubt("in use by another process");
-        }
         granary.run("pay ~/again.csv --report ~/nowhere/report.csv").wasStoppedInDoubt("cannot write");
         granary.run("pay ~/again.csv --key ~/no.key").wasStoppedInDoubt("no.key");
-        Path partial = Files.createDirectory(payments.resolve("partial"));
-        granary.run("pay ~/again.csv").done();
-        Files.delete(partial);
         write("again.csv", List.of("142,143,5", "142,143"));
         granary.run("pay ~/again.csv").wasStoppedInDoubt("line 3");
         write("again.csv", List.of("garbled,row,x", "168,169,1"));
@@ -222,19 +223,6 @@ abstract class Paying {
         } finally {
             pay.destroyForcibly().waitFor();
         }
-    }
-
-    private static Transaction closingIn(long millis, long from, long payee, LedgerAccess ledger) {
-        long idMillis =
-                System.currentTimeMillis() + millis - ledger.genesis().timing().idWindowMillis();
-        Signer payer = ledger.accountKey(from);
-        TransactionBody body = TransactionBody.transfer(
-                ledger.genesis(),
-                TransactionId.at(idMillis, new SecureRandom()),
-                payer.publicKey(),
-                new Operation.Transfer(from, payee, 5),
-                Bytes.EMPTY);
-        return Transaction.signAlone(ledger.genesis(), body, payer);
     }
 
     private void write(String name, List<String> rows) throws IOException {

@@ -70,6 +70,13 @@ class SettlementIT {
         }
     }
 
+    @Nested
+    class Runs extends RacingRuns {
+        Runs() {
+            super(granary);
+        }
+    }
+
     @Test
     void theDemoCanBeToldTwiceAndLeavesEveryNodeHonestAndReady() {
         int checks = granary.offline("demo").done().get("checks").asInt();

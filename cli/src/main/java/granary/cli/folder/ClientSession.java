@@ -3,24 +3,28 @@ package granary.cli.folder;
 import granary.cli.terminal.CommandDeadline;
 import granary.client.GranaryClient;
 import granary.client.answer.Answer;
+import granary.client.keys.Claimant;
+import granary.client.keys.KeyProgress;
+import granary.client.keys.PaymentKeys;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.SetupException;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -37,7 +41,7 @@ public final class ClientSession implements AutoCloseable {
     public static final String KEY_CACHE = "key-cache";
 
     private static final Duration FIRST_TRY = Duration.ofMillis(2500);
-    private static final Duration PAUSE = Duration.ofMillis(200);
+    private static final Duration BETWEEN_PROGRESS_LINES = Duration.ofSeconds(1);
 
     private final LedgerAccess ledger;
     private final Verifier verifier;
@@ -45,8 +49,8 @@ public final class ClientSession implements AutoCloseable {
     private final Predicate<NodeId> allowed;
     private final RememberedFloor floor;
     private final ClientRuntime runtime;
+    private final Map<KeyLog, PaymentKeys> keyLogs = new EnumMap<>(KeyLog.class);
     private long floorHeight;
-    private volatile boolean floorIsSafe;
     private boolean warned;
     private @Nullable GranaryClient nearby;
     private @Nullable GranaryClient everywhere;
@@ -65,7 +69,7 @@ public final class ClientSession implements AutoCloseable {
         this.ledger = ledger;
         this.member = member;
         verifier = new Verifier(ledger.genesis(), Ed25519.SCHEME);
-        floor = RememberedFloor.of(ledger);
+        floor = new RememberedFloor(ledger.dir());
         floorHeight = floor.height();
         runtime = new ClientRuntime(2);
     }
@@ -108,7 +112,7 @@ public final class ClientSession implements AutoCloseable {
      * Reads at or above the folder's floor, and then raises the floor. Returns empty if no answer was proven in time.
      */
     public <T> Optional<T> read(Duration timeout, Query<T> query) {
-        Optional<T> answer = secureFloor(timeout).flatMap(left -> askOnce(left, query));
+        Optional<T> answer = askOnce(timeout, query);
         answer.ifPresent(_ -> remember(highestSeen()));
         return answer;
     }
@@ -139,6 +143,37 @@ public final class ClientSession implements AutoCloseable {
         return everywhere;
     }
 
+    /**
+     * Returns one of the member's key logs, once the folder's cache has all of it. The timeout bounds how long the ledger
+     * may be silent, and not how long the log takes to read. It is closed with this session.
+     */
+    public PaymentKeys paymentKeys(KeyLog log, Duration timeout, Consumer<String> progress) {
+        PaymentKeys keys = keyLogs.computeIfAbsent(
+                log,
+                _ -> PaymentKeys.open(
+                        ledger.dir().resolve(KEY_CACHE),
+                        client(),
+                        new Claimant(ledger.genesis(), member, ledger.clientKey(member), log)));
+        Supplier<Duration> timeLeft = PaymentKeys.within(timeout);
+        while (true) {
+            long read = keys.progress().read();
+            try {
+                var _ = keys.view(PaymentKeys.within(BETWEEN_PROGRESS_LINES));
+                return keys;
+            } catch (TradeException e) {
+                KeyProgress now = keys.progress();
+                if (now.awaitsUpgrade()) {
+                    throw e;
+                } else if (now.read() > read) {
+                    progress.accept("Reading the member's payment keys: %,d of %,d.".formatted(now.read(), now.size()));
+                    timeLeft = PaymentKeys.within(timeout);
+                } else if (!timeLeft.get().isPositive()) {
+                    throw new TradeException(e.reason(), e.getMessage() + ". " + advice(ledger));
+                }
+            }
+        }
+    }
+
     public synchronized void remember(long height) {
         if (height > floorHeight) {
             floor.raise(height);
@@ -162,38 +197,8 @@ public final class ClientSession implements AutoCloseable {
 
     @Override
     public void close() {
+        keyLogs.values().forEach(PaymentKeys::close);
         runtime.close();
-    }
-
-    /**
-     * A floor that may have been restored lies below a seal that was made since, which takes some seconds to come.
-     * Returns what is left of the timeout, or empty if that was not enough.
-     */
-    private Optional<Duration> secureFloor(Duration timeout) {
-        OptionalLong doubtedMillis = floorIsSafe ? OptionalLong.empty() : floor.doubtedMillis();
-        if (doubtedMillis.isEmpty()) {
-            if (!floorIsSafe) {
-                // Another command may have ended the doubt since this one read the floor.
-                remember(floor.height());
-            }
-            floorIsSafe = true;
-            return Optional.of(timeout);
-        }
-        long safeMillis = doubtedMillis.getAsLong() + ledger.genesis().timing().idSkewMillis();
-        long startNanos = System.nanoTime();
-        Supplier<Duration> left = () -> timeout.minusNanos(System.nanoTime() - startNanos);
-        for (Duration time = timeout; time.isPositive(); time = left.get()) {
-            var seal = askOnce(time, (client, wait) -> client.book(member, wait))
-                    .filter(book -> book.seal().timeMillis() > safeMillis);
-            if (seal.isPresent()) {
-                floor.secure(seal.get().height());
-                remember(seal.get().height());
-                floorIsSafe = true;
-                return Optional.of(left.get()).filter(Duration::isPositive);
-            }
-            LockSupport.parkNanos(PAUSE.toNanos());
-        }
-        return Optional.empty();
     }
 
     private <T> Optional<T> askOnce(Duration timeout, Query<T> query) {

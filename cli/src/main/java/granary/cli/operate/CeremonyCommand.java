@@ -52,7 +52,6 @@ import picocli.CommandLine.Parameters;
             CeremonyCommand.Sign.class,
             CeremonyCommand.Gather.class,
             CeremonyCommand.Join.class,
-            NeverPaidCommand.class
         })
 public final class CeremonyCommand extends BaseCommand {
 

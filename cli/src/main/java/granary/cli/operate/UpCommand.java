@@ -1,7 +1,6 @@
 package granary.cli.operate;
 
 import granary.cli.folder.DemoLedgerAccess;
-import granary.cli.pay.PaymentsFolder;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TermsOptions;
@@ -90,9 +89,6 @@ public final class UpCommand extends BaseCommand implements Callable<Integer> {
             Optional<LocalGateway> gateway =
                     network.isTrial() ? Optional.empty() : Optional.of(new LocalGateway(network.dir()));
             gateway.ifPresent(LocalGateway::start);
-            if (!network.isTrial()) {
-                new PaymentsFolder(network.dir()).prepare(network.genesis());
-            }
             StartupWatcher.await(network, !resumed || network.isTrial(), common::progress);
             UpgradeCommand.onLocalNetwork(new DemoLedgerAccess(network), common::progress);
             gateway.ifPresent(LocalGateway::awaitListening);

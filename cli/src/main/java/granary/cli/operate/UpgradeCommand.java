@@ -1,7 +1,9 @@
 package granary.cli.operate;
 
+import granary.backoffice.runs.OldRuns;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
+import granary.cli.settle.OldImports;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
 import granary.client.upgrade.OldPayer;
@@ -24,7 +26,7 @@ import picocli.CommandLine.Command;
                     + " and can be killed and repeated."
         })
 public final class UpgradeCommand extends BaseCommand implements Callable<Integer> {
-    private static final List<OldPayer> PAYERS = List.of();
+    private static final List<OldPayer> PAYERS = List.of(new OldRuns(), new OldImports());
 
     @Override
     public Integer call() {

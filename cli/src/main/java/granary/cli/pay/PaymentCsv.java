@@ -1,5 +1,6 @@
 package granary.cli.pay;
 
+import granary.backoffice.runs.Payment;
 import granary.client.trade.Amounts;
 import granary.client.trade.TradeException;
 import granary.member.csv.CsvRow;

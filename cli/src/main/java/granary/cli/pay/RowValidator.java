@@ -1,5 +1,6 @@
 package granary.cli.pay;
 
+import granary.backoffice.runs.Payment;
 import granary.client.AccountFinder;
 import granary.client.GranaryClient;
 import granary.client.interbank.PaymentRouter;
@@ -29,7 +30,7 @@ import java.util.stream.Stream;
 /** Validates payment rows against the ledger's current state, and finds the keys that will sign them. */
 final class RowValidator {
     /** A row that passed, with its payer's keys, and its route if the payee holds another bank's money. */
-    record ValidatedRows(Payment payment, List<Signer> signers, Optional<Route> route) {}
+    record ValidatedRow(Payment payment, List<Signer> signers, Optional<Route> route) {}
 
     private final GranaryClient client;
     private final Duration timeout;
@@ -46,12 +47,12 @@ final class RowValidator {
     }
 
     /** Validates the rows. The result may be paid only if no problem was added. */
-    List<ValidatedRows> validate(List<PaymentRow> rows, PaymentRouter router, FileProblems problems) {
+    List<ValidatedRow> validate(List<PaymentRow> rows, PaymentRouter router, FileProblems problems) {
         Map<Long, Account> accounts = accountsOf(rows);
         Map<Long, List<PaymentRow>> byPayer = rows.stream()
                 .filter(row -> isSound(row, accounts, problems))
                 .collect(Collectors.groupingBy(row -> row.payment().from(), LinkedHashMap::new, Collectors.toList()));
-        var validated = new ArrayList<ValidatedRows>();
+        var validated = new ArrayList<ValidatedRow>();
         byPayer.forEach((number, owed) -> {
             Account payer = Objects.requireNonNull(accounts.get(number));
             requireFunds(payer, owed, problems);
@@ -59,7 +60,7 @@ final class RowValidator {
             for (PaymentRow row : owed) {
                 AssetId wanted =
                         Objects.requireNonNull(accounts.get(row.payment().to())).asset();
-                validated.add(new ValidatedRows(row.payment(), signers, route(row, wanted, router, problems)));
+                validated.add(new ValidatedRow(row.payment(), signers, route(row, wanted, router, problems)));
             }
         });
         return validated;

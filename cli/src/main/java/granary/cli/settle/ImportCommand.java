@@ -1,5 +1,6 @@
 package granary.cli.settle;
 
+import granary.backoffice.runs.RunLog;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.KeyNames;
 import granary.cli.folder.LedgerAccess;
@@ -9,26 +10,32 @@ import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.ProgressPrinter;
 import granary.cli.terminal.Resumable;
 import granary.cli.terminal.TimeoutOption;
-import granary.client.answer.Answer;
-import granary.client.journal.PaymentJournal;
+import granary.client.keys.KeyView;
+import granary.client.keys.KeyedNote;
+import granary.client.keys.PaymentSecret;
 import granary.client.sign.Wallet;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
 import granary.member.accounts.ImportFile;
 import granary.member.accounts.ImportRow;
-import granary.protocol.crypto.Signer;
+import granary.protocol.keys.KeyLog;
+import granary.protocol.keys.PaymentKey;
+import granary.protocol.keys.log.KeyUse;
+import granary.protocol.state.Outcome;
 import granary.protocol.transaction.Keyring;
-import granary.runtime.SetupException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,10 +53,9 @@ import picocli.CommandLine.Parameters;
             "  serial,asset,balance,keys,threshold",
             "  5000,USD,1250.00,,",
             "",
-            "If it is interrupted, run it again from the same --dir, at any time."
+            "If it is interrupted, run it again, at any time and from any of the member's folders."
         })
 final class ImportCommand extends BaseCommand implements Callable<Integer>, Resumable {
-    private static final String JOURNAL = "imports";
     private static final String RUN_AGAIN = "Run this again: no balance is issued twice.";
 
     @Parameters(paramLabel = "FILE", description = "The accounts.")
@@ -67,46 +73,44 @@ final class ImportCommand extends BaseCommand implements Callable<Integer>, Resu
             names = "--key",
             paramLabel = "KEY",
             description = "An issuer's key besides the folder's: a name or a file. Repeatable.")
-    List<String> keys = new ArrayList<>();
+    List<String> givenKeys = new ArrayList<>();
 
     @Mixin
     TimeoutOption timeout;
 
+    /** Any of the member's folders may have imported the file, and only the ledger can rule that out. */
     @Override
     public boolean mayResume(Path dir) {
-        return !Files.notExists(dir.resolve(JOURNAL));
+        return true;
     }
 
     @Override
     public Integer call() {
         try (LedgerAccess ledger = LedgerAccess.open(common.dir());
-                var session = new ClientSession(ledger, member.orSelf(ledger));
-                PaymentJournal journal = PaymentJournal.open(common.dir().resolve(JOURNAL), ledger.genesis())) {
-            session.rememberOrWarn(journal.floor(), common::progress);
-            int exitCode = run(ledger, session, journal);
-            session.rememberOrWarn(journal.floor(), common::progress);
+                var session = new ClientSession(ledger, member.orSelf(ledger))) {
+            int exitCode = run(ledger, session);
+            session.rememberOrWarn(session.client().floor(), common::progress);
             return exitCode;
         } catch (CompletionException e) {
             throw e.getCause() instanceof TimeoutException ? unanswered("No executor proved the accounts in time.") : e;
         }
     }
 
-    private int run(LedgerAccess ledger, ClientSession session, PaymentJournal journal) {
-        var earlier = new ImportJournal(journal, session.client(), timeout.duration());
-        common.sending().earlierTryMayHaveSent(earlier.mayHaveOpened(_ -> true));
+    private int run(LedgerAccess ledger, ClientSession session) {
         int self = member.orSelf(ledger);
-        Wallet wallet = ledger.wallet().with(new KeyNames(common).signers(keys));
-        Signer memberKey = wallet.memberKey(self)
-                .orElseThrow(() -> new SetupException("this folder does not have the key of member " + self));
+        var log =
+                new RunLog(session.paymentKeys(KeyLog.RUNS, timeout.duration(), common::progress), timeout.duration());
+        var keys = new ImportKeys(PaymentSecret.of(ledger.genesis(), ledger.clientKey(self)));
+        KeyView first = log.viewNow();
+        boolean wasSent = first.find(keys.source(path)).isPresent();
+        common.sending().earlierTryMayHaveSent(wasSent);
         ProofBundle proofBundle = ProofBundle.from(ledger.genesis(), session.client(), timeout.duration());
         var file = new ImportFile(
                 path, self, number -> Keyring.of(ledger.accountKey(number).publicKey()), proofBundle);
-        common.sending().earlierTryMayHaveSent(earlier.mayHaveOpened(file::lists));
-        if (!earlier.resolve(file, !onlyCheck)) {
-            throw unanswered("Some rows that an earlier run signed may still run, for five minutes from then.");
-        }
-        List<ImportRow> rows =
-                file.remaining(earlier.imported(), wallet, proofBundle, session.client(), timeout.duration());
+        common.sending().earlierTryMayHaveSent(wasSent || file.rows().anyMatch(row -> keys.isImported(row, first)));
+        Wallet wallet = ledger.wallet().with(new KeyNames(common).signers(givenKeys));
+        List<ImportRow> rows = file.remaining(
+                () -> importedIn(log.view(), keys), wallet, proofBundle, session.client(), timeout.duration());
         int before = file.size() - rows.size();
         if (onlyCheck || rows.isEmpty()) {
             report(
@@ -120,34 +124,68 @@ final class ImportCommand extends BaseCommand implements Callable<Integer>, Resu
             return ExitCode.DONE;
         }
         common.progress("The file is sound. Accounts: %,d. Still to import: %,d.".formatted(file.size(), rows.size()));
-        var progress = new ProgressPrinter(common, before, file.size());
-        int known = earlier.imported().size();
         common.sending().beginSending();
-        Optional<ImportJournal.Failure> failure =
-                earlier.send(new ImportSigner(self, memberKey, wallet, proofBundle).lots(rows), progress::advance);
-        progress.end();
-        int imported = before + earlier.imported().size() - known;
-        String words = "%,d of %,d accounts are imported%s, with verified receipts."
-                .formatted(imported, file.size(), before == 0 ? "" : " (%,d of them earlier)".formatted(before));
-        failure.ifPresent(failed -> common.progress("granary: " + explain(failed, file, ledger)));
-        report(file, before, imported, words);
-        return failure.map(failed -> failed.answer() instanceof Answer.Refused ? ExitCode.REFUSED : ExitCode.UNKNOWN)
-                .orElse(ExitCode.DONE);
+        log.mark(Stream.of(keys.source(path)), KeyedNote.NO_CONTENT);
+        return send(file, rows, log, new ImportSigner(self, ledger.clientKey(self), wallet, proofBundle, keys), ledger);
     }
 
-    private static String explain(ImportJournal.Failure failure, ImportFile file, LedgerAccess ledger) {
-        if (!(failure.answer() instanceof Answer.Refused refused)) {
-            return "the ledger did not answer in time. %s%n%s".formatted(RUN_AGAIN, ClientSession.advice(ledger));
+    private static Predicate<ImportRow> importedIn(KeyView view, ImportKeys keys) {
+        return row -> keys.isImported(row, view);
+    }
+
+    /** It signs no more once a transaction has not settled. */
+    private int send(ImportFile file, List<ImportRow> rows, RunLog log, ImportSigner signer, LedgerAccess ledger) {
+        int before = file.size() - rows.size();
+        var random = new SecureRandom();
+        List<List<ImportRow>> groups = ImportSigner.groups(rows);
+        List<PaymentKey> names = groups.stream()
+                .map(_ -> new PaymentKey(random.nextLong(), random.nextLong()))
+                .toList();
+        var progress = new ProgressPrinter(common, before, file.size());
+        Map<PaymentKey, KeyUse> uses =
+                log.use(names, (attempt, start) -> signer.sign(attempt, groups.subList(start, groups.size())), some -> {
+                    progress.advance(
+                            some.stream().mapToInt(use -> use.keys().size() - 1).sum());
+                    return some.stream().allMatch(use -> use.outcome() == Outcome.SETTLED);
+                });
+        progress.end();
+        int imported = before;
+        Optional<String> refusal = Optional.empty();
+        for (int index = 0; index < groups.size(); index++) {
+            KeyUse use = uses.get(names.get(index));
+            if (use != null && use.outcome() == Outcome.SETTLED) {
+                imported += groups.get(index).size();
+            } else if (use != null && refusal.isEmpty()) {
+                refusal = Optional.of(explain(use.outcome(), groups.get(index), file));
+            }
         }
+        if (imported < file.size()) {
+            common.progress("granary: "
+                    + refusal.orElseGet(() -> "the ledger did not answer in time. %s%n%s"
+                            .formatted(RUN_AGAIN, ClientSession.advice(ledger))));
+        }
+        report(
+                file,
+                before,
+                imported,
+                "%,d of %,d accounts are imported%s, with verified receipts."
+                        .formatted(
+                                imported, file.size(), before == 0 ? "" : " (%,d of them earlier)".formatted(before)));
+        if (imported == file.size()) {
+            return ExitCode.DONE;
+        }
+        return refusal.isPresent() ? ExitCode.REFUSED : ExitCode.UNKNOWN;
+    }
+
+    private static String explain(Outcome refusal, List<ImportRow> rows, ImportFile file) {
         return "the ledger changed after the check, and refused the lines %s together: %s. %s It names a row that is bad."
                 .formatted(
-                        failure.rows().stream()
+                        rows.stream()
                                 .map(row -> file.lineOf(row.account()))
                                 .sorted()
                                 .map(String::valueOf)
                                 .collect(Collectors.joining(", ")),
-                        RefusalAdvice.explain(
-                                refused.outcome(), failure.rows().getFirst().operations()),
+                        RefusalAdvice.explain(refusal, rows.getFirst().operations()),
                         RUN_AGAIN);
     }
 

@@ -136,7 +136,7 @@ record OrderSubmitter(
     /** The outcome is final whatever happens to these files, so a failure here must not look like a failed transaction. */
     private void keep(Transaction transaction, Answer.Saved saved) {
         try {
-            RememberedFloor.of(ledger).raise(saved.height());
+            new RememberedFloor(ledger.dir()).raise(saved.height());
         } catch (SetupException e) {
             common.progress("granary: " + e.getMessage() + ". A later balance may be older than this transaction.");
         }

@@ -24,7 +24,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A member's CSV file of accounts to import into a running ledger. Any error in it is a {@link SetupException}. */
 public final class ImportFile {
@@ -67,12 +70,8 @@ public final class ImportFile {
         return byAccount.size();
     }
 
-    public boolean lists(long account) {
-        return byAccount.containsKey(account);
-    }
-
-    public boolean has(ImportRow row) {
-        return lists(row.account()) && lineFor(row.account()).row().equals(row);
+    public Stream<ImportRow> rows() {
+        return byAccount.values().stream().map(Line::row);
     }
 
     /** The account must be listed. */
@@ -84,37 +83,33 @@ public final class ImportFile {
      * Returns the rows that remain to be imported, checked against the ledger as it stands. The highest number comes
      * first, so that an account which is opened meanwhile, under the member's next number, takes none of the file's.
      *
-     * @param imported by account, the rows that are known to have settled
+     * @param imported gives a test of whether a row has been imported, as of all that the client has read by then
      */
     public List<ImportRow> remaining(
-            Map<Long, ImportRow> imported,
+            Supplier<Predicate<ImportRow>> imported,
             Wallet wallet,
             ProofBundle proofBundle,
             GranaryClient client,
             Duration timeout) {
         var bad = new BadRows(file);
-        List<ImportRow> rows = byAccount.values().stream()
-                .map(Line::row)
-                .filter(row -> !row.equals(imported.get(row.account())))
-                .toList();
+        List<ImportRow> unseen = rows().filter(imported.get().negate()).toList();
         RecordReading<MemberBook> reading = client.book(member, timeout).join();
         MemberBook book = reading.value().orElse(MemberBook.empty(member));
-        Set<Long> mayExist = rows.stream()
+        Set<Long> mayExist = unseen.stream()
                 .map(ImportRow::account)
                 .filter(number -> number <= book.highestAccount())
                 .collect(Collectors.toSet());
         Set<Long> existing = new AccountFinder(client)
                 .existing(mayExist, reading.seal().state().records(), () -> timeout);
+        // What an earlier try sent may have settled while the accounts were read.
+        List<ImportRow> rows = unseen.stream().filter(imported.get().negate()).toList();
         var issuable = new HashMap<AssetId, Boolean>();
         for (ImportRow row : rows) {
             bad.check(lineOf(row.account()), () -> {
                 if (existing.contains(row.account())) {
                     throw new MalformedException(
-                            imported.containsKey(row.account())
-                                    ? "account %d was imported with another asset, balance or keys. Put the row back as it was"
-                                            .formatted(row.account())
-                                    : "account %d exists already, and this folder did not import it"
-                                            .formatted(row.account()));
+                            "account %d exists already, and was not imported as this row says. Put the row back as it was, or take it out"
+                                    .formatted(row.account()));
                 }
                 if (row.balance() > 0) {
                     issuable.computeIfAbsent(row.opening().asset(), asset -> requireIssuer(asset, wallet, proofBundle));

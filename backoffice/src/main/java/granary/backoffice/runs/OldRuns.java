@@ -1,0 +1,184 @@
+package granary.backoffice.runs;
+
+import granary.client.interbank.Route;
+import granary.client.keys.KeyedNote;
+import granary.client.keys.Note;
+import granary.client.upgrade.LogImport;
+import granary.client.upgrade.OldIds;
+import granary.client.upgrade.OldJournal;
+import granary.client.upgrade.OldOutcome;
+import granary.client.upgrade.OldPayer;
+import granary.client.upgrade.OldTrace;
+import granary.protocol.codec.Bytes;
+import granary.protocol.keys.Fingerprint;
+import granary.protocol.keys.KeyLog;
+import granary.protocol.keys.PaymentKey;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionBody;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Imports the runs of release 0.2. A run's outcomes go into numbered parts, under the short fingerprint of its name that
+ * its ids had, and its pairs are marked. So it pays nothing again under its name, and a file without a name is not taken
+ * for new.
+ */
+public final class OldRuns implements OldPayer {
+    static final String ID_KIND = "pay";
+
+    /** That release called a run whose name was lost after its fingerprint. */
+    private static final Pattern RECOVERED = Pattern.compile("recovered-[0-9a-f]{12}");
+
+    /** It called a run that was given no name after the time. */
+    private static final Pattern UNNAMED = Pattern.compile("[0-9]{8}-[0-9]{6}-[0-9]{3}");
+
+    /** These bits are 0 in a run's fingerprint. */
+    private static final long CHECK_BITS = 0xfff;
+
+    private static final int ROWS_IN_A_PART = 65_536;
+
+    /** @param hadMemo whether the payment had a memo that is lost */
+    private record OldRow(Payment payment, boolean hadMemo, OldOutcome ended) {}
+
+    static long fingerprintOf(String name, OldIds ids) {
+        long whole = RECOVERED.matcher(name).matches()
+                ? HexFormat.fromHexDigitsToLong(name.substring(name.indexOf('-') + 1))
+                : ids.fingerprint(name);
+        return whole & ~CHECK_BITS;
+    }
+
+    @Override
+    public KeyLog log() {
+        return KeyLog.RUNS;
+    }
+
+    @Override
+    public String idKind() {
+        return ID_KIND;
+    }
+
+    @Override
+    public List<Path> journalsIn(Path dir) {
+        return List.of(dir.resolve("payments/journal"));
+    }
+
+    /** The journal has each run's transactions in lots, under {@code NAME/NUMBER}. */
+    @Override
+    public void importJournal(OldJournal journal, LogImport into) {
+        for (OldManifest manifest : OldManifest.allIn(journal.folder().resolveSibling("."))) {
+            importManifest(manifest, into);
+        }
+        List<String> runs = journal.signed("")
+                .map(lot -> lot.key().substring(0, lot.key().indexOf('/')))
+                .distinct()
+                .toList();
+        for (String name : runs) {
+            journal.signed(name + "/")
+                    .flatMap(lot -> rowsOf(lot.transactions(), journal, into))
+                    .gather(Gatherers.windowFixed(ROWS_IN_A_PART))
+                    .forEachOrdered(rows -> importPart(fingerprintOf(name, into.ids()), rows, into));
+        }
+    }
+
+    /** A trace of a refusal shows neither payee nor amount. It moved nothing, so its row simply counts as unsent. */
+    @Override
+    public void importTraces(List<OldTrace> traces, LogImport into) {
+        Map<Long, List<OldRow>> byRun = new TreeMap<>();
+        for (OldTrace trace : traces) {
+            long run = into.ids().fingerprintIn(trace.key());
+            if ((run & CHECK_BITS) == 0
+                    && trace.ended().settled()
+                    && trace.entry().isPresent()) {
+                var payment = new Payment(
+                        trace.payment().orElseThrow(), trace.entry().get().reference(), Bytes.EMPTY);
+                // The lowest bit of the serial number says whether there was a memo, which no entry shows.
+                boolean hadMemo = OldIds.serialIn(trace.key().id()) % 2 == 1;
+                byRun.computeIfAbsent(run, _ -> new ArrayList<>()).add(new OldRow(payment, hadMemo, trace.ended()));
+            }
+        }
+        byRun.forEach((run, rows) -> importPart(run, rows, into));
+    }
+
+    private static Stream<OldRow> rowsOf(List<Transaction> lot, OldJournal journal, LogImport into) {
+        List<OldOutcome> outcomes =
+                into.outcomes(journal, lot.stream().map(Transaction::key).toList());
+        return IntStream.range(0, lot.size())
+                .filter(index -> outcomes.get(index).outcome().isPresent())
+                .mapToObj(index -> {
+                    TransactionBody body = lot.get(index).body();
+                    return new OldRow(
+                            new Payment(Route.paymentIn(body), body.reference(), body.memo()),
+                            false,
+                            outcomes.get(index));
+                });
+    }
+
+    /** A manifest has the rows that were not yet signed too, and tells which file a run without a name was of. */
+    private static void importManifest(OldManifest manifest, LogImport into) {
+        var names = new RunKeys(into.secret());
+        long run = fingerprintOf(manifest.name(), into.ids());
+        importPart(run, List.of(), into);
+        var marks = new PairMarks(logOf(into), names, names.oldRun(run));
+        marks.takeOrShare(manifest.payments());
+        marks.log().mark(Stream.of(names.source(manifest.source())), marks.owner());
+        if (UNNAMED.matcher(manifest.name()).matches()) {
+            into.write(Stream.of(new KeyedNote(
+                    names.oldName(new RunRows(names, manifest.payments()).digest()),
+                    KeyedNote.NO_CONTENT,
+                    new Note.Other(Bytes.wrap(manifest.name().getBytes(StandardCharsets.UTF_8))))));
+        }
+    }
+
+    /** The same rows find the same part again, so a repeated import only fills its gaps. */
+    private static void importPart(long fingerprint, List<OldRow> rows, LogImport into) {
+        var names = new RunKeys(into.secret());
+        RunLog log = logOf(into);
+        PaymentKey run = names.oldRun(fingerprint);
+        List<RowOutcome> outcomes =
+                rows.stream().map(row -> outcomeOf(row, names)).toList();
+        Fingerprint digest =
+                into.secret().fingerprint("old run part", out -> outcomes.forEach(one -> out.put(one.asNote())));
+        PaymentKey part = partFor(run, digest, rows.size(), names, log);
+        into.write(IntStream.range(0, outcomes.size())
+                .mapToObj(position -> new KeyedNote(
+                        names.item(part, position),
+                        outcomes.get(position).row(),
+                        outcomes.get(position).asNote())));
+        new PairMarks(log, names, run)
+                .takeOrShare(rows.stream().map(OldRow::payment).toList());
+    }
+
+    private static PaymentKey partFor(PaymentKey run, Fingerprint digest, int rows, RunKeys names, RunLog log) {
+        for (int number = 0; ; number++) {
+            var opening = new KeyedNote(names.oldPart(run, number), digest, new Note.Opened(rows));
+            if (log.write(opening).fingerprint().equals(digest)) {
+                return opening.key();
+            }
+        }
+    }
+
+    private static RowOutcome outcomeOf(OldRow row, RunKeys names) {
+        OldOutcome ended = row.ended();
+        return new RowOutcome(
+                names.row(row.payment()),
+                row.hadMemo(),
+                row.payment().transfer(),
+                ended.transaction(),
+                ended.outcome().orElseThrow(),
+                ended.height(),
+                ended.position());
+    }
+
+    private static RunLog logOf(LogImport into) {
+        return new RunLog(into.keys(), into.patience().get());
+    }
+}

@@ -1,0 +1,48 @@
+package granary.backoffice.runs;
+
+import granary.client.keys.KeyView;
+import granary.protocol.keys.Fingerprint;
+import granary.protocol.keys.PaymentKey;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The marks by which a run shows which payers and payees it pays. Amounts and references are left out, since those are
+ * what a correction or a spreadsheet changes. A pair costs at most two keys, however many runs pay it.
+ */
+record PairMarks(RunLog log, RunKeys names, PaymentKey run) {
+    /** Takes the pairs that are free, and leaves no trace on the others. */
+    void takeFree(List<Payment> payments) {
+        log.mark(payments.stream().map(names::pair), owner());
+    }
+
+    /** Takes the pairs that are free, and marks the others as shared. */
+    void takeOrShare(List<Payment> payments) {
+        takeFree(payments);
+        KeyView view = log.view();
+        log.mark(pairsOf(payments).filter(pair -> isOthers(pair, view)).map(names::shared), owner());
+    }
+
+    /** Returns a payment whose pair another run has marked. */
+    Optional<Payment> contested(List<Payment> payments, KeyView view) {
+        return payments.stream()
+                .filter(payment -> {
+                    PaymentKey pair = names.pair(payment);
+                    return isOthers(pair, view) || view.find(names.shared(pair)).isPresent();
+                })
+                .findFirst();
+    }
+
+    Fingerprint owner() {
+        return new Fingerprint(run.high(), run.low());
+    }
+
+    private Stream<PaymentKey> pairsOf(List<Payment> payments) {
+        return payments.stream().map(names::pair).distinct();
+    }
+
+    private boolean isOthers(PaymentKey pair, KeyView view) {
+        return view.find(pair).filter(use -> !use.fingerprint().equals(owner())).isPresent();
+    }
+}

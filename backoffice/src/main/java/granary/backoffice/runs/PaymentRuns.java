@@ -1,0 +1,113 @@
+package granary.backoffice.runs;
+
+import granary.client.keys.Claimant;
+import granary.client.keys.KeyView;
+import granary.client.keys.KeyedNote;
+import granary.client.keys.Note;
+import granary.client.keys.PaymentKeys;
+import granary.client.keys.PaymentSecret;
+import granary.client.upgrade.OldIds;
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.keys.PaymentKey;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** A member's runs. The methods block, and throw as those of {@link PaymentKeys} do. */
+public final class PaymentRuns {
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+    private final RunLog log;
+    private final RunKeys names;
+    private final OldIds oldIds;
+
+    /**
+     * @param keys of the member's log of runs
+     * @param timeout how long the ledger may be silent
+     */
+    public PaymentRuns(PaymentKeys keys, Duration timeout) {
+        Claimant claimant = keys.claimant();
+        log = new RunLog(keys, timeout);
+        names = new RunKeys(PaymentSecret.of(claimant.genesis(), claimant.memberKey()));
+        oldIds = OldIds.ofMember(claimant.genesis(), claimant.memberKey(), OldRuns.ID_KIND);
+    }
+
+    public static String requireName(String name) {
+        MalformedException.require(
+                NAME.matcher(name).matches(), "a run's name has up to 64 letters, digits, dots and dashes");
+        return name;
+    }
+
+    /** Returns these rows in the named run, or else in the run of exactly these rows. It writes nothing yet. */
+    public FileRun of(List<Payment> payments, Optional<String> name, boolean retryRefused) {
+        var rows = new RunRows(names, payments);
+        return new FileRun(
+                this,
+                rows,
+                name.map(PaymentRuns::requireName).orElseGet(() -> nameOf(rows)),
+                name.isPresent(),
+                retryRefused);
+    }
+
+    /**
+     * Whether some of a file may have been sent.
+     *
+     * @param source where the file is, which is all that is known of one that cannot be read
+     * @param payments the rows that could be read
+     */
+    public boolean mayHaveSent(Optional<String> name, String source, List<Payment> payments) {
+        KeyView view = log.view();
+        return name.map(given -> history(given, view).exists())
+                .orElseGet(() -> view.find(names.source(source)).isPresent()
+                        || payments.stream()
+                                .anyMatch(payment ->
+                                        view.find(names.pair(payment)).isPresent()));
+    }
+
+    /** Waits until the log has what the member's other processes have reported. */
+    public void catchUp() {
+        var _ = log.viewNow();
+    }
+
+    public RunStatus status(String name) {
+        return RunStatus.of(requireName(name), history(name, log.viewNow()));
+    }
+
+    /** Ends the run for good, whether or not it has begun. Rows that it has paid stay paid, and no other can be. */
+    public RunStatus cancel(String name) {
+        RunHistory history = history(requireName(name), log.viewNow());
+        while (!history.cancelled()) {
+            var _ = log.write(KeyedNote.cancelling(
+                    names.version(history.id(), history.versions().size())));
+            history = history(name, log.view());
+        }
+        var _ = log.write(history.unused().stream().map(KeyedNote::cancelling).toList());
+        return RunStatus.of(name, history(name, log.view()));
+    }
+
+    RunHistory history(String name, KeyView view) {
+        return RunHistory.read(names.run(name), oldRun(name), names, view);
+    }
+
+    private PaymentKey oldRun(String name) {
+        return names.oldRun(OldRuns.fingerprintOf(name, oldIds));
+    }
+
+    RunLog log() {
+        return log;
+    }
+
+    RunKeys names() {
+        return names;
+    }
+
+    private String nameOf(RunRows rows) {
+        return log.view().find(names.oldName(rows.digest())).flatMap(Note::in).orElse(null)
+                        instanceof Note.Other(Bytes name)
+                ? new String(name.array(), StandardCharsets.UTF_8)
+                : "rows-%.20s".formatted(rows.digest());
+    }
+}

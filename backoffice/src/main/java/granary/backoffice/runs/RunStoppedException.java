@@ -1,0 +1,24 @@
+package granary.backoffice.runs;
+
+/** A file cannot be paid as it stands, because of what this or another run has done. Some of its rows may have been paid. */
+public final class RunStoppedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private RunStoppedException(String message) {
+        super(message);
+    }
+
+    /** It names no run, since only the user knows which one this file belongs to. */
+    static RunStoppedException needsName(String why) {
+        return new RunStoppedException(why + """
+                , so this file may have been paid, and nothing more was signed. Say which run it belongs to, with --run NAME.
+                If it is an earlier file, or corrects one, give the name that pay printed then: what that run paid is not paid again.
+                If all its payments are new, give a name that you have never used: every row is then paid""");
+    }
+
+    static RunStoppedException overtaken(String name) {
+        return new RunStoppedException(
+                "another pay has changed the run %s meanwhile, so nothing more was signed. Run the right file again: nobody is paid twice"
+                        .formatted(name));
+    }
+}

@@ -1,0 +1,161 @@
+package granary.cli.pay;
+
+import granary.backoffice.runs.FileRun;
+import granary.backoffice.runs.Payment;
+import granary.backoffice.runs.PaymentRuns;
+import granary.backoffice.runs.RowOutcome;
+import granary.backoffice.runs.RunStoppedException;
+import granary.backoffice.runs.RunTally;
+import granary.cli.folder.ClientSession;
+import granary.cli.folder.KeyNames;
+import granary.cli.folder.LedgerAccess;
+import granary.cli.terminal.AtomicFile;
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.ProgressPrinter;
+import granary.client.interbank.PaymentRouter;
+import granary.client.interbank.RouteFile;
+import granary.client.trade.ProofBundle;
+import granary.protocol.keys.KeyLog;
+import granary.runtime.SetupException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Runs the {@code pay} command for a CSV file: checks all of it, pays what its run still owes, and reports. */
+final class CsvRun {
+    private final PayCommand options;
+    private final CommonOptions common;
+    private final LedgerAccess ledger;
+    private final ClientSession session;
+    private final Duration timeout;
+    private final String source;
+
+    CsvRun(PayCommand options, LedgerAccess ledger, ClientSession session) {
+        this.options = options;
+        this.ledger = ledger;
+        this.session = session;
+        common = options.common;
+        timeout = options.timeout.duration();
+        source = options.file.toAbsolutePath().normalize().toString();
+    }
+
+    int call() throws IOException {
+        Optional<String> name = Optional.ofNullable(options.runName).map(PaymentRuns::requireName);
+        var runs = new PaymentRuns(session.paymentKeys(KeyLog.RUNS, timeout, common::progress), timeout);
+        runs.catchUp();
+        common.sending().earlierTryMayHaveSent(runs.mayHaveSent(name, source, List.of()));
+        var problems = new FileProblems();
+        List<PaymentRow> rows = PaymentCsv.read(options.file, proofBundle()::scale, problems);
+        List<Payment> payments = rows.stream().map(PaymentRow::payment).toList();
+        common.sending().earlierTryMayHaveSent(runs.mayHaveSent(name, source, payments));
+        options.requireWritableReport();
+        var validator = new RowValidator(
+                session.client(), timeout, ledger.wallet().with(new KeyNames(common).signers(options.keys)));
+        if (!problems.isEmpty()) {
+            validator.validateAccounts(rows, problems);
+            return refuse(problems);
+        }
+        try {
+            return checkAndPay(runs.of(payments, name, options.retryRefused), rows, validator);
+        } catch (RunStoppedException e) {
+            common.sending().earlierTryMayHaveSent(true);
+            throw new SetupException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    private int checkAndPay(FileRun run, List<PaymentRow> rows, RowValidator validator) {
+        FileRun.Look look = run.look();
+        while (true) {
+            RunTally before = look.tally();
+            FileProblems problems = straysIn(before);
+            PaymentRouter router = validator.router(new RouteFile(common.dir()).read(), proofBundle());
+            List<PaymentRow> owed = before.cancelled()
+                    ? List.of()
+                    : before.owed().stream().sorted().map(rows::get).toList();
+            var signer = new RowSigner(ledger.genesis(), router, validator.validate(owed, router, problems));
+            if (problems.isEmpty()) {
+                RunTally after = options.onlyCheck ? before : pay(run, look, signer);
+                return after.strays().isEmpty()
+                        ? report(new RunReport(run.name(), rows, after, before.settled()))
+                        : refuse(straysIn(after));
+            }
+            // Another process may be paying these rows, and have spent on them the money that now seems to be lacking.
+            look = run.look();
+            if (look.tally().owed().equals(before.owed())) {
+                common.sending().earlierTryMayHaveSent(common.sending().mayHaveSent() || look.isOfARunThatExists());
+                return refuse(problems);
+            }
+        }
+    }
+
+    private RunTally pay(FileRun run, FileRun.Look look, RowSigner signer) {
+        RunTally before = look.tally();
+        int rows = before.outcomes().size();
+        if (!before.isFinal()) {
+            common.progress("Run %s: the file is sound. Rows: %,d. Still to pay: %,d."
+                    .formatted(run.name(), rows, before.owed().size()));
+        }
+        common.sending().beginSending();
+        var progress = new ProgressPrinter(common, rows - before.owed().size(), rows);
+        RunTally after = run.pay(look, source, signer::sign, uses -> {
+            session.rememberOrWarn(session.client().floor(), common::progress);
+            progress.advance(uses.size());
+        });
+        if (!before.isFinal()) {
+            progress.end();
+        }
+        return after;
+    }
+
+    /** A row that was edited after it was paid would otherwise look new, and be paid again. */
+    private static FileProblems straysIn(RunTally tally) {
+        var problems = new FileProblems();
+        for (RowOutcome stray : tally.strays()) {
+            problems.add(
+                    0,
+                    ("this run has paid %,d minor units from %d to %d, as %s, and the file no longer has that row. Put it"
+                                    + " back as it was, with its reference and memo, and correct it with another payment")
+                            .formatted(
+                                    stray.transfer().amount(),
+                                    stray.transfer().from(),
+                                    stray.transfer().to(),
+                                    stray.transaction().id()));
+        }
+        return problems;
+    }
+
+    private ProofBundle proofBundle() {
+        return ProofBundle.from(ledger.genesis(), session.client(), timeout);
+    }
+
+    private int refuse(FileProblems problems) {
+        List<FileProblems.Problem> all = problems.byLine();
+        all.forEach(problem -> common.progress(options.file + ": " + problem));
+        String error = "%,d problem%s, so nothing more was signed".formatted(all.size(), all.size() == 1 ? "" : "s");
+        common.progress("granary: " + error + ".");
+        if (common.json()) {
+            Map<String, Object> json = new LinkedHashMap<>();
+            json.put("error", error);
+            json.put("problems", all);
+            common.print(json, "");
+        }
+        return ExitCode.BAD_INPUT;
+    }
+
+    private int report(RunReport report) {
+        session.rememberOrWarn(report.tally().height(), common::progress);
+        try {
+            if (options.reportFile != null) {
+                AtomicFile.write(options.reportFile, report.csv());
+            }
+        } catch (IOException e) {
+            common.progress("granary: cannot write the report: " + e + ". Run this again to get it.");
+        }
+        common.print(report.json(), report.words(options.onlyCheck, ClientSession.advice(ledger)));
+        return options.onlyCheck ? ExitCode.DONE : report.exitCode();
+    }
+}

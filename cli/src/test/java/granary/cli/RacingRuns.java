@@ -1,0 +1,273 @@
+package granary.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.backoffice.runs.FileRun;
+import granary.backoffice.runs.Payment;
+import granary.backoffice.runs.PaymentRuns;
+import granary.backoffice.runs.RunStatus;
+import granary.backoffice.runs.RunStoppedException;
+import granary.backoffice.runs.RunTally;
+import granary.cli.folder.ClientSession;
+import granary.cli.folder.LedgerAccess;
+import granary.client.sign.SharedSigning;
+import granary.protocol.codec.Bytes;
+import granary.protocol.keys.KeyLog;
+import granary.protocol.transaction.Operation.Transfer;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionBody;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Processes of one member get in each other's way at chosen moments, on the network of {@link SettlementIT}, with accounts
+ * from 200 up. Each has a client and a cache of its own.
+ */
+abstract class RacingRuns {
+    private static final Duration TIMEOUT = Duration.ofSeconds(150);
+
+    private final Terminal granary;
+    private final List<ClientSession> sessions = new ArrayList<>();
+    private LedgerAccess ledger;
+    private PaymentRuns first;
+    private PaymentRuns second;
+
+    private static final class Killed extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    RacingRuns(Terminal granary) {
+        this.granary = granary;
+    }
+
+    @BeforeEach
+    void connect() {
+        ledger = LedgerAccess.open(granary.dir());
+        first = process();
+        second = process();
+    }
+
+    @AfterEach
+    void close() {
+        sessions.forEach(ClientSession::close);
+        ledger.close();
+    }
+
+    @Test
+    void anEditThatOvertakesSignedPaymentsIsTheOnlyOneToPay() {
+        FileRun old = named(first, "overtaken", row(200, 201, 5), row(200, 202, 5));
+
+        assertThatThrownBy(() -> pay(old, () -> pay(named(second, "overtaken", row(200, 201, 5), row(200, 202, 7)))))
+                .isInstanceOf(RunStoppedException.class)
+                .hasMessageContaining("another pay has changed");
+
+        assertThat(named(first, "overtaken", row(200, 201, 5), row(200, 202, 5))
+                        .look()
+                        .tally()
+                        .strays())
+                .hasSize(1);
+        assertThat(gains(201, 202)).containsExactly(5L, 7L);
+    }
+
+    @Test
+    void anEditThatIsOvertakenByTheRowItChangedPaysNothing() {
+        killBeforeItsRows(named(first, "late-edit", row(203, 204, 5)));
+        FileRun edit = named(second, "late-edit", row(203, 204, 7));
+        FileRun.Look sound = edit.look();
+        pay(named(first, "late-edit", row(203, 204, 5)));
+
+        assertThat(sound.tally().strays()).isEmpty();
+        assertThat(edit.pay(sound, "file", this::sign, _ -> {}).strays()).hasSize(1);
+        assertThat(gains(204)).containsExactly(5L);
+    }
+
+    @Test
+    void aRowThatWasTakenOutOfAKilledRunIsNeverPaid() {
+        killBeforeItsRows(named(first, "shorter", row(205, 206, 5), row(205, 206, 5), row(205, 207, 5)));
+
+        pay(named(second, "shorter", row(205, 206, 5), row(205, 206, 5)));
+
+        assertThat(first.status("shorter").fields())
+                .containsEntry("state", "finished")
+                .containsEntry("rows", 2)
+                .containsEntry("settled", 2);
+        assertThat(gains(206, 207)).containsExactly(10L, 0L);
+    }
+
+    @Test
+    void aCancellationDefeatsSignedPaymentsAndEveryLaterEdit() {
+        pay(named(first, "stopped", row(208, 209, 1)));
+        FileRun more = named(first, "stopped", row(208, 209, 1), row(208, 209, 5));
+
+        RunTally tally =
+                pay(more, () -> assertThat(second.cancel("stopped").cancelled()).isEqualTo(1));
+
+        assertThat(tally.cancelled()).isTrue();
+        assertThat(pay(named(second, "stopped", row(208, 209, 1), row(208, 209, 6)))
+                        .settled())
+                .isEqualTo(1);
+        assertThat(first.status("stopped").state()).isEqualTo(RunStatus.State.CANCELLED);
+        assertThat(gains(209)).containsExactly(1L);
+    }
+
+    @Test
+    void aRefusalIsFinalInEveryProcessUntilItIsRetriedAndTwoRetriesPayOnce() {
+        List<Payment> rows = List.of(row(210, 211, 5), row(210, 212, 5));
+        Optional<String> name = Optional.of("frost");
+        pay(first.of(rows, name, false), () -> granary.run("account freeze 211").done());
+        granary.run("account thaw 211").done();
+
+        second.catchUp();
+        assertThat(pay(second.of(rows, name, false)).settled()).isEqualTo(1);
+        assertThat(second.status("frost").refused()).isEqualTo(1);
+        RunTally retried = pay(first.of(rows, name, true), () -> pay(second.of(rows, name, true)));
+
+        assertThat(retried.settled()).isEqualTo(2);
+        assertThat(pay(first.of(rows, name, true)).settled()).isEqualTo(2);
+        assertThat(gains(211, 212)).containsExactly(5L, 5L);
+    }
+
+    @Test
+    void ofTwoFormsOfAFileThatBothLookedNewOnlyOnePays() {
+        FileRun one = first.of(List.of(row(213, 214, 5)), Optional.empty(), false);
+        FileRun.Look lookedNew = one.look();
+        killBeforeItsRows(second.of(List.of(row(213, 214, 7)), Optional.empty(), false));
+
+        assertThatThrownBy(() -> one.pay(lookedNew, "file", this::sign, _ -> {}))
+                .hasMessageContaining("--run NAME");
+
+        pay(second.of(List.of(row(213, 214, 7)), Optional.empty(), false));
+        assertThat(gains(214)).containsExactly(7L);
+    }
+
+    @Test
+    void aRunThatWasGivenUpIsNotResumedUnaskedOnceAnotherHasPaidItsPayeeAndHoldsUpNoOtherFile() {
+        FileRun givenUp = first.of(List.of(row(215, 216, 5)), Optional.empty(), false);
+        killBeforeItsRows(givenUp);
+        pay(second.of(List.of(row(215, 217, 1)), Optional.empty(), false));
+        pay(named(second, "in-its-place", row(215, 216, 5)));
+
+        first.catchUp();
+        assertThatThrownBy(givenUp::look).hasMessageContaining("--run NAME").hasMessageNotContaining(givenUp.name());
+        assertThat(gains(216, 217)).containsExactly(5L, 1L);
+    }
+
+    /** Each form of the file has another amount for the last payee, so at most one of them can ever be finished. */
+    @Test
+    void manyEditsAtOncePayEachCommonRowOnceAndOneFormOfTheRowThatDiffers() {
+        List<Payment> common = IntStream.range(0, 1500)
+                .mapToObj(row -> row(220, 221 + row % 3, 1))
+                .toList();
+        List<FileRun> forms = IntStream.range(0, 4)
+                .mapToObj(form -> {
+                    var rows = new ArrayList<>(common);
+                    rows.add(row(220, 224, 1L << form));
+                    Collections.shuffle(rows, new Random(form));
+                    return process().of(rows, Optional.of("fought-over"), false);
+                })
+                .toList();
+
+        try (var threads = Executors.newCachedThreadPool()) {
+            forms.stream()
+                    .map(form -> CompletableFuture.runAsync(
+                            () -> IntStream.range(0, 3).forEach(_ -> finishes(form)), threads))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        // A process may not yet have seen the last edit, and is then stopped once.
+        long finished =
+                forms.stream().filter(form -> finishes(form) || finishes(form)).count();
+
+        assertThat(finished).isEqualTo(1);
+        assertThat(gains(221, 222, 223)).containsOnly(500L);
+        assertThat(gains(224).getFirst()).isIn(1L, 2L, 4L, 8L);
+    }
+
+    private boolean finishes(FileRun run) {
+        try {
+            RunTally tally = pay(run);
+            return tally.isFinal() && tally.strays().isEmpty();
+        } catch (RunStoppedException overtaken) {
+            return false;
+        }
+    }
+
+    private PaymentRuns process() {
+        var session = new ClientSession(ledger, ledger.defaultMember());
+        sessions.add(session);
+        return new PaymentRuns(session.paymentKeys(KeyLog.RUNS, TIMEOUT, _ -> {}), TIMEOUT);
+    }
+
+    private static FileRun named(PaymentRuns process, String name, Payment... rows) {
+        process.catchUp();
+        return process.of(List.of(rows), Optional.of(name), false);
+    }
+
+    private RunTally pay(FileRun run) {
+        return pay(run, () -> {});
+    }
+
+    /** @param meanwhile happens once, after the rows' claims were made and before they are sent */
+    private RunTally pay(FileRun run, Runnable meanwhile) {
+        var happened = new AtomicBoolean();
+        return run.pay(
+                run.look(),
+                "file",
+                orders -> {
+                    if (!happened.getAndSet(true)) {
+                        meanwhile.run();
+                    }
+                    return sign(orders);
+                },
+                _ -> {});
+    }
+
+    private void killBeforeItsRows(FileRun run) {
+        assertThatThrownBy(() -> pay(run, () -> {
+                    throw new Killed();
+                }))
+                .isInstanceOf(Killed.class);
+    }
+
+    private List<Transaction> sign(List<FileRun.Order> orders) {
+        List<TransactionBody> bodies = orders.stream()
+                .map(order -> TransactionBody.transfer(
+                                ledger.genesis(),
+                                order.id(),
+                                ledger.accountKey(order.payment().from()).publicKey(),
+                                order.payment().transfer(),
+                                Bytes.EMPTY)
+                        .withClaim(order.claim()))
+                .toList();
+        return SharedSigning.signGroups(
+                ledger.genesis(),
+                bodies,
+                _ -> "",
+                group -> List.of(ledger.accountKey(group.getFirst().origin())));
+    }
+
+    private static Payment row(long from, long to, long amount) {
+        return new Payment(new Transfer(from, to, amount), "", Bytes.EMPTY);
+    }
+
+    private List<Long> gains(long... accounts) {
+        sessions.forEach(session -> session.remember(session.client().floor()));
+        return LongStream.of(accounts)
+                .mapToObj(account ->
+                        granary.run("balance %d", account).done().get("balance").asLong() - Paying.OPENING)
+                .toList();
+    }
+}
