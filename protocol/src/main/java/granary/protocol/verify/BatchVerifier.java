@@ -173,8 +173,9 @@ public final class BatchVerifier {
                 addUnlessRecent(
                         new Authority(statement, body.signers().get(i), authorisation.signature()), recent, claims);
             }
-            if (body.claim() instanceof Claim onKeys
-                    && transaction.claimAuthorisation() instanceof Authorisation ofClaim) {
+            Claim onKeys = body.claim();
+            Authorisation ofClaim = transaction.claimAuthorisation();
+            if (onKeys != null && ofClaim != null) {
                 Signable statement = ofClaim.claimStatementFor(bodyHash, joins);
                 if (statement == null) {
                     return Fault.BAD_SIGNATURE;
