@@ -9,10 +9,15 @@ import granary.client.sign.Wallet;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.keys.Claim;
+import granary.protocol.keys.Fingerprint;
+import granary.protocol.keys.KeyLog;
+import granary.protocol.keys.PaymentKey;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Origins;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.verify.Verifier;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -96,6 +101,19 @@ class DraftTest {
     void aFileWhoseProofsAreNotUnderTheirSealIsRefused() {
         assertThatThrownBy(() -> Draft.read(Market.draft(FROM_TWO_OF_THREE, "").toJson(), VERIFIER))
                 .hasFieldOrPropertyWithValue("reason", TradeException.Reason.BAD_DRAFT);
+    }
+
+    @Test
+    void anotherPartysDraftCannotHideAClaimOnAPaymentKey() {
+        Draft honest = Market.draft(FROM_TWO_OF_THREE, "");
+        var claim = new Claim(
+                0, KeyLog.REQUESTS, MEMBER, 0, List.of(new PaymentKey(1, 2)), new Fingerprint(3, 4), Bytes.EMPTY);
+        String body = Base64.getEncoder()
+                .encodeToString(honest.body().withClaim(claim).encode());
+
+        assertThatThrownBy(() -> Draft.read(honest.toJson().put("body", body), VERIFIER))
+                .hasFieldOrPropertyWithValue("reason", TradeException.Reason.BAD_DRAFT)
+                .hasMessageContaining("a claim on payment keys");
     }
 
     @Test

@@ -123,6 +123,7 @@ public final class BlockExecution {
             unread.remove();
         }
         prefetch(group);
+        claims.prefetch(group);
         group.forEach(this::apply);
         return operations;
     }

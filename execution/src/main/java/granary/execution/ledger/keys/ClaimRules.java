@@ -37,6 +37,16 @@ public final class ClaimRules {
         window.forgetAt(header.timeMillis());
     }
 
+    public void prefetch(List<VerifiedTransaction> group) {
+        var claims = new ArrayList<Claim>();
+        for (VerifiedTransaction transaction : group) {
+            if (transaction.claim() != null) {
+                claims.add(transaction.claim());
+            }
+        }
+        window.prefetch(claims);
+    }
+
     /**
      * Whether the claim can be judged in this block. An older one would ask about uses that are forgotten, and a later
      * one would vouch for this very block.

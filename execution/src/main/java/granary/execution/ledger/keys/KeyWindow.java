@@ -4,6 +4,7 @@ import granary.execution.ledger.dedup.KeyedHash;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.BlockBudget;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.keys.Claim;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.register.RecordKey;
 import java.util.ArrayList;
@@ -57,6 +58,12 @@ public final class KeyWindow {
     private long latestMillis = Long.MIN_VALUE;
     private long firstPage;
     private long nextRow;
+    private long askedMillis = Long.MIN_VALUE;
+    private long askedRow;
+
+    /** This field is never read. It keeps the compiler from leaving out {@link #prefetch}. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetched;
 
     /** Creates an empty window. The caller adds every use that is later than an id window before the ledger's time. */
     public KeyWindow(Genesis genesis, KeyedHash keyedHash) {
@@ -84,14 +91,30 @@ public final class KeyWindow {
                 + buckets(genesis) * 11L * Integer.BYTES / 10;
     }
 
-    /** Whether any of the keys is in that log in a block later than that time, which is not yet forgotten. */
+    /** Brings these claims' buckets into the processor's cache together, where the rules would wait for each in turn. */
+    void prefetch(List<Claim> claims) {
+        var buckets = new int[claims.size() * Claim.MAX_KEYS];
+        int count = 0;
+        for (Claim claim : claims) {
+            int log = new RecordKey.OfKeyLog(claim.member(), claim.log()).number();
+            for (int i = 0; i < claim.keys().size(); i++) {
+                buckets[count++] = bucketOf(log, claim.keys().get(i));
+            }
+        }
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            int[] part = table[buckets[i] / PART_BUCKETS];
+            sum += part == null ? 0 : part[buckets[i] % PART_BUCKETS];
+        }
+        prefetched += sum;
+    }
+
+    /** Whether any of the keys is in that log in a block later than that time, which must lie in the id window before the running block. */
     public boolean hasAnySince(RecordKey.OfKeyLog log, List<PaymentKey> keys, long sinceMillis) {
-        Map.Entry<Long, Long> firstBlock = blocks.higherEntry(sinceMillis);
-        if (firstBlock != null) {
-            for (int i = 0; i < keys.size(); i++) {
-                if (has(log.number(), keys.get(i), firstBlock.getValue())) {
-                    return true;
-                }
+        long lowestRow = firstRowAfter(sinceMillis);
+        for (int i = 0; i < keys.size(); i++) {
+            if (has(log.number(), keys.get(i), lowestRow)) {
+                return true;
             }
         }
         return false;
@@ -121,6 +144,16 @@ public final class KeyWindow {
 
     public long size() {
         return blocks.isEmpty() ? 0 : nextRow - blocks.firstEntry().getValue();
+    }
+
+    /** Neighbouring claims mostly name one time. Its row never changes, since every later block is later than it. */
+    private long firstRowAfter(long sinceMillis) {
+        if (sinceMillis != askedMillis) {
+            Map.Entry<Long, Long> firstBlock = blocks.higherEntry(sinceMillis);
+            askedMillis = sinceMillis;
+            askedRow = firstBlock == null ? nextRow : firstBlock.getValue();
+        }
+        return askedRow;
     }
 
     private boolean has(int log, PaymentKey key, long lowestRow) {

@@ -66,8 +66,14 @@ public record KeyUse(
 
     @Override
     public void write(LayoutWriter out) {
-        out.u8(keys.size()).each(keys).put(fingerprint);
+        // Executors do this for every key, so the parts are written by direct calls, which can be inlined.
+        out.u8(keys.size());
+        for (int i = 0; i < keys.size(); i++) {
+            keys.get(i).write(out);
+        }
+        fingerprint.write(out);
         out.u8(detail.length()).raw(detail.array()).flag(note);
-        out.put(transaction).u8(outcome.code()).i64(height).i32(position).i64(timeMillis);
+        transaction.write(out);
+        out.u8(outcome.code()).i64(height).i32(position).i64(timeMillis);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.client.answer.Answer;
 import granary.execution.ExecutionTuning;
 import granary.execution.HeapRequirement;
+import granary.execution.ledger.keys.KeyWindow;
 import granary.protocol.batch.BatchBytes;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.certificate.BatchHeader;
@@ -14,14 +15,23 @@ import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Vote;
+import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
+import granary.protocol.keys.Claim;
+import granary.protocol.keys.Fingerprint;
+import granary.protocol.keys.KeyLog;
+import granary.protocol.keys.PaymentKey;
 import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.message.StorageMessage.Store;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionBody;
+import granary.protocol.transaction.TransactionId;
 import granary.protocol.verify.Fault;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.ScriptedMachine;
@@ -39,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -64,14 +75,14 @@ class HoardTest {
 
     @Test
     void aHoardThatIsReleasedAtOnceCannotGrowTheIdWindowBeyondWhatTheHeapIsSizedFor() {
-        gatherHoard();
+        gatherHoard(this::refusedTransfers);
 
-        releaseHoardAndExpectTheBoundToHold();
+        releaseHoardAndExpectTheBoundToHold("ids_in_window", mostIds());
     }
 
     @Test
     void norCanALeaderThatProposesTheHoardWhateverTheBudgetSays() {
-        gatherHoard();
+        gatherHoard(this::refusedTransfers);
         SimNode leader = ledger.ordering().getFirst();
         leader.markFaulty();
         var forged = new HashMap<Long, Proposal>();
@@ -81,13 +92,49 @@ class HoardTest {
                                 honest.block().header().view(), _ -> ofHoard(leader, honest.block(), forged.size()))
                         : envelope.message());
 
-        releaseHoardAndExpectTheBoundToHold();
+        releaseHoardAndExpectTheBoundToHold("ids_in_window", mostIds());
 
         assertThat(ledger.ordering().subList(1, 4))
                 .allMatch(voter -> voter.monitor().hasBlamed(leader.id(), Fault.OVERDRAWN));
     }
 
-    private void gatherHoard() {
+    @Test
+    void norCanAHoardOfClaimsWithEightKeysGrowTheWindowOfKeys() {
+        gatherHoard(this::notes);
+
+        releaseHoardAndExpectTheBoundToHold("keys_in_window", KeyWindow.mostKeys(world.genesis()));
+    }
+
+    private long mostIds() {
+        return HeapRequirement.of(world.genesis(), ExecutionTuning.SIMULATION).ids();
+    }
+
+    private Stream<Transaction> refusedTransfers(int member) {
+        return Stream.generate(() -> ledger.transfer(-1, 0, 1)).limit(BATCH_TRANSACTIONS);
+    }
+
+    /** They weigh as much as a batch of transfers. */
+    private Stream<Transaction> notes(int member) {
+        Signer signer = world.keys().memberSigner(member);
+        return Stream.generate(() -> Stream.generate(
+                                () -> new PaymentKey(world.random().nextLong(), 0))
+                        .limit(Claim.MAX_KEYS)
+                        .toList())
+                .limit(BATCH_TRANSACTIONS / Claim.MAX_KEYS)
+                .map(keys -> new Claim(
+                        member,
+                        KeyLog.RUNS,
+                        signer.publicKey(),
+                        world.wallMillis(),
+                        keys,
+                        new Fingerprint(0, 0),
+                        Bytes.EMPTY))
+                .map(claim -> TransactionBody.note(
+                        world.genesis(), TransactionId.at(world.wallMillis(), world.random()), claim))
+                .map(body -> world.keys().claimed(body, signer, signer));
+    }
+
+    private void gatherHoard(IntFunction<Stream<Transaction>> batchOfMember) {
         ledger.start().awaitReady();
         ledger.storage().subList(0, 2).forEach(SimNode::markFaulty);
         SimNetwork.Rule withholding = world.links().drop(this::isWithheld);
@@ -96,7 +143,7 @@ class HoardTest {
         world.runFor(1000);
         for (int step = 0; step < BATCHES_EACH; step++) {
             for (int hoarder = 0; hoarder < HOARDERS.size(); hoarder++) {
-                disperse(HOARDERS.get(hoarder), clients.get(hoarder));
+                disperse(HOARDERS.get(hoarder), clients.get(hoarder), batchOfMember.apply(HOARDERS.get(hoarder)));
             }
             world.runFor(500);
         }
@@ -107,22 +154,20 @@ class HoardTest {
         assertThat(executor().monitor().metric("results")).isZero();
     }
 
-    private void releaseHoardAndExpectTheBoundToHold() {
+    private void releaseHoardAndExpectTheBoundToHold(String gauge, long bound) {
         withheld.forEach(world.links()::inject);
-        long mostIds = 0;
+        long most = 0;
         var answers = new ArrayList<CompletableFuture<Answer>>();
         for (int step = 0; step < 400; step++) {
             if (step % 10 == 0) {
                 answers.add(ledger.submit(ledger.transfer(step / 10 % 3, 5, 1), 5000));
             }
             world.runFor(100);
-            mostIds = Math.max(mostIds, executor().monitor().metric("ids_in_window"));
+            most = Math.max(most, executor().monitor().metric(gauge));
         }
 
-        long bound =
-                HeapRequirement.of(world.genesis(), ExecutionTuning.SIMULATION).ids();
         assertThat(bound).as("the hoard would overrun the heap").isLessThan((long) hoard.size() * BATCH_TRANSACTIONS);
-        assertThat(mostIds).isBetween((long) Block.MAX_WEIGHT, bound);
+        assertThat(most).isBetween((long) Block.MAX_WEIGHT, bound);
         assertThat(answers.stream().map(ledger::await))
                 .as("honest members are answered within 5 s throughout")
                 .allMatch(Answer.Settled.class::isInstance);
@@ -140,12 +185,10 @@ class HoardTest {
         return !envelope.from().isHonest() && withheld.add(envelope);
     }
 
-    private void disperse(int member, ScriptedMachine client) {
+    private void disperse(int member, ScriptedMachine client, Stream<Transaction> transactions) {
         BatchCode code = world.keys().verifier().batches().code();
-        BatchCode.Coded coded = code.encode(
-                BatchBytes.join(Stream.generate(() -> ledger.transfer(-1, 0, 1).bytes())
-                        .limit(BATCH_TRANSACTIONS)
-                        .toList()));
+        BatchCode.Coded coded =
+                code.encode(BatchBytes.join(transactions.map(Transaction::bytes).toList()));
         long nowMillis = world.wallMillis();
         var header = new BatchHeader(
                 new MemberId(member),
