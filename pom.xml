@@ -43,7 +43,7 @@
     <bouncycastle.version>1.87</bouncycastle.version>
     <!-- Empty means the jar with every platform's library; the linux-x86_64 profile narrows it. -->
     <rocksdb.classifier/>
-    <test.jvm.flags>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</test.jvm.flags>
+    <test.jvm.flags>"@${maven.multiModuleProjectDirectory}/testkit/jvm.options"</test.jvm.flags>
     <!-- So that -Dtest=Name works together with -am, whose other modules have no such test. -->
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
@@ -181,6 +181,12 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <!-- "granary test" runs the tests with this. -->
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -323,6 +329,7 @@
             <includes>
               <include>src/*/java/**/*.java</include>
               <include>testkit/**/*.java</include>
+              <include>scripts/tests/*.java</include>
             </includes>
             <palantirJavaFormat>
               <version>2.103.0</version>

@@ -10,4 +10,7 @@ import org.junit.jupiter.api.Tag;
 @Target({ElementType.TYPE, ElementType.METHOD})
 @Retention(RetentionPolicy.RUNTIME)
 @Tag("slow")
-public @interface Slow {}
+public @interface Slow {
+    /** About how long it takes. The longest tests start first, so give this for any that takes over a minute. */
+    int seconds() default 30;
+}

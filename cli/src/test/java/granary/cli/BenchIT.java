@@ -3,6 +3,7 @@ package granary.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.terminal.ExitCode;
+import granary.testkit.Slow;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -19,6 +20,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The benchmark on small networks of real processes. */
 @Timeout(900)
+@Slow(seconds = 200)
 class BenchIT {
     private static final int DUE = 4;
     private static final int SAVED = 6;

@@ -3,6 +3,7 @@ package granary.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.terminal.ExitCode;
+import granary.testkit.Slow;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The short campaign, on real processes. A failure leaves its record and the nodes' logs in the folder. */
 @Timeout(1800)
+@Slow(seconds = 200)
 class CampaignIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;

@@ -7,6 +7,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.disk.Folders;
 import granary.testbed.bench.fault.DiskImage;
+import granary.testkit.Slow;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -32,6 +33,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Four members, each with a folder of its own, found a network and run it as docs/operations.md tells them to. */
 @Timeout(600)
+@Slow(seconds = 150)
 class CeremonyIT {
     /** In the order in which they are numbered. Each has one node of each layer, and two accounts. */
     private static final List<String> MEMBERS = List.of("bank", "exchange", "mill", "silo");

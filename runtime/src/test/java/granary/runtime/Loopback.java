@@ -23,6 +23,7 @@ import granary.runtime.disk.BlockingStore;
 import granary.runtime.disk.DataFolder;
 import granary.runtime.link.ConnectionHook;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -48,7 +49,12 @@ import java.util.stream.Stream;
 public final class Loopback implements AutoCloseable {
     public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+    private static final int BLOCK = 16;
+    private static final AtomicInteger NEXT_BLOCK =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(128));
+
     public final Genesis genesis;
+    private final ServerSocket guard = guardFreeBlock();
     private final Path dir;
     private final ClientRuntime clients = new ClientRuntime(1);
     private final List<NodeHost> hosts = new ArrayList<>();
@@ -59,7 +65,7 @@ public final class Loopback implements AutoCloseable {
         var members = List.of(
                 new Member("first", member(0).publicKey()),
                 new Member("second", member(1).publicKey()));
-        var committees = Stream.of(Layer.values()).map(Loopback::committee).toList();
+        var committees = Stream.of(Layer.values()).map(this::committee).toList();
         genesis = new Genesis("test", 0, Timing.STANDARD, members, committees, new OpeningAccountsDigest(1, Hash.ZERO));
     }
 
@@ -143,6 +149,11 @@ public final class Loopback implements AutoCloseable {
     public void close() {
         clients.close();
         hosts.forEach(NodeHost::close);
+        try {
+            guard.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public record Node(NodeHost host, BlockingQueue<Probe> incarnations, CompletableFuture<Throwable> failure) {
@@ -151,27 +162,40 @@ public final class Loopback implements AutoCloseable {
         }
     }
 
-    private static Committee committee(Layer layer) {
+    private Committee committee(Layer layer) {
+        int firstPort = guard.getLocalPort() + 1 + 4 * layer.ordinal();
         return new Committee(
                 layer,
                 IntStream.range(0, 4)
                         .mapToObj(index ->
-                                new Seat(0, key(new NodeId(layer, index)).publicKey(), "127.0.0.1", freePort()))
+                                new Seat(0, key(new NodeId(layer, index)).publicKey(), "127.0.0.1", firstPort + index))
                         .toList());
     }
 
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(2000));
-
-    /** Below the ports of local networks and of outgoing connections, so that neither takes it meanwhile. */
-    private static int freePort() {
+    /**
+     * Whoever listens on the first port of a block owns the block, so tests in other JVMs keep off it. The blocks lie
+     * below the ports of local networks and of outgoing connections, so that neither takes one meanwhile.
+     */
+    private static ServerSocket guardFreeBlock() {
         while (true) {
-            try (var socket =
-                    new ServerSocket(2048 + NEXT_PORT.incrementAndGet() % 2048, 1, InetAddress.getLoopbackAddress())) {
-                return socket.getLocalPort();
-            } catch (IOException inUse) {
+            int first = 2048 + NEXT_BLOCK.incrementAndGet() * BLOCK % 2048;
+            try {
+                var guard = listen(first);
+                try {
+                    for (int port = first + 1; port < first + BLOCK; port++) {
+                        listen(port).close();
+                    }
+                    return guard;
+                } catch (IOException inUse) {
+                    guard.close();
+                }
+            } catch (IOException guarded) {
                 continue;
             }
         }
+    }
+
+    private static ServerSocket listen(int port) throws IOException {
+        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
     }
 }

@@ -22,6 +22,7 @@ import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
+import granary.testkit.Slow;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -29,6 +30,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Requests that are small to send and dear to answer are charged by what they cost, and crowd out nobody else. */
+@Slow
 class CostlyRequestsTest {
     private static final int RESULTS = 6000;
     private static final long BLOCK_BYTES = (long) RESULTS * Result.BYTES;

@@ -10,6 +10,7 @@ import granary.testbed.sim.SimConditions;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.TestGenesis;
+import granary.testkit.Slow;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 /** Executors are crashed, wiped and rolled back at random, also while they catch up, on links that lose messages. */
+@Slow
 class ExecutorChaosTest {
     private static final int SEEDS = Integer.getInteger("granary.turmoil.seeds", 12);
     private static final int STEPS = 60;

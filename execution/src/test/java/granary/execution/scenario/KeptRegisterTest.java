@@ -41,6 +41,7 @@ import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
+import granary.testkit.Slow;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -57,6 +58,7 @@ import org.junit.jupiter.api.Test;
  * The register through restarts, snapshots and reads. Throughout, whatever an executor attests is compared with a ledger
  * that never restarted.
  */
+@Slow
 class KeptRegisterTest {
     private static final long TIMEOUT_MILLIS = 120_000;
     /** Several pages' worth, and as many as the members may have between them. */

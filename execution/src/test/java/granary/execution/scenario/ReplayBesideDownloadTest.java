@@ -13,10 +13,12 @@ import granary.protocol.transaction.Transaction;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
+import granary.testkit.Slow;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** An executor runs blocks and downloads others at once. Whichever wins, the work of the other still counts. */
+@Slow
 class ReplayBesideDownloadTest {
     private final ExecutionLayer layer = ExecutionLayer.small();
     private final SimWorld world = layer.world;

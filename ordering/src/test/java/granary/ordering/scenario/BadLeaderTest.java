@@ -12,6 +12,7 @@ import granary.testbed.byzantine.plan.LieVariant;
 import granary.testbed.byzantine.plan.Tactic;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
+import granary.testkit.Slow;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.BiConsumer;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The limits here are in simulated time. An honest chain orders a batch within a tick of 100 ms and a view of 25. */
+@Slow
 class BadLeaderTest {
     private static final long DEADLINE_MILLIS = 150;
     private static final Tactic NEVER_PROPOSE = Tactic.usual(Lie.STALL).with(LieVariant.TIMEOUT);

@@ -13,6 +13,7 @@ import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
+import granary.testkit.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Room in the certificate is reserved. There are 45 members, and sixty holders of which the last twenty lie. */
+@Slow
 class CertificateRoomTest {
     private static final int MEMBERS = 45;
     private static final int FIRST_LIAR = 40;

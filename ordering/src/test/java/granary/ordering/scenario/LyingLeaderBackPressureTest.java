@@ -9,6 +9,7 @@ import granary.protocol.genesis.Principal;
 import granary.protocol.message.ExecutionMessage.Progress;
 import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.testbed.sim.SimNode;
+import granary.testkit.Slow;
 import java.util.ArrayList;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * What {@code docs/bounded-wait.md} says of back-pressure, beside one leader that ignores it in favour of one member. That
  * member keeps within its reservation. In the controls the leader is honest.
  */
+@Slow
 class LyingLeaderBackPressureTest {
     private static final Principal HEAVY = new MemberId(0);
     private static final Principal LIGHT = new MemberId(1);

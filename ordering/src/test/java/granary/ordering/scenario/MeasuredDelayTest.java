@@ -15,6 +15,7 @@ import granary.testbed.sim.SimConditions;
 import granary.testbed.sim.SimMessage;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
+import granary.testkit.Slow;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failed turns stretch the deadline only if honest messages are measured to be late, or the chain has stopped. */
+@Slow
 class MeasuredDelayTest {
     @Test
     void liarsGainNothingByLyingInTheirEchoes() {

@@ -7,6 +7,7 @@ import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.chain.Block;
 import granary.protocol.port.Writes;
 import granary.testbed.sim.SimNode;
+import granary.testkit.Slow;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Nobody asks the node for the damaged block, so only its own reading can find it. */
+@Slow
 class ScrubbingTest {
     private final Cluster cluster = new Cluster(1, 4);
     private final SimNode node = cluster.orderer(0);

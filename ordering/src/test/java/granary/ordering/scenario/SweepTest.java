@@ -8,6 +8,7 @@ import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.SimWorld;
+import granary.testkit.Slow;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * but the liars are healed, and every honest orderer must become ready with the one chain. For a longer sweep, set
  * {@code -Dsweep.seeds} and {@code -Dsweep.from}.
  */
+@Slow
 class SweepTest {
     private static final int FAULTS = 25;
 

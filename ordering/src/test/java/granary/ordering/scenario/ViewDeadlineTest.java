@@ -13,6 +13,7 @@ import granary.testbed.sim.SimConditions;
 import granary.testbed.sim.SimMessage;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
+import granary.testkit.Slow;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The deadline is 150 ms, unless more turns were slow than f lying leaders can account for. */
+@Slow
 class ViewDeadlineTest {
     private final Cluster cluster = new Cluster(1, 7);
 

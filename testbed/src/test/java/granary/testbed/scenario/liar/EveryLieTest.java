@@ -22,6 +22,7 @@ import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
 import granary.testbed.sim.ledger.TradeWorkload;
 import granary.testbed.sim.ledger.Workload;
+import granary.testkit.Slow;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each lie, told by as many nodes as its layer can bear. */
+@Slow(seconds = 90)
 class EveryLieTest {
     private static final NetworkSize MIDDLING = new NetworkSize(10, 12, 7);
 

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.state.Entry;
 import granary.protocol.state.Outcome;
+import granary.testkit.Cores;
+import granary.testkit.Slow;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 
+@Cores(2)
+@Slow(seconds = 150)
 class ChaosRunTest {
     private static final int SMALL_RUNS = 60;
 

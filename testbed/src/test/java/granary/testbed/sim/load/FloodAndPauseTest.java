@@ -18,7 +18,7 @@ class FloodAndPauseTest {
     private static final double BOUND_MILLIS = 3700 + 520;
 
     @Test
-    @Slow
+    @Slow(seconds = 110)
     @KnownBug(value = "B666", failsWith = "the longest wait of an honest member")
     void honestMembersWaitNoLongerThanTheBound() {
         var run = new LoadRun(LoadPlan.of(new Hardware(40, 500, 3, 1000, new Hardware.Sharing.Nothing()), 15_000, 6)

@@ -7,6 +7,7 @@ import granary.protocol.genesis.Layer;
 import granary.testbed.bench.fault.FaultFile;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.cost.Hardware;
+import granary.testkit.Slow;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replays an attack that the search found, in which members hoard while ten slow orderers lead in a row. */
+@Slow(seconds = 120)
 class HoardingMembersTest {
     private static final Path ATTACK = Path.of("..", "scripts", "faults", "searched-member-hoards.csv");
     private static final int FIRST_SLOW_VIEW = 76;

@@ -1,0 +1,19 @@
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * One process of a test run.
+ *
+ * @param name what its log is called
+ * @param rerun the arguments of {@code granary test} that run it again
+ * @param cores how many cores it has to itself
+ * @param seconds about how long it takes, so that long parts can start first
+ */
+record Part(String name, String rerun, Kind kind, int cores, int seconds, Path folder, List<String> command) {
+    enum Kind {
+        /** JUnit's console launcher, which needs no network but loopback. */
+        JUNIT,
+        /** A script, which counts as one test and may download packages. */
+        SCRIPT
+    }
+}

@@ -1,0 +1,16 @@
+package granary.testkit;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/**
+ * Asks {@code ./granary test --all} for more cores than such a class usually gets. Tests that are marked
+ * {@code @Execution(ExecutionMode.CONCURRENT)} then run side by side, one on each core, and the heap grows to match.
+ */
+@Target(ElementType.TYPE)
+@Retention(RetentionPolicy.SOURCE)
+public @interface Cores {
+    int value();
+}
