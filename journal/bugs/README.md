@@ -277,6 +277,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B740](B740-two-spellings-of-a-key.md) | Two spellings of an idempotency key paid twice | fixed |
 | [B741](B741-the-servers-defaults-changed-requests.md) | The HTTP server's defaults changed what a request meant | fixed |
 | [B742](B742-accounts-opened-at-once.md) | Of 32 accounts that were opened at once, 31 were refused | fixed |
+| [B700](B700-a-warning-about-hardware-addresses.md) | Every node and command printed a needless warning where no interface has a hardware address | fixed |
 | [B750](B750-a-bank-of-the-same-name.md) | A number at a bank of the same name was paid to a stranger in the ledger | fixed |
 | [B751](B751-next-months-rent-was-paid.md) | A new payment that reused an `EndToEndId` was told that it had been paid | fixed |
 | [B770](B770-a-parcel-watched-while-it-was-filled.md) | Transfers that joined a parcel after a late absence never got an outcome | fixed |

@@ -44,6 +44,8 @@ public final class DefaultLogging extends ContextAwareBase implements Configurat
         var root = context.getLogger(Logger.ROOT_LOGGER_NAME);
         root.setLevel(Level.WARN);
         root.addAppender(appender);
+        // Netty warns if no interface has a hardware address, which it wants only for the names of channels.
+        context.getLogger("io.netty.util.internal.MacAddressUtil").setLevel(Level.ERROR);
         context.getLogger(OURS).setLevel(chosenLevelOr(Level.WARN));
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
     }
