@@ -107,17 +107,26 @@ final class Catalogue {
 
     private List<Part> scripts() {
         return List.of(
-                script("static", 2, 150, "mvn", "--batch-mode", "--fail-at-end", "compile", "spotless:check"),
-                script("spec", 1, 150, "scripts/check-model"),
-                script("typescript", NETWORK_CORES, 150, "scripts/check-typescript"),
-                script("readme", NETWORK_CORES, 150, "scripts/check-readme"),
-                script("lint", 1, 10, "scripts/lint"),
-                script("nemesis", NETWORK_CORES, 300, "scripts/check-under-faults"),
-                script("release", NETWORK_CORES, 300, "scripts/check-release"));
+                script(
+                        "static",
+                        Part.Kind.DOWNLOADING_SCRIPT,
+                        2,
+                        150,
+                        "mvn",
+                        "--batch-mode",
+                        "--fail-at-end",
+                        "compile",
+                        "spotless:check"),
+                script("spec", Part.Kind.SCRIPT, 1, 150, "scripts/check-model"),
+                script("typescript", Part.Kind.DOWNLOADING_SCRIPT, NETWORK_CORES, 150, "scripts/check-typescript"),
+                script("readme", Part.Kind.DOWNLOADING_SCRIPT, NETWORK_CORES, 150, "scripts/check-readme"),
+                script("lint", Part.Kind.SCRIPT, 1, 10, "scripts/lint"),
+                script("nemesis", Part.Kind.SCRIPT, NETWORK_CORES, 300, "scripts/check-under-faults"),
+                script("release", Part.Kind.DOWNLOADING_SCRIPT, NETWORK_CORES, 300, "scripts/check-release"));
     }
 
-    private Part script(String name, int wantedCores, int seconds, String... command) {
-        return new Part(name, name, Part.Kind.SCRIPT, Math.min(wantedCores, cores), seconds, root, List.of(command));
+    private Part script(String name, Part.Kind kind, int wantedCores, int seconds, String... command) {
+        return new Part(name, name, kind, Math.min(wantedCores, cores), seconds, root, List.of(command));
     }
 
     /** Each new JVM must warm up, which costs more than most classes do. So fewer cores get fewer, larger batches. */

@@ -67,7 +67,7 @@ final class Machine {
             String list = borrowed.stream().map(String::valueOf).collect(Collectors.joining(","));
             command.addAll(List.of("taskset", "--cpu-list", list));
         }
-        if (part.kind() == Part.Kind.JUNIT) {
+        if (part.kind() != Part.Kind.DOWNLOADING_SCRIPT) {
             command.addAll(ownLoopback);
         }
         command.addAll(part.command());
@@ -80,7 +80,7 @@ final class Machine {
                 .formatted(
                         cores,
                         pins ? "pinned" : "not pinned",
-                        ownLoopback.isEmpty() ? "with one loopback for all" : "with a loopback for each JVM");
+                        ownLoopback.isEmpty() ? "with one loopback for all" : "with separate loopbacks");
     }
 
     /** Linux lists them as in {@code 0-3,8}. Other systems do not say. */

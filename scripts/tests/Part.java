@@ -11,9 +11,11 @@ import java.util.List;
  */
 record Part(String name, String rerun, Kind kind, int cores, int seconds, Path folder, List<String> command) {
     enum Kind {
-        /** JUnit's console launcher, which needs no network but loopback. */
+        /** JUnit's console launcher. */
         JUNIT,
-        /** A script, which counts as one test and may download packages. */
-        SCRIPT
+        /** A script, which counts as one test. */
+        SCRIPT,
+        /** A script that needs the machine's network for Maven or npm. None starts a stopped network again. */
+        DOWNLOADING_SCRIPT
     }
 }

@@ -12,7 +12,7 @@ record Result(Part part, int passed, int failed, int skipped, List<String> excer
     static Result of(Part part, boolean exitedWithZero, String log) {
         List<String> lines = log.lines().toList();
         List<String> end = lines.subList(Math.max(0, lines.size() - EXCERPT_LINES), lines.size());
-        if (part.kind() == Part.Kind.SCRIPT) {
+        if (part.kind() != Part.Kind.JUNIT) {
             int skipped = (int) lines.stream()
                     .filter(line -> line.startsWith("granary: skipped"))
                     .count();
